@@ -120,10 +120,12 @@ fn a_standby_without_a_quorum_leaves_the_office_to_a_leader_that_hears_too_few_h
 
 #[test]
 fn a_host_that_only_a_standby_hears_causes_no_takeover_while_the_leader_has_enough() {
-    Setup { coordinators: 2, hosts: 4, min_workers: 3, compute: secs(10), ..Setup::default() }.play(|job| {
-        job.run_steps(3);
-        let (leader, term) = (job.leader().unwrap(), job.ledger().term);
-        job.cut(&[Node::Coordinator(leader)], &[Node::Host(3)]);
-        job.expect_throughout(secs(60), "the leader stays", |job| job.ledger().term == term);
-    });
+    Setup { coordinators: 2, hosts: 4, min_workers: 3, compute: secs(10), steady: true, ..Setup::default() }.play(
+        |job| {
+            job.run_steps(3);
+            let (leader, term) = (job.leader().unwrap(), job.ledger().term);
+            job.cut(&[Node::Coordinator(leader)], &[Node::Host(3)]);
+            job.expect_throughout(secs(60), "the leader stays", |job| job.ledger().term == term);
+        },
+    );
 }

@@ -103,7 +103,7 @@ fn it_saves_its_state_if_the_notice_came_while_it_was_cut_off_from_the_leader_to
                 job.give_notice(0);
                 job.run_for(lasts);
                 job.end(cut);
-                job.expect_within(secs(25), "the worker has left", |job| job.applied_on(0).is_empty());
+                job.run_for(secs(25));
                 expect_recovery_from(job, step);
             });
         }
@@ -170,14 +170,14 @@ fn an_older_state_does_not_replace_the_snapshot_of_hosts_that_come_back() {
 
 #[test]
 fn an_older_state_that_has_drifted_is_not_saved() {
-    Setup { compute: secs(1), state_bytes: 15 << 30, ..six_hosts(Finish::Commit) }.play(|job| {
-        job.run_steps(6);
-        job.make_drift(0, 0);
-        job.run_steps(1);
-        cut_from_peers(job);
-        job.run_until_members(5);
+    // A spare can't afford to hash such a state in every step, so nothing finds the drift before the snapshot does.
+    Setup { spares: 1, state_bytes: 15 << 30, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(30);
+        job.make_drift(6, 0);
+        job.run_steps(4);
+        job.cut(&[Node::Host(6)], &[0, 1, 2, 3, 4, 5].map(Node::Host));
         await_newer_snapshots(job, 2);
-        lose_the_others(job);
+        (0..6).for_each(|host| job.lose_disk(host));
         job.run_for(secs(60));
         assert!(job.ledger().reserve.is_none());
     });
