@@ -17,3 +17,5 @@ That fence begins a new generation, and `Reserve::in_place_of` refuses a reserve
 
 **Review.** An independent review read the fix, and cut the power of every machine 0, 20 and 300 ms after `recover` had returned. The job went on from the reserve without another command
 (`the_step_that_recover_has_kept_outlasts_a_blackout`, which fails without the fix). It found no bug. It did not try a damaged reserve, a reserve that is older than the worker's state, or real processes.
+
+**A second review** killed the host at nine moments of a `recover`, with `commit` and with `advance`. It found that [the reserve was still lost](recover-voids-the-reserve.md) if the worker had the newest step.

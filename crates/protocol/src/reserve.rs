@@ -16,7 +16,7 @@ use crate::cursor::Cursor;
 use crate::lineage::Lineage;
 use crate::record::Record;
 use crate::saved::Manifest;
-use crate::{AttemptId, Step};
+use crate::{AttemptId, Generation, Step};
 
 /// The last step in a worker's state, as its host remembers it. The job's log may no longer have that step.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -89,6 +89,11 @@ impl Reserve {
         Self { snapshot, earlier }
     }
 
+    /// Makes it count in the generation that an accepted loss begins. The caller has checked that none of its steps is given up.
+    pub fn carry_into(&mut self, generation: Generation) {
+        Arc::make_mut(&mut self.snapshot).owner.generation = generation;
+    }
+
     /// `chosen` with this snapshot in place of its own, if both are of one history.
     ///
     /// | the snapshot's step is | the record then |
@@ -126,7 +131,6 @@ impl Reserve {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Generation;
     use crate::record::Body;
     use crate::saved::{AgreedStep, Segment};
 

@@ -420,6 +420,28 @@ fn the_step_that_recover_has_kept_outlasts_a_worker_with_a_notice() {
     });
 }
 
+/// At the real size the next snapshot takes a minute, and the machine may be preempted like the others.
+#[test]
+fn the_reserve_outlasts_a_recovery_that_has_gone_on_from_the_workers_memory() {
+    for (finish, restarts_leader) in [(Finish::Commit, true), (Finish::Advance, false), (Finish::Advance, true)] {
+        Setup { steady: true, ..six_hosts(finish) }.play(|job| {
+            job.run_steps(30);
+            (1..6).for_each(|host| job.lose_disk(host));
+            if restarts_leader {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            job.run_for(secs(25));
+            assert!(job.ledger().reserve.is_some());
+            let generation = job.ledger().commit.id.generation;
+            job.begin_decision(DecisionKind::Recover, true);
+            job.run_until("the decision is in the ledger", |job| job.ledger().commit.id.generation > generation);
+            job.interrupt_decision();
+            expect_recovery(job, 0);
+        });
+    }
+}
+
 #[test]
 fn a_spare_obeys_its_notice_although_no_step_runs_or_no_leader_answers() {
     for has_leader in [true, false] {

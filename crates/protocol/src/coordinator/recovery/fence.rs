@@ -103,6 +103,14 @@ impl Recovery {
         let fence = commit.fenced(generation, Fence { ballot: self.ballot, sequence, kept });
 
         let mut state = resume::resume(&cx.record, known, Arc::new(fence), steps);
+        // The job may be going on from a worker's memory. Should that worker go before the next snapshot, only the reserve is left.
+        if let Some(reserve) = &mut state.reserve
+            && store.is_none()
+            && Some(reserve.snapshot.step) <= kept
+            && reserve.in_place_of(&commit).is_some()
+        {
+            reserve.carry_into(generation);
+        }
         // Members whose hosts have been on a history that is given up no longer have the state.
         let has_strayed = |crew: &Crew| {
             self.answers

@@ -1,0 +1,16 @@
+# `instep recover` made the reserve useless while a worker had the only other state
+
+**Status:** fixed.
+
+**How it showed.** In a job without a store, four of five hosts were lost. The last had saved a [reserve](no-reserve-after-a-restart-or-a-notice.md) of the newest step, and its worker had that
+step in memory. `instep recover --accept-data-loss` went on from the worker, and the host was killed before the next snapshot was saved. It came back with its disk, and a second `recover` gave up all
+406 committed steps. With the kill 8 s later, nothing was lost. That was on real processes. At 15.8 GB the gap is as long as a snapshot takes.
+
+**Cause.** Giving up the absent hosts begins a new generation, and a reserve counts only in its own. [The earlier fix](recover-passes-over-the-reserve.md) has the fence name the reserve,
+but only if steps are given up. With the newest step in memory, `recover` looks at no saved data.
+
+**Fix.** A fence carries the reserve into its generation, if it is on the fence's history and the new term keeps its step (`recovery/fence.rs`). A reserve with steps that are given up stays useless.
+
+**Test.** `the_reserve_outlasts_a_recovery_that_has_gone_on_from_the_workers_memory` in `crates/sim/tests/scripts/reserve.rs`, which fails without the fix.
+
+**Cost.** None is known. After such a kill the job waits for a second `instep recover`, which costs no step.
