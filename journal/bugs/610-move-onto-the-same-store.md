@@ -17,3 +17,6 @@ fails without the fix. Scenario 610 passes.
 **Cost.** A copy of the present store that was made by hand is refused as a target too, since its records are the same.
 
 **Review.** An independent review read the rule against another name for the store right after a loss, and against a store that was given up, and found no fault.
+
+A second review ran 16 moves on real processes, between two directories, a bucket and no store, with kills of the command, the leader and the hosts. No step was lost.
+It found that [a URL without the job's options](move-that-drops-the-options.md) was reported as done.

@@ -83,6 +83,10 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
     }
 }
 
+fn options_of(url: &str) -> Option<&str> {
+    url.split_once('?').map(|(_, options)| options)
+}
+
 fn nothing_is_lost(cx: &Context) -> String {
     let (step, deleted) = (cx.committed.step, retention::describe_accepted_loss(cx));
     format!("Nothing is lost: the job is at step {step}, and its members have the state.{deleted}")
@@ -115,6 +119,8 @@ impl Coordinator {
         let is_store_lost = cx.config.store.as_ref().is_some_and(|url| cx.store_calls.is_lost(cx.now, url));
         let mut awaited = "the leader";
         let is_ours = |url: &str| Some(store_name(url)) == cx.record.commit.store;
+        // The options may name the server, so a URL that lacks them is another place too.
+        let our_options = cx.config.store.as_deref().and_then(options_of);
         let answer = match (&decision.kind, cx.record.job, committed) {
             _ if decision.is_dry_run => None,
             (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
@@ -122,7 +128,7 @@ impl Coordinator {
             }
             (DecisionKind::Init, Some(job), Some(_)) => Some(Answer::Done(format!("created job {job}"))),
             (DecisionKind::Store(Some(url)), _, Some(_))
-                if is_ours(url) && url.contains('?') && Some(url) != cx.config.store.as_ref() && !is_store_failing =>
+                if is_ours(url) && options_of(url) != our_options && !is_store_failing =>
             {
                 Some(Answer::Refused(
                     "this URL differs from the job's only in its options, so nothing was moved. If it is another \
@@ -131,7 +137,11 @@ impl Coordinator {
                 ))
             }
             (DecisionKind::Store(url), _, Some(committed)) if url.as_deref().map(store_name) == committed.store => {
-                let flag = committed.store.as_ref().map_or("without --store".into(), |it| format!("with --store {it}"));
+                let flag = match &committed.store {
+                    Some(name) if our_options.is_some() => format!("with --store {name} and its options"),
+                    Some(name) => format!("with --store {name}"),
+                    None => "without --store".into(),
+                };
                 let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
                 let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
                 // The operator may destroy the old place as soon as the command returns.

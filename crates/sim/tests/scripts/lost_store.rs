@@ -119,6 +119,20 @@ fn a_move_to_a_store_with_records_of_the_present_generation_is_refused() {
     });
 }
 
+/// With an endpoint among the job's options, the same URL without it names another server.
+#[test]
+fn a_move_to_the_jobs_url_without_its_options_is_not_reported_as_done() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let url = job.store_id().url();
+        let (without_options, _) = url.split_once('?').unwrap();
+        let answer = job.decide(DecisionKind::Store(Some(without_options.into())), false);
+        assert!(matches!(&answer, Answer::Refused(why) if why.contains("only in its options")), "{answer:?}");
+        let answer = job.decide(DecisionKind::Store(Some(url.replace('?', "/?"))), false);
+        assert!(matches!(&answer, Answer::Done(said) if said.contains("and its options")), "{answer:?}");
+        job.settle();
+    });
+}
+
 #[test]
 fn a_store_that_the_ledger_does_not_know_is_tested_before_it_is_fenced() {
     Setup { store: true, ..Setup::default() }.play(|job| {
