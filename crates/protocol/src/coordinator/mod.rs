@@ -252,6 +252,9 @@ impl Coordinator {
             (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => {
                 Answer::Snapshot { record: committed.clone(), hosts: fleet.directory(), store: config.store.clone() }
             }
+            (Role::Leading(_), Command::Snapshot) if record.commit.snapshot.is_some() => {
+                Answer::Waiting("its first commit record, to be saved".into())
+            }
             (Role::Leading(_), Command::Snapshot) => Answer::Refused("the job has no committed state yet".into()),
             (Role::Recovering(recovery), Command::Snapshot) if let Some(record) = recovery.exportable.clone() => {
                 Answer::Snapshot { record, hosts: fleet.directory(), store: config.store.clone() }

@@ -75,3 +75,23 @@ fn a_leader_that_is_reading_the_store_refuses_no_command() {
         job.settle();
     });
 }
+
+#[test]
+fn an_export_is_never_refused_while_a_new_leader_commits_its_fence() {
+    for store in [false, true] {
+        Setup { store, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.run_until("it has claimed the office", |job| job.leader().is_some());
+            for _ in 0..10_000 {
+                match job.ask(Command::Snapshot) {
+                    Answer::Refused(why) => panic!("{why}"),
+                    Answer::Snapshot { .. } if job.status().leading => return job.settle(),
+                    _ => job.run_for(secs(1) / 1_000),
+                }
+            }
+            panic!("the export is never answered");
+        });
+    }
+}
