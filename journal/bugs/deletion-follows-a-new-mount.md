@@ -18,3 +18,5 @@ inside the deletion. The job's own records were still deleted after a restart of
 A full store was not tried. It found one gap: the second read spared only a *sound* record of another job. A variant of the test above showed that a damaged one was still deleted. The deletion now keeps
 every record that is not sound and this job's, and the test has that case too. By the code, a starting leader whose fence is refused for lack of room
 can also delete a filler of the other job's reserve, which holds no data.
+
+**A second review** read the deletion again, and made one record impossible to delete. [That kept all later ones](one-file-stops-all-deletions.md), which is fixed.

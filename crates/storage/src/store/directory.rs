@@ -155,13 +155,7 @@ impl Directory {
         self.run(move |root| {
             let dir = root.join(folder);
             fs::metadata(&dir).doing("open", &dir)?;
-            for path in names.iter().map(|name| dir.join(name)) {
-                match chunks::report(progress.as_ref(), 0).and_then(|()| fs::remove_file(&path)) {
-                    Err(error) if error.kind() == ErrorKind::NotFound => {}
-                    other => other.doing("delete", &path)?,
-                }
-            }
-            Ok(())
+            delete_each(&dir, &names, progress.as_ref(), |name| fs::remove_file(dir.join(name)))
         })
         .await
     }
@@ -179,13 +173,7 @@ impl Directory {
             fs::metadata(&dir).doing("open", &dir)?;
             mark_deletion(root)?;
             let folder = files::open(File::options().read(true), &dir).doing("open", &dir)?;
-            for name in &names {
-                match chunks::report(progress.as_ref(), 0).and_then(|()| delete_unless(&folder, name, &is_foreign)) {
-                    Err(error) if error.kind() == ErrorKind::NotFound => {}
-                    other => other.doing("delete", &dir.join(name))?,
-                }
-            }
-            Ok(())
+            delete_each(&dir, &names, progress.as_ref(), |name| delete_unless(&folder, name, &is_foreign))
         })
         .await
     }
@@ -202,6 +190,25 @@ impl Directory {
         };
         Ok(unblock(work).await?)
     }
+}
+
+/// Tries every name, and returns the first error. A file that stays is the oldest of the next deletion too, so stopping at it
+/// would keep all later ones for good.
+fn delete_each(
+    dir: &Path,
+    names: &[String],
+    progress: Option<&Progress>,
+    delete: impl Fn(&str) -> io::Result<()>,
+) -> Result<()> {
+    let mut outcome = Ok(());
+    for name in names {
+        chunks::report(progress, 0).doing("delete", &dir.join(name))?;
+        match delete(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            other => outcome = outcome.and(other.doing("delete", &dir.join(name))),
+        }
+    }
+    outcome
 }
 
 fn delete_unless(folder: &File, name: &str, must_stay: impl Fn(&[u8]) -> bool) -> io::Result<()> {

@@ -531,6 +531,30 @@ async fn a_renewed_hold_replaces_the_last_and_is_no_object() {
     }
 }
 
+/// The oldest name comes first in every deletion, so it would keep all later ones for good.
+#[tokio::test]
+async fn a_file_that_cannot_be_deleted_keeps_no_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(&format!("file://{}", dir.path().display())).unwrap();
+    assert_eq!(store.answer(Prepare).await, Done);
+    for number in [1, 2] {
+        assert_eq!(store.answer(CreateRecord { sequence: number, record: record(1, 0) }).await, Done);
+        store.put(object(number), vec![(object(number).probe_key(), "bytes".into())]).await.unwrap();
+        for folder in ["records", "data"].into_iter().filter(|_| number == 1) {
+            // Not even the superuser can unlink a directory.
+            let path = std::fs::read_dir(dir.path().join(folder)).unwrap().next().unwrap().unwrap().path();
+            std::fs::remove_file(&path).unwrap();
+            std::fs::create_dir(&path).unwrap();
+        }
+    }
+    let records = Delete { records: vec![1, 2], objects: Vec::new() };
+    let objects = Delete { records: Vec::new(), objects: vec![object(1), object(2)] };
+    for (folder, deletion) in [("records", records), ("data", objects)] {
+        assert!(matches!(store.answer(deletion).await, Failed(_)));
+        assert_eq!(std::fs::read_dir(dir.path().join(folder)).unwrap().count(), 1, "{folder}");
+    }
+}
+
 #[tokio::test]
 async fn a_deletion_spares_the_record_of_another_job_whose_share_was_mounted_meanwhile() {
     let dir = tempfile::tempdir().unwrap();
