@@ -285,7 +285,8 @@ impl Lane {
     fn write(&self, batch: &[QueuedWrite]) {
         // A host that has restarted is told to copy pieces that its disk may still have. Each time would take more room.
         let is_new = |write: &QueuedWrite, piece: &Piece| {
-            !matches!(write.id, WriteId::Copy(_)) || !self.disk.read(piece.key).is_ok_and(|it| it.is_some())
+            let is_held = || self.disk.read(piece.key).is_ok_and(|held| held.as_ref() == Some(&piece.bytes));
+            !matches!(write.id, WriteId::Copy(_)) || !is_held()
         };
         let pieces = batch.iter().flat_map(|write| write.pieces.iter().filter(|piece| is_new(write, piece)));
         let pieces: Vec<_> = pieces.map(|piece| (piece.key, &piece.bytes[..])).collect();
@@ -332,6 +333,22 @@ mod tests {
             traffic.moved()[Flow::Disk]
         });
         assert!(written[0] > 0 && written[0] == written[1], "{written:?}");
+    }
+
+    /// The host's own worker may have saved that slice wrongly, before another was asked for it.
+    #[test]
+    fn a_copy_replaces_other_bytes_under_its_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let (desk, mut events) = Desk::new();
+        let disk = Arc::new(Disk::open(dir.path()).unwrap());
+        let key = PieceKey { kind: PieceKind::Slice, ..ObjectName::default().probe_key() };
+        disk.write(&[(key, b"wrong")]).unwrap();
+        let writer = DiskWriter::new(disk.clone(), Arc::default(), desk, Traffic::default()).unwrap();
+        let id = WriteId::Copy(instep_protocol::message::CopyId { kind: key.kind, of: 1, part: 0 });
+        writer.write(id, vec![Piece { key, bytes: "right".into(), hash: None }]);
+        assert!(matches!(events.blocking_recv(), Some(Event::Written(_, Sink::Disk, Ok(())))));
+        assert_eq!(disk.read(key).unwrap().unwrap(), "right");
+        assert_eq!(Disk::open_read_only(dir.path()).unwrap().read(key).unwrap().unwrap(), "right");
     }
 
     #[test]
