@@ -11,7 +11,7 @@ went on with no regard for the room that the next snapshot needs.
 **Fix.** Reads are no longer held back. Slices get as many bytes as the log writes, so a snapshot of 15.8 GB lets at most about as much log in.
 Heartbeats say how much room each disk has. A snapshot is ordered early once the log has taken half of the room that is left for it, and steps wait
 for that snapshot before they would take its room (`retention/disk_room.rs`). They wait only for a snapshot that fits and isn't failing, and never for
-a learner. The room is that of all working disks together, so one small disk among large ones still fills and is left out. The log also
+a learner. The room is that of all working disks together, so a small disk among large ones [may still fill](large-disk-hides-small-ones.md) and be left out. The log also
 begins a new file after each trim, since its open file kept up to 16 old steps.
 
 **Test.** `tests/test_tight_disk.py`, which fails without the fix, and the unit tests in `agent/src/gate.rs` and `disk_room.rs`. Scenarios 306 and 307 pass.

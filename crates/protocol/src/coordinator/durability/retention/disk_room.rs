@@ -12,14 +12,28 @@ use crate::coordinator::fleet::Peer;
 /// Files are larger than their pieces, so the room for this many steps is kept beside what is known to be needed.
 const RESERVED_STEPS: u64 = 2;
 
+/// A small disk sets the pace of snapshots only if it has room for this many steps between two. A smaller one would ask for a
+/// snapshot in nearly every step, so it is left to fill, and the others then take its share.
+const FEWEST_STEPS: u64 = 4;
+
 /// The bytes that fitted on the disks at their last heartbeats, with all copies.
 pub fn free_bytes(cx: &Context) -> Option<u64> {
     if cx.config.store.is_some() {
         return None;
     }
-    let rooms = working_disks(cx).filter_map(|peer| peer.beat.disk_room);
-    let (disks, total) = rooms.fold((0, 0), |(disks, total): (u64, u64), room| (disks + 1, total.saturating_add(room)));
-    total.checked_div(disks.min(cx.config.copies.into()))
+    let mut rooms: Vec<u64> = working_disks(cx).filter_map(|peer| peer.beat.disk_room).collect();
+    rooms.sort_unstable_by(|one, other| other.cmp(one));
+    let copies = rooms.len().min(cx.config.copies as usize);
+    // A disk takes at most one copy of a piece, so if the largest have one of everything, the rest must hold the other copies.
+    let beside_largest = |large: usize| {
+        let total = rooms[large..].iter().copied().fold(0, u64::saturating_add);
+        total / (copies - large) as u64
+    };
+    let on_distinct_disks = (0..copies).map(beside_largest).min()?;
+    let demand = Demand::of(cx);
+    let wanted = demand.snapshot.saturating_add(demand.next_step.saturating_mul(RESERVED_STEPS + FEWEST_STEPS));
+    let logged = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| logged_after(cx, snapshot.step));
+    Some(if on_distinct_disks.saturating_add(logged) >= wanted { on_distinct_disks } else { beside_largest(0) })
 }
 
 fn working_disks(cx: &Context) -> impl Iterator<Item = &Peer> {
@@ -88,6 +102,22 @@ mod tests {
         for (copies, rooms, room, is_due) in rows {
             let cx = job(copies, rooms);
             assert_eq!((room_for_log(&cx), is_half_used(&cx)), (room, is_due), "{copies} copies on {rooms:?}");
+        }
+    }
+
+    #[test]
+    fn a_large_disk_does_not_hide_that_small_ones_are_filling() {
+        let rows: [(u32, &[u64], u64); 5] = [
+            (3, &[900, 90_000, 900], 900),
+            (3, &[90_000, 700, 90_000], 700),
+            (2, &[500, 90_000, 500], 1_000),
+            // The others can take its share.
+            (2, &[90_000, 700, 90_000], 90_350),
+            // It has room for too few steps.
+            (2, &[90_000, 600], 45_300),
+        ];
+        for (copies, rooms, free) in rows {
+            assert_eq!(free_bytes(&job(copies, rooms)), Some(free), "{copies} copies on {rooms:?}");
         }
     }
 }
