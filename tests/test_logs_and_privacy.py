@@ -87,3 +87,20 @@ def test_a_password_in_a_stores_url_is_refused_without_being_repeated(cluster, u
     cluster.env |= {"AWS_ENDPOINT": endpoint, "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}
     result = cluster.command("export", "--store", url, "--out", cluster.dir / "model")
     assert result.returncode == 1 and "a user or a password" in result.stderr and "hunter2" not in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("path", "options"),
+    [
+        # The user is `127.0.0.1`, and the password `1/hunter2`.
+        ("/hunter2@127.0.0.1:2", ""),
+        ("/?token=hunter2", ""),
+        ("", "?aws_secret_access_key=a&hunter2"),
+        ("", "?aws_secret_access_key:hunter2"),
+    ],
+)
+def test_nor_is_a_secret_that_looks_like_another_part_of_a_url(cluster, path, options):
+    keys = {"AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}
+    cluster.env |= keys | {"AWS_ENDPOINT": f"http://127.0.0.1:1{path}"}
+    result = cluster.command("export", "--store", f"s3://bucket/job{options}", "--out", cluster.dir / "model")
+    assert result.returncode == 1 and "is wrong" in result.stderr and "hunter2" not in result.stderr, result.stderr

@@ -18,5 +18,8 @@ password in the bucket's endpoint, were repeated in errors. Both are now refused
 which fails without that). Keys among a URL's options did not leak.
 
 **A second review** found that an `@` in a directory, a prefix or an option is accepted, as it should be. But a secret that begins with digits and a `/` was
-taken for a port, and was repeated in errors. A bucket has no port, so that is refused too, and the test above has the case. An endpoint at an IPv6 address with
-an `@` in its path is no longer refused. In an endpoint, such a secret still can't be told from a port and a path.
+taken for a port, and was repeated in errors. A bucket has no port, so that is refused too, and the test above has the case.
+
+**A third review** showed such a secret in an endpoint, where it can't be told from a port and a path. So an endpoint may now have no `@` at all, and one in its path must be written `%40`.
+An endpoint with `?` or `#`, which never worked, is refused too. The rest of a secret with a `&` was repeated as the name of an unknown option, so that error now gives only its number.
+`test_nor_is_a_secret_that_looks_like_another_part_of_a_url` in `tests/test_logs_and_privacy.py` fails without these. A secret in a prefix is still shown, as part of the store's name.

@@ -62,14 +62,20 @@ impl Bucket {
             .with_bucket_name(url.host_str().ok_or("the URL names no bucket")?)
             .with_http_connector(Connector::new(&signing))
             .with_retry(RETRIES);
-        for (option, value) in url.query_pairs() {
-            builder = builder.with_config(option.parse()?, value);
+        for (index, (option, value)) in url.query_pairs().enumerate() {
+            // What is no option may be the rest of a secret, so it is not repeated.
+            let unknown = |_| format!("its option number {} is unknown. Write a `&` in a value as %26", index + 1);
+            builder = builder.with_config(option.parse().map_err(unknown)?, value);
         }
         let keys = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
         let endpoints: Vec<String> = keys.iter().filter_map(|key| builder.get_config_value(key)).collect();
-        // The client repeats the endpoint in every error.
-        if endpoints.iter().any(|url| super::has_user(url)) {
-            return Err("its endpoint can't hold a user or a password".into());
+        // The client repeats the endpoint in every error. A password may look like a port and a path, so no `@` is allowed.
+        if endpoints.iter().any(|url| url.contains('@')) {
+            return Err("its endpoint can't hold a user or a password. Write an `@` in its path as %40".into());
+        }
+        // The client would also put the bucket and the object's name behind these, where the server doesn't look for them.
+        if endpoints.iter().any(|url| url.contains(['?', '#'])) {
+            return Err("its endpoint can't hold a `?` or a `#`".into());
         }
         // Whoever wrote http:// has said what they want, and needn't say it again with AWS_ALLOW_HTTP.
         if endpoints.iter().any(|url| url.starts_with("http://")) {
