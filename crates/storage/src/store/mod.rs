@@ -147,9 +147,7 @@ impl Store {
 fn has_user(url: &str) -> bool {
     let rest = url.split_once("://").map_or(url, |(_, rest)| rest);
     let (host, path) = rest.split_once(['/', '?']).unwrap_or((rest, ""));
-    let has_port = host.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-    let is_address = host.starts_with('[') || (has_port && url.starts_with("http"));
-    host.contains('@') || (host.contains(':') && !is_address && path.contains('@'))
+    host.contains('@') || (host.contains(':') && path.contains('@'))
 }
 
 fn object_path(object: &ObjectName) -> String {
@@ -165,8 +163,8 @@ async fn compute<T: Send + 'static>(len: usize, work: impl FnOnce() -> T + Send 
 mod tests {
     #[test]
     fn an_at_sign_in_a_path_or_an_option_is_no_user() {
-        let sound =
-            ["file:///home/a@b:c", "s3://bucket/a@b", "s3://bucket?k=a:b@c", "http://host:9/a@b", "http://[::1]/a@b"];
+        let sound = ["file:///home/a@b:c", "s3://bucket/a@b", "s3://bucket?k=a:b@c"];
         assert_eq!(sound.into_iter().find(|url| super::has_user(url)), None);
+        assert!(super::has_user("http://key:9/secret@host"));
     }
 }
