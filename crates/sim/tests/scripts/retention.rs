@@ -486,3 +486,17 @@ fn a_full_store_keeps_an_earlier_terms_objects_of_a_step_that_is_agreed_and_not_
         job.settle();
     });
 }
+
+/// The steps that are kept from before a snapshot count too.
+#[test]
+fn the_whole_log_of_a_job_with_large_and_slow_steps_is_twice_the_state() {
+    Setup { state_bytes: 384, compute: secs(2), steady: true, ..Setup::default() }.play(|job| {
+        for _ in 0..30 {
+            job.run_steps(1);
+            let commit = &job.ledger().commit;
+            let logged: u64 = commit.log.iter().map(|segment| segment.bytes()).sum();
+            let state = commit.snapshot.as_ref().unwrap().bytes;
+            assert!(logged <= 2 * state, "the log has {logged} bytes, and the state {state}");
+        }
+    });
+}
