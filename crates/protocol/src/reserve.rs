@@ -103,7 +103,9 @@ impl Reserve {
     /// | before that log, and leads to the snapshot of `chosen` | ends at that step |
     pub fn in_place_of(&self, chosen: &CommitRecord) -> Option<CommitRecord> {
         let Manifest { owner, step, attempt, state_hash, .. } = *self.snapshot;
-        let is_ours = (owner.job, owner.generation) == (chosen.job, chosen.id.generation) && chosen.snapshot.is_some();
+        // Steps that `chosen` lacks may have been given up in an earlier generation, and must not come back.
+        let still_counts = owner.generation == chosen.id.generation || step <= chosen.step;
+        let is_ours = owner.job == chosen.job && still_counts && chosen.snapshot.is_some();
         let is_on_history = match chosen.logged(step) {
             Some(logged) => logged.attempt == attempt,
             None if let Some(last) = chosen.snapshot.as_ref().filter(|last| last.step == step) => {

@@ -442,6 +442,27 @@ fn the_reserve_outlasts_a_recovery_that_has_gone_on_from_the_workers_memory() {
     }
 }
 
+/// That ledger has the reserve as it was before the fence, which only the host remembers.
+#[test]
+fn the_reserve_outlasts_that_recovery_in_a_ledger_from_before_it() {
+    Setup { steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(30);
+        (1..6).for_each(|host| job.lose_disk(host));
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_for(secs(25));
+        let (ledger, generation) = (job.back_up_ledger(), job.ledger().commit.id.generation);
+        job.begin_decision(DecisionKind::Recover, true);
+        job.run_until("the decision is carried out", |job| job.has_logged("decision is carried out"));
+        assert!(job.ledger().commit.id.generation > generation);
+        job.interrupt_decision();
+        job.black_out();
+        job.restore_ledger(ledger);
+        job.start_coordinator(0);
+        expect_recovery(job, 0);
+    });
+}
+
 #[test]
 fn a_spare_obeys_its_notice_although_no_step_runs_or_no_leader_answers() {
     for has_leader in [true, false] {
