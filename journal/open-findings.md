@@ -13,19 +13,19 @@ The simulator's failing seeds are listed in [sweeps.md](sweeps.md).
 
 ## Copies
 - A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
-- A lost copy is replaced only by a new snapshot from members. A job that has finished, or has no members, replaces none.
+- A job that has finished, or has no members, replaces no lost copy, as [the promises](../docs/promises.md#what-holds-right-now) say.
 - A host that is silent for a quarter of a second stops counting, so steps may be committed with fewer copies until it is heard again.
   `survives` says so, and a snapshot follows when it returns.
 - A late witness is left out for 30 s if the others survive as many lost disks. "Fewer than half of the hosts" then means half of the others.
-- The leader looks for a segment's objects by name only. A truncated one is left to the scrub's reading.
+- The leader looks for a segment's objects by name only. A truncated one is left to the scrub, whose listing has the sizes.
 - With a store, `commit` waits for one more round trip than before, for that lookup ([copies.md](copies.md)).
 
 ## Holding and deleting data
 - What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
   within the bound, and a full store drops it at once.
-- Another job's commit record can still be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records).
+- In a bucket, another job's commit record can still be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records).
 - A damaged commit record is never deleted, since it may be another job's.
-- No room is reserved on hosts' disks, nor in a bucket, whose quota can't be read. If what is needed fills them, the job waits for an operator.
+- No room is reserved for a snapshot in a bucket, whose quota can't be read. If what is needed fills it, the job waits for an operator.
   `Room` in `retention/room.rs` takes a free size from any source, so a budget can feed it.
 - A full disk drops only its own held pieces, and the leader goes on holding on the others.
 - An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that
@@ -34,8 +34,8 @@ The simulator's failing seeds are listed in [sweeps.md](sweeps.md).
   which takes room. With 600 to 800 bytes free of 15,000, a script stood still for its 60 s, where it had gone on for over 600 steps. With 1,500 free it goes on.
   The wait is safe and names its cause, but the promises don't mention these objects.
 - An export with read-only credentials and no `--join` holds nothing. It says so if it then fails.
-- `export --join` without a store holds the log as well, since disks are trimmed by step. So it fails if the job logs more than the bound (six
-  times the state) while it reads. `--dir` has no such limit, but a stopped `export --dir` keeps its snapshots' files until it is killed.
+- An `export --dir` that is paused keeps its snapshots' files until it is killed. One that is killed while it writes leaves a folder `.instep-export-*` beside its output.
+- A `store` command that is given up leaves what it has copied in the new store.
 - Commit records are deleted only after a listing, so their number is the rate of commits times the time of a listing. Those of the term before
   last stay, if the last term was too short to delete them.
 - Snapshots are no longer put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
@@ -49,9 +49,7 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - A store that deletes more slowly than the job writes grows, and nothing says so.
 - An outage of the store of more than 10 s costs the snapshot in progress, and one of more than 15 s may cost an export its hold.
 
-The [second review](review-saved-data.md#a-second-review) left these:
-- If all hosts restart, a spare is then cut off, and the members leave within 30 s, their agreed steps wait for that spare until the workers' `timeout`.
-  This was found by reading.
+The [second review](review-saved-data.md#a-second-review) left this:
 - A job on one machine may exit before the store has deleted what its last snapshot replaced: 339 MiB were left for a state of 200 MiB.
 
 ## Transfers

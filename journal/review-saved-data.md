@@ -82,3 +82,9 @@ It found no lost step and no wrong answer. It found three ways in which a new ru
 In scripts: a damaged fence with two of three hosts gone; a spare that is killed, loses power, has its notice or hangs its disk at the last step; a member or the leader
 that dies within 100 ms of the last step, with a large state, with and without a store (120 runs); and a new fleet on a store that is nearly full. On real
 processes: `instep stop` with a large state, and a second run that saves the snapshot which a `break` had not. Labels, lost fences and the limit of 512 segments were only read.
+
+## Two old findings that no longer show
+Both were tried in scripts on `be907a1`, and have left [open-findings.md](open-findings.md).
+- Seed 103053 on `195b9e5` ordered a repair again and again from members that had lost their states after an accepted loss. In 16 runs an emptied store was given up, and the
+  workers or all hosts were lost within 10 ms. The job went on from the disks, or named the missing piece and `instep recover`.
+- Agreed steps were thought to wait for a spare that is cut off after all hosts have restarted, if the members then leave. In 32 runs they ended their loops or had a notice, and no step was left waiting.
