@@ -18,5 +18,5 @@ fails without the fix. Scenario 610 passes.
 
 **Review.** An independent review read the rule against another name for the store right after a loss, and against a store that was given up, and found no fault.
 
-A second review ran 16 moves on real processes, between two directories, a bucket and no store, with kills of the command, the leader and the hosts. No step was lost.
+A second review ran 96 moves on real processes, between two directories, a bucket and no store, with kills of the command, the leader and the hosts. No step was lost.
 It found that [a URL without the job's options](move-that-drops-the-options.md) was reported as done.

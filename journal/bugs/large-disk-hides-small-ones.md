@@ -9,7 +9,7 @@ and only the large one took copies meanwhile. Three disks of 96 MB never filled.
 
 **Fix.** The room is what fits with each copy on another disk (`retention/disk_room.rs`).
 
-**Test.** `a_large_disk_does_not_hide_that_small_ones_are_filling` there, which fails without the fix.
+**Test.** `a_large_disk_does_not_hide_that_small_ones_are_filling` there, which fails without the fix. On real processes those disks no longer filled.
 
 **Cost.** Beside such a disk, snapshots come sooner and steps may wait for them, as if all disks were that small.
 

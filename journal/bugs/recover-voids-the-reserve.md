@@ -13,6 +13,6 @@ but only if steps are given up. With the newest step in memory, `recover` looks 
 A reserve of a step that the commit record has now counts in any generation, since its attempt shows the history. That covers a ledger which is restored to before the fence.
 
 **Test.** `the_reserve_outlasts_a_recovery_that_has_gone_on_from_the_workers_memory` and `the_reserve_outlasts_that_recovery_in_a_ledger_from_before_it` in `crates/sim/tests/scripts/reserve.rs`,
-each of which fails without its part. In 320 further simulated runs, three recoveries in a row were cut short by a kill of the worker, the host or the leader, by a blackout, or by a restored ledger. None lost a step.
+each of which fails without its part. In 320 further simulated runs, three recoveries in a row were cut short by a kill of the worker, the host or the leader, by a blackout, or by a restored ledger. None lost a step. Nor did the case on real processes.
 
 **Cost.** None is known. After such a kill the job waits for a second `instep recover`, which costs no step.
