@@ -53,7 +53,6 @@ def gan_that_lingers_after_its_error():
             raise
 
 
-@pytest.mark.xfail(reason="the others learn of the error only when the worker that has it leaves the job")
 def test_nor_does_a_first_worker_that_lingers_after_its_error(cluster):
     cluster.coordinator(store=cluster.store())
     cluster.host(gan_that_lingers_after_its_error)
@@ -64,6 +63,30 @@ def test_nor_does_a_first_worker_that_lingers_after_its_error(cluster):
     cluster.wait_events("lingering", timeout=120)
     cluster.operate("resize", "--min-workers", 1)
     assert (later.wait(), cluster.status()["committed"]) == (3, 3)
+
+
+def gan(until, is_mended=False):
+    generator, discriminator = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3))
+    with instep.torch.join(model, [torch.optim.SGD(half.parameters()) for half in model], batch=1) as job:
+        for step in job.steps(until):
+            generator.requires_grad_(step.number % 2 == 1)
+            discriminator.requires_grad_(step.number % 2 == 0 or not is_mended)
+            model(torch.ones(1, 3)).sum().backward()
+            step.commit()
+            log("took", step=step.number)
+
+
+def test_a_process_that_has_missed_the_first_steps_takes_no_further_wrong_one(cluster):
+    directory = cluster.dir / "job"
+    cluster.finish(cluster.host(gan, 1, {"until": 3}, dir=directory))
+    assert cluster.host(gan, 1, {"until": 6}, dir=directory).wait() == 3
+    assert [event.step for event in cluster.events("took")] == [1, 2, 3, 4]
+
+
+def test_the_wrong_steps_are_not_held_against_a_mended_program(cluster):
+    directory = cluster.dir / "job"
+    cluster.finish(cluster.host(gan, 1, {"until": 3}, dir=directory))
+    cluster.finish(cluster.host(gan, 2, {"until": 12, "is_mended": True}, dir=directory))
 
 
 def loop_that_loses_gradients(how):

@@ -1,6 +1,6 @@
 # A restart hides the error for a GAN that doesn't freeze
 
-**Status:** partly fixed. The last two sentences say what is left.
+**Status:** fixed. The steps before any check can see the mistake are [another matter](torch-loops-that-look-sound.md).
 
 **How it showed.** An independent review ran [scenario 509](509-gan-that-freezes-its-generator.md) with the default of three restarts, where the scenario has none.
 The loop got its `UsageError` in step 4. The worker was restarted, and committed three more wrong steps before each further error, twelve in all. A job
@@ -23,5 +23,12 @@ went on with `--mended`. A GAN that freezes both halves was not refused. By read
 
 It also found that a member which had joined later, and had taken too few steps to see the mistake, passed for a sound one. It committed further wrong steps, and finished with 0.
 No fault of one machine causes this error, so it now has a ledger entry of its own, after which every member gets the error. `test_nor_does_a_member_that_has_joined_later` fails without that.
-If the first worker to see the mistake stays in its `with` block until it is removed as late, the others still go on until they see it themselves, and may finish with 0 first: a second review ran that, and
-`test_nor_does_a_first_worker_that_lingers_after_its_error` is expected to fail. By reading, the same happens if its host is lost just then.
+
+**A worker that lingers, or is lost.** The host reported the error only when the worker dropped out. If that worker stayed in its `with` block, or its host was lost, the others
+took further wrong steps and could finish with 0. Now the worker drops out before the error reaches the program. And each step of a job with several optimizers submits, for each parameter,
+the smallest set of optimizers that a backward pass through it has reached. The state keeps those for 16 patterns of frozen parameters (`History` in `_passes.py`).
+So a new process refuses its first wrong step, if one that had taken every step would have refused that or an earlier one. The wrong passes are not saved, since they would be held against the mended program.
+
+`test_nor_does_a_first_worker_that_lingers_after_its_error` and `test_a_process_that_has_missed_the_first_steps_takes_no_further_wrong_one` fail without these.
+They cost 8 bytes a parameter tensor in each step. A program that catches the error finds its job closed. One whose workers each make only one of the two kinds of pass now
+needs `shared_losses=True`, as one that makes both always did. A job with more than 30 optimizers has no such history.

@@ -79,6 +79,10 @@ class UnsupportedType(UsageError, TypeError):
     """A value of a type that can't be combined or saved."""
 
 
+class WrongProgram(UsageError):
+    """Tells an adapter to drop out of the job before it passes the error on. See `wrong_program`."""
+
+
 def changed_state(message: str) -> UsageError:
     """The error for a loop that has changed the state, or for another mistake that shows only after a step.
 
@@ -91,7 +95,8 @@ def changed_state(message: str) -> UsageError:
 def wrong_program(message: str) -> UsageError:
     """Like `changed_state`, for a mistake that later members make too and have yet to see. It stops them all."""
     _native.note_wrong_program()
-    return changed_state(message)
+    _native.note_changed_state()
+    return WrongProgram(message)
 
 
 def whole_number(name: str, value: Any, least: int = 0) -> int:

@@ -77,8 +77,9 @@ class Gradients:
         parameters = training.parameters.items()
         self._all = [_Gradient(GRADIENT + name, each, index) for index, (name, each) in enumerate(parameters)]
         owners = {identity: index for index, stepped in enumerate(training.stepped) for identity in stepped}
-        self._passes = Passes([owners[id(each)] for _, each in parameters])
-        self._checks_passes = len(training.stepped) > 1 and not shared_losses
+        self._passes = Passes([owners[id(each)] for _, each in parameters], training.usage.passes)
+        self._has_several_optimizers = len(training.stepped) > 1
+        self._checks_passes = self._has_several_optimizers and not shared_losses
         self._model = training.model
         self._was_training = False
         self._late_modes: set[bool] = set()
@@ -149,7 +150,8 @@ class Gradients:
             if not gradient.sent and (parameter.requires_grad or parameter.grad is not None or recent[index]):
                 self._send(step, gradient)
             used[index] = _counts(step, parameter.grad)
-        step.submit(USED, np.vstack([used, self._freezing.to_submit(step.number, used)]), "max")
+        rows = [self._passes.to_submit(self._thawed())] if self._has_several_optimizers else []
+        step.submit(USED, np.vstack([used, self._freezing.to_submit(step.number, used), *rows]), "max")
         self._was_training = self._model.training
         self.discard()
 
@@ -173,7 +175,10 @@ class Gradients:
                     "optimizer.register_step_pre_hook(). To change each worker's own, pass local_edits=True"
                 )
         if self._checks_passes:
-            self._passes.check([gradient.parameter.requires_grad for gradient in self._all])
+            self._passes.check(self._thawed())
+
+    def _thawed(self) -> list[bool]:
+        return [gradient.parameter.requires_grad for gradient in self._all]
 
     def _check_not_cleared(self) -> None:
         """A loop that clears its gradients too early would never train. Later on, it may be dropping a bad batch."""

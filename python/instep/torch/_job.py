@@ -9,7 +9,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler
 
 from .. import _job, _step
-from .._errors import MismatchError, Refused, StateMismatch, UsageError, changed_state
+from .._errors import MismatchError, Refused, StateMismatch, UsageError, WrongProgram, changed_state
 from .._records import Membership, Receipt
 from .._replica import Stateful, Update
 from ._arithmetic import ADVICE
@@ -31,7 +31,8 @@ _TOO_LATE = (
 class Step:
     """An `instep.Step` that submits the model's gradients and buffers by itself."""
 
-    def __init__(self, step: _step.Step, training: Training, gradients: Gradients) -> None:
+    def __init__(self, job: _job.Job, step: _step.Step, training: Training, gradients: Gradients) -> None:
+        self._job = job
         self._step = step
         self._training = training
         self._gradients = gradients
@@ -97,7 +98,12 @@ class Step:
         elif not self._submitted:
             self._training.guard.check()
             self._training.buffers.check_step()
-            self._gradients.finish(self._step)
+            try:
+                self._gradients.finish(self._step)
+            except WrongProgram as error:
+                # The host reports the error when the worker drops out, and the program may take long to get there.
+                self._job.__exit__(WrongProgram, error, None)
+                raise UsageError(*error.args) from None
             self._training.buffers.submit(self._step)
             self._training.buffers.reset()
             self._submitted = True
@@ -160,7 +166,7 @@ class Job:
                 self._training.buffers.begin_step()
                 self._training.freezing.begin_step(step.number)
                 self._gradients.begin(step)
-                offered = self._offered = Step(step, self._training, self._gradients)
+                offered = self._offered = Step(self._job, step, self._training, self._gradients)
                 try:
                     yield offered
                 except GeneratorExit:

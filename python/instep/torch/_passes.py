@@ -5,19 +5,27 @@ Here all optimizers are stepped at the end of the step. A generator's loss would
 
 A generator's loss runs through the discriminator, so backward reaches the discriminator first or the generator last. A
 pass that begins in a head and ends in a trunk is different: it is meant to train the trunk, which has other losses too.
+
+The mistake shows only after several steps, so the state has a summary of them for a process that was not there.
 """
 
+import functools
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
 import torch
 
 from .._errors import UsageError, wrong_program
+from .._tensors import Array
 
 _MOST_PATTERNS = 16
 """A loop that freezes layers at random has a new pattern in every step."""
+_MOST_OPTIMIZERS = 30
+_ALL_BITS = (1 << _MOST_OPTIMIZERS + 1) - 1
+"""A set of optimizers is submitted as this number less a bit for each, so that the maximum is a smallest set."""
 _HINT = (
     "hint: every optimizer is stepped in advance(). If this is a GAN, freeze the discriminator with "
     "requires_grad_(False) while the generator's loss is computed, and take zero_grad() out of the loop. If it is "
@@ -32,9 +40,9 @@ class _Pass(NamedTuple):
     first: int
     last: int
 
-    def leaks_into(self, own: "_Pass") -> bool:
-        """Whether it runs through the optimizers of the other pass, on its way to further ones."""
-        return own.reached < self.reached and (self.first in own.reached or self.last not in own.reached)
+    def leaks_into(self, own: frozenset[int]) -> bool:
+        """Whether it runs through the optimizers that another pass has reached, on its way to further ones."""
+        return own < self.reached and (self.first in own or self.last not in own)
 
 
 @dataclass(slots=True)
@@ -47,10 +55,55 @@ class _Pattern:
     """Whether the loop has left this pattern and come back to it."""
 
 
+class _Summary(NamedTuple):
+    """What the members have submitted in the steps with one pattern."""
+
+    thawed: list[int]
+    narrowest: list[int]
+    """For each parameter, a smallest set of optimizers that a pass through it has reached, or 0. See `_ALL_BITS`."""
+    has_returned: bool
+
+
+class History:
+    """The job's narrowest passes. The wider ones are the mistake, and must not be held against a mended program."""
+
+    def __init__(self) -> None:
+        self._summaries: list[_Summary] = []
+        """The newest last."""
+
+    def record(self, rows: Array) -> None:
+        """Takes the maximum of the members' `Passes.to_submit`."""
+        if rows.any():
+            old = self._find(rows[0].tolist())
+            new = old._replace(narrowest=np.maximum(old.narrowest, rows[1]).tolist())
+            others = [each for each in self._summaries if each.thawed != new.thawed]
+            self._summaries = [*others, new][-_MOST_PATTERNS:]
+
+    def narrowest(self, thawed: list[bool]) -> list[set[int]]:
+        """For each parameter, the encoded sets that a step with these flags is to be compared with."""
+        same = self._find(list(map(int, thawed)))
+        recurring = [each for each in self._summaries if each.has_returned and same.has_returned]
+        return [set(codes) - {0} for codes in zip(*(each.narrowest for each in (same, *recurring)), strict=True)]
+
+    def _find(self, thawed: list[int]) -> _Summary:
+        for each in self._summaries:
+            if each.thawed == thawed:
+                return each._replace(has_returned=each.has_returned or each is not self._summaries[-1])
+        return _Summary(thawed, [0] * len(thawed), has_returned=False)
+
+    def state_dict(self) -> Array:
+        return np.array([[*each.thawed, *each.narrowest, each.has_returned] for each in self._summaries], np.int32)
+
+    def load_state_dict(self, state: Array) -> None:
+        half = state.shape[-1] // 2
+        self._summaries = [_Summary(row[:half], row[half:-1], bool(row[-1])) for row in state.tolist()]
+
+
 class Passes:
     """Which backward passes have reached which optimizers. Parameters and optimizers are known by their indices."""
 
-    def __init__(self, owners: Sequence[int]) -> None:
+    def __init__(self, owners: Sequence[int], history: History) -> None:
+        self._history = history
         self._owners = owners
         self._reached: dict[int, list[int]] = defaultdict(list)
         """For each pass of this step, the optimizer of each gradient, in their order."""
@@ -80,14 +133,28 @@ class Passes:
         # After a thaw, the same loss reaches more optimizers. Only flags that go back and forth are a GAN's two steps.
         recurring = [each for each in self._patterns.values() if each.has_returned and pattern.has_returned]
         passes = {number: _Pass(frozenset(order), order[0], order[-1]) for number, order in self._reached.items()}
+        narrowest = self._history.narrowest(thawed)
         for parameter, numbers in self._added.items():
-            pattern.kinds[parameter].update(passes[number] for number in numbers)
+            present = {passes[number] for number in numbers}
+            pattern.kinds[parameter].update(present)
             kinds = pattern.kinds[parameter].union(*(each.kinds[parameter] for each in recurring))
-            if others := [wide.reached - own.reached for wide in kinds for own in kinds if wide.leaks_into(own)]:
+            pairs = [(wide, own.reached) for wide in kinds for own in kinds]
+            pairs += [(wide, _decoded(code)) for wide in present for code in narrowest[parameter]]
+            if others := [wide.reached - own for wide, own in pairs if wide.leaks_into(own)]:
                 raise wrong_program(
                     f"optimizer {self._owners[parameter]} has a loss of its own, and the backward() for optimizer "
                     f"{min(others[0])} has also added to its gradients\n{_HINT}"
                 )
+
+    def to_submit(self, thawed: list[bool]) -> Array:
+        """Two rows with an entry for each parameter, as in `_Summary`. They are zeros if there has been no pass."""
+        rows = np.zeros((2, len(thawed)), np.int32)
+        if self._added and max(self._owners) < _MOST_OPTIMIZERS:
+            codes = {number: _encoded(set(order)) for number, order in self._reached.items()}
+            rows[0] = thawed
+            for parameter, numbers in self._added.items():
+                rows[1, parameter] = max(codes[number] for number in numbers)
+        return rows
 
     def _enter(self, flags: bytes) -> _Pattern:
         is_current = next(reversed(self._patterns), None) == flags
@@ -100,3 +167,12 @@ class Passes:
         if len(self._patterns) > _MOST_PATTERNS:
             del self._patterns[next(iter(self._patterns))]
         return pattern
+
+
+def _encoded(optimizers: set[int]) -> int:
+    return _ALL_BITS - sum(1 << each for each in optimizers)
+
+
+@functools.cache
+def _decoded(code: int) -> frozenset[int]:
+    return frozenset(each for each in range(_MOST_OPTIMIZERS) if not code >> each & 1)

@@ -132,7 +132,8 @@ class Training:
                 dtype = gradient_type(parameter)
                 parameter.grad = tensor_like(parameter, update[GRADIENT + name], dtype) if used else None
             self.usage.record(update.step, with_gradient)
-            self.freezing.apply(update.step, update[USED][1:])
+            self.freezing.apply(update.step, update[USED][1:3])
+            self.usage.passes.record(update[USED][3:])
             self._optimize()
             self.buffers.apply(update, is_skipped=self.skipped)
             for scheduler in self._schedulers:

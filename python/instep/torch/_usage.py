@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from .._tensors import Array
+from ._passes import History
 
 # A frozen parameter costs the traffic of its zeros for this many steps after its last gradient.
 _RECENT_STEPS = 100
@@ -17,6 +18,7 @@ _RECENT_STEPS = 100
 class Usage:
     def __init__(self, parameters: int) -> None:
         self._last_step = np.zeros(parameters, np.int64)
+        self.passes = History()
 
     def record(self, step: int, used: Array) -> None:
         self._last_step[used != 0] = step
@@ -30,7 +32,9 @@ class Usage:
         return self._last_step >= max(1, step - _RECENT_STEPS)
 
     def state_dict(self) -> dict[str, Any]:
-        return {"last_step": self._last_step}
+        passes = self.passes.state_dict()
+        return {"last_step": self._last_step} | ({"passes": passes} if passes.size else {})
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._last_step = state["last_step"]
+        self.passes.load_state_dict(state.get("passes", np.empty(0)))

@@ -8,7 +8,10 @@ from .._tensors import Array, from_torch
 GRADIENT = "torch/grad/"
 BUFFER = "torch/buffer/"
 USED = "torch/used"
-"""Three flags a parameter, in rows: some worker has a gradient for it, some has frozen it, and some has thawed it."""
+"""Three flags a parameter, in rows: some worker has a gradient for it, some has frozen it, and some has thawed it.
+
+With several optimizers, the two rows of `Passes.to_submit` follow.
+"""
 CHANGED = "torch/changed"
 """One flag a buffer: some worker's forward pass changed it."""
 
