@@ -5,6 +5,7 @@ import copy
 import gc
 import types
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -123,7 +124,6 @@ def test_a_teacher_that_is_copied_from_a_saved_average_is_not_refused():
     )
 
 
-@pytest.mark.xfail(reason="a multiple of a saved average moves as an average does, and is no copy of it")
 def test_a_saved_average_with_its_bias_corrected_is_not_refused():
     model, corrected = linear(), torch.zeros(6, 6)
     average = nn.Module()
@@ -168,14 +168,66 @@ def test_another_large_part_of_the_state_does_not_hide_an_average():
         run(model, torch.optim.AdamW(model.parameters()), lambda _: update(), extra_state={"head": nn.Linear(9, 9)})
 
 
-@pytest.mark.parametrize(
-    "steps", [24, pytest.param(12, marks=pytest.mark.xfail(reason="the job ends before the next search"))]
-)
+@pytest.mark.parametrize("steps", [24, 12])
 def test_an_average_that_is_made_in_a_later_step_is_refused(steps):
     model = linear()
     _, update = late(model)
     with pytest.raises(instep.UsageError, match="an average of weight"):
         run(model, torch.optim.AdamW(model.parameters()), lambda number: number >= 5 and update(), steps)
+
+
+@pytest.mark.parametrize("keep", [stock, replacing])
+def test_so_is_one_that_is_made_after_the_first_searches_beside_copies_that_every_step_replaces(keep):
+    model, kept = linear(), {}
+
+    def before(number):
+        kept["copy"] = copy.deepcopy(model.state_dict())
+        if number == 20:
+            _, kept["update"] = keep(model)
+        if number >= 20:
+            kept["update"]()
+
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run(model, torch.optim.AdamW(model.parameters()), before, 40)
+
+
+def vector(model):
+    average = nn.utils.parameters_to_vector(model.parameters()).detach()
+    return average.clone, lambda: average.lerp_(nn.utils.parameters_to_vector(model.parameters()).detach(), 0.01)
+
+
+def in_numpy(model):
+    average = model.weight.numpy(force=True).copy()
+    return None, lambda: np.copyto(average, 0.99 * average + 0.01 * model.weight.numpy(force=True))
+
+
+@pytest.mark.parametrize("keep", [vector, pytest.param(in_numpy, marks=pytest.mark.xfail(reason="it is no tensor"))])
+def test_so_is_one_in_another_form(keep):
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        train(keep, "after")
+
+
+def test_a_saved_vector_is_not_refused():
+    train(vector, "on_apply", is_saved=True)
+
+
+def test_freezing_the_garbage_collector_does_not_hide_an_average():
+    model = linear()
+    optimizer = torch.optim.AdamW(model.parameters())
+    _, update = stock(model)
+    gc.freeze()
+    try:
+        with pytest.raises(instep.UsageError, match="an average of weight"):
+            run(model, optimizer, lambda _: update())
+    finally:
+        gc.unfreeze()
+
+
+def test_a_saved_copy_of_the_first_weights_does_not_hide_a_slow_average():
+    model = linear()
+    _, update = stock(model)
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run(model, torch.optim.AdamW(model.parameters()), lambda _: update(), extra_state={"first": linear()})
 
 
 def train_with_a_stock_average():

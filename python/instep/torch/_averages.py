@@ -2,13 +2,14 @@
 
 Such an average is a tensor with a parameter's shape that moves part of the way towards that parameter, again and again.
 A copy moves all the way, and anything else moves in another direction. A few elements of one parameter are compared.
+Of a vector as long as all parameters together, those at that parameter's place are.
 """
 
 import gc
 import weakref
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ import torch
 from .._errors import changed_state
 from ._guard import leaves
 from ._optimizers import parameters_of
+from ._schedulers import objects_since
 from ._training import Training
 
 _PLAIN_TENSORS = torch.Tensor, torch.nn.Parameter
@@ -33,9 +35,13 @@ _COPY_ERROR = 0.1
 _MOVES_NEEDED = 2
 _MOST_SEARCHES = 4
 """Each reads the list of all the process's objects. One is needed after each step that has replaced the average."""
-_EARLY_SEARCHES = 2, 16, 128
-_SEARCH_PERIOD = 1024
+_FIRST_SEARCHES = 16
+"""A process searches after each of its first steps. That is when it makes an average whose start it has missed."""
+_SEARCH_PERIOD = 32
 """An average may be made at any step. Every worker searches after the same steps, so that their pauses coincide."""
+_EARLY_REVIEWS = 16, 128
+_REVIEW_PERIOD = 1024
+"""After these steps, what seemed to be saved is looked at again, since it may have been only nearly so."""
 
 
 class _Watched(NamedTuple):
@@ -47,6 +53,7 @@ class _Watched(NamedTuple):
     """How often it, or a tensor that it has replaced, has moved as an average does."""
     in_state: Sequence[torch.Tensor] = ()
     """Samples of the state's tensors of its shape, at its last such move."""
+    is_saved: bool = False
 
 
 class Averages:
@@ -56,9 +63,11 @@ class Averages:
         usable = {
             name: parameter
             for name, parameter in training.parameters.items()
-            if parameter.requires_grad and parameter.numel() >= _FEWEST_ELEMENTS and _is_like(parameter, parameter)
+            if parameter.requires_grad and parameter.numel() >= _FEWEST_ELEMENTS and _is_usable(parameter)
         }
         self._name = min(usable, key=lambda name: (shapes[usable[name].shape], -usable[name].dim()), default=None)
+        self._places = {} if self._name is None else _places(training, usable[self._name])
+        self._checks = 0
         self._searches = 0
         self._watched: list[_Watched] = []
         self._weights: list[torch.Tensor] = []
@@ -68,26 +77,27 @@ class Averages:
         if self._name is not None:
             self._weights = [_sample(self._training.parameters[self._name])] * 3
             if not self._searches:
-                self._watched = [_Watched(weakref.ref(each), _sample(each)) for each in self._search(self._name)]
+                found = self._search(objects_since(self._training.optimizers))
+                self._watched = [_Watched(weakref.ref(each), _sample(self._part(each))) for each in found]
 
     def check(self, step: int) -> None:
         """Called after each step. Raises `UsageError` once a tensor outside the state has moved as an average does."""
-        is_due = step in _EARLY_SEARCHES or step % _SEARCH_PERIOD == 0
-        if self._name is None or not (self._watched or is_due):
+        if self._name is None:
             return
-        parameter = self._training.parameters[self._name]
-        self._weights = [*self._weights[1:], _sample(parameter)]
+        self._checks += 1
+        self._weights = [*self._weights[1:], _sample(self._training.parameters[self._name])]
+        if step in _EARLY_REVIEWS or step % _REVIEW_PERIOD == 0:
+            self._watched = [each._replace(is_saved=False) for each in self._watched]
         alive = [(tensor, each) for each in self._watched if (tensor := each.tensor()) is not None]
         replaced = [each for each in self._watched if each.tensor() is None]
         earlier = {id(tensor): [each] for tensor, each in alive}
+        tensors = {id(tensor): tensor for tensor, _ in alive if self._has_part(tensor)}
+        is_due = self._checks <= _FIRST_SEARCHES or step % _SEARCH_PERIOD == 0
         if is_due:
             self._searches = 0
-        may_search = (is_due or replaced) and self._searches < _MOST_SEARCHES
-        tensors = self._search(self._name) if may_search else [tensor for tensor, _ in alive]
-        followed = [
-            self._follow(each, earlier.get(id(each), replaced)) for each in tensors if _is_like(each, parameter)
-        ]
-        self._watched = [each for each in followed if each is not None]
+        if (is_due or replaced) and self._searches < _MOST_SEARCHES:
+            tensors |= {id(each): each for each in self._search(gc.get_objects())}
+        self._watched = [self._follow(each, earlier.get(id(each), replaced)) for each in tensors.values()]
         if any(each.moves >= _MOVES_NEEDED for each in self._watched):
             raise changed_state(
                 f"the program keeps an average of {self._name} that is not in the state, so it would begin again on "
@@ -96,44 +106,50 @@ class Averages:
                 "That takes a new job, which may begin with this one's exported weights"
             )
 
-    def _follow(self, tensor: torch.Tensor, earlier: list[_Watched]) -> _Watched | None:
-        """`earlier` has the tensor at the last look, or those that it may have replaced. `None` means it is saved."""
-        now = _Watched(weakref.ref(tensor), _sample(tensor))
+    def _follow(self, tensor: torch.Tensor, earlier: list[_Watched]) -> _Watched:
+        """`earlier` has the tensor at the last look, or those that it may have replaced."""
+        now = _Watched(weakref.ref(tensor), _sample(self._part(tensor)))
         for old in earlier:
             if torch.equal(old.sample, now.sample):
                 return old._replace(tensor=now.tensor)
         for old in earlier:
             if _moves_towards(old.sample, now.sample, self._weights):
+                if old.is_saved:
+                    return now._replace(is_saved=True)
                 arrays = dict(self._arrays_in_state())
-                in_state = [
-                    _sample(each).to(tensor.dtype).double() for each in arrays.values() if _is_like(each, tensor)
-                ]
+                parts = [self._part(each) for each in arrays.values() if self._has_part(each)]
+                in_state = [_sample(each).to(tensor.dtype).double() for each in parts]
                 # A copy of a saved average, such as a teacher, may be one step behind it.
-                if any(torch.equal(each, now.sample) for each in (*in_state, *old.in_state)):
-                    return None
-                if self._may_be_saved_in_another_form(tensor, arrays):
-                    return None
+                is_copy = any(_has_moved_to(each, old.sample, now.sample) for each in (*in_state, *old.in_state))
+                if is_copy or self._may_be_saved_in_another_form(self._part(tensor), arrays):
+                    return now._replace(is_saved=True)
                 return now._replace(moves=old.moves + 1, in_state=in_state)
         return now
 
-    def _search(self, name: str) -> list[torch.Tensor]:
-        """The process's tensors that are like the parameter, but for the memory of the model and of optimizers."""
+    def _search(self, objects: list[Any]) -> list[torch.Tensor]:
+        """The tensors that may have an average of the parameter, but for the memory of the model and of optimizers."""
         self._searches += 1
-        found: list[object] = []
+        classes = {*_PLAIN_TENSORS, *_subclasses(torch.optim.Optimizer)}
+        found = [each for each in objects if type(each) in classes]
         trained: list[object] = list(self._training.model.parameters())
-        for each in gc.get_objects():
-            if type(each) in _PLAIN_TENSORS:
-                found.append(each)
-            elif issubclass(type(each), torch.optim.Optimizer) and vars(each).keys() >= {"param_groups", "state"}:
+        for each in found:
+            if isinstance(each, torch.optim.Optimizer) and vars(each).keys() >= {"param_groups", "state"}:
                 trained += parameters_of(each)
                 trained += [leaf for _, leaf in leaves("", list(each.state.values()))]
 
         def alike(values: list[Any]) -> list[torch.Tensor]:
-            parameter = self._training.parameters[name]
-            return [each for each in values if type(each) in _PLAIN_TENSORS and _is_like(each, parameter)]
+            return [each for each in values if type(each) in _PLAIN_TENSORS and self._has_part(each)]
 
-        excluded = {each.data_ptr() for each in alike(trained)}
-        return [each for each in alike(found) if each.data_ptr() not in excluded]
+        excluded = {self._part(each).data_ptr() for each in alike(trained)}
+        return [each for each in alike(found) if self._part(each).data_ptr() not in excluded]
+
+    def _has_part(self, tensor: torch.Tensor) -> bool:
+        return not tensor.is_nested and tensor.shape in self._places and _is_usable(tensor)
+
+    def _part(self, tensor: torch.Tensor) -> torch.Tensor:
+        """The elements that stand for the parameter."""
+        place = self._places[tensor.shape]
+        return tensor if place is None else tensor.detach()[place]
 
     def _may_be_saved_in_another_form(self, tensor: torch.Tensor, arrays: dict[str, torch.Tensor]) -> bool:
         """Whether a part of `extra_state` may have the tensor's values in another shape or type."""
@@ -156,11 +172,28 @@ class Averages:
                 yield name, torch.empty(len(leaf) if isinstance(leaf, bytes) else leaf.size, device="meta")
 
 
-def _is_like(tensor: torch.Tensor, other: torch.Tensor) -> bool:
+def _places(training: Training, parameter: torch.Tensor) -> dict[tuple[int, ...], slice | None]:
+    """The shapes that an average may have. For each vector of many parameters, where this one is in it."""
+    places: dict[tuple[int, ...], slice | None] = {}
+    everything = list(training.model.parameters())
+    for listed in everything, [each for each in everything if each.requires_grad]:
+        start = sum(each.numel() for each in takewhile(lambda each: each is not parameter, listed))
+        places[(sum(each.numel() for each in listed),)] = slice(start, start + parameter.numel())
+    return places | {parameter.shape: None}
+
+
+def _subclasses(kind: type) -> Iterator[type]:
+    yield kind
+    each: type
+    for each in type.__subclasses__(kind):
+        yield from _subclasses(each)
+
+
+def _is_usable(tensor: torch.Tensor) -> bool:
     is_dense = tensor.layout == torch.strided and not tensor.is_meta and not tensor.is_nested
     # The 8-bit types are too coarse for an average, and lack most operations.
     is_fine = tensor.is_floating_point() and tensor.itemsize > 1
-    return is_dense and is_fine and tensor.shape == other.shape and _has_memory(tensor)
+    return is_dense and is_fine and _has_memory(tensor)
 
 
 def _has_memory(tensor: torch.Tensor) -> bool:
@@ -191,9 +224,19 @@ def _moves_towards(old: torch.Tensor, new: torch.Tensor, weights: list[torch.Ten
     return any(move.norm() < way.norm() and move @ way > 0 and _sine(move, way) < limit for way in ways)
 
 
+def _has_moved_to(saved: torch.Tensor, old: torch.Tensor, new: torch.Tensor) -> bool:
+    """Whether `new` is a copy of a saved tensor, or a multiple, as a correction of the bias makes.
+
+    The measure is the move, since a slow average stays close to a saved copy of the first weights.
+    """
+    return bool(_across(new, saved).norm() <= _COPY_ERROR * _across(new - old, saved).norm())
+
+
+def _across(vector: torch.Tensor, direction: torch.Tensor) -> torch.Tensor:
+    """The part of the vector that is at a right angle to the direction."""
+    return vector - direction * (vector @ direction) / (direction @ direction) if direction.any() else vector
+
+
 def _sine(move: torch.Tensor, direction: torch.Tensor) -> float:
     """Of the angle between them."""
-    if not direction.any():
-        return 1.0
-    across = move - direction * (move @ direction) / (direction @ direction)
-    return max(float(across.norm() / move.norm()), _SMALLEST_SINE)
+    return max(float(_across(move, direction).norm() / move.norm()), _SMALLEST_SINE)

@@ -79,14 +79,14 @@ def _unsaved(
 ) -> str | None:
     held = {id(value) for holder in holders for _, value in contents("", holder)}
     # An optimizer does not know its schedulers, so only the garbage collector can list them.
-    for each in _objects_since(optimizers):
+    for each in objects_since(optimizers):
         is_ours = issubclass(type(each), LRScheduler) and getattr(each, "optimizer", None) in optimizers
         if is_ours and id(each) not in held and not _shows_in(parts, each):
             return type(each).__name__
     return None
 
 
-def _objects_since(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
+def objects_since(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
     """The process's objects. Those that `gc.freeze` hides are included if an optimizer is among them."""
     objects = gc.get_objects()
     if set(map(id, optimizers)).issubset(map(id, objects)):

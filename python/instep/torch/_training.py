@@ -66,7 +66,7 @@ class Training:
         self._names = _names_in(model)
         self._instep_owners = [model, *optimizers]
         self._instep_has_guard = True
-        self._optimizers = optimizers
+        self.optimizers = optimizers
         self._innermost = _by_name("optimizer", [layer for layer in layers if not inner_optimizers(layer)])
         self.stepped = self._read_stepped()
         """For each optimizer, the identities of its parameters."""
@@ -154,13 +154,13 @@ class Training:
         self.guard.remember()
 
     def _read_stepped(self) -> list[set[int]]:
-        return [set(map(id, parameters_of(optimizer))) for optimizer in self._optimizers]
+        return [set(map(id, parameters_of(optimizer))) for optimizer in self.optimizers]
 
     def _optimize(self) -> None:
         gradients = {parameter: parameter.grad for parameter in self.parameters.values() if parameter.grad is not None}
         scaler = self.scaler if gradients else None
         if scaler is not None:
-            for optimizer in self._optimizers:
+            for optimizer in self.optimizers:
                 scaler.unscale_(optimizer)
         self.skipped = not all(gradient.isfinite().all() for gradient in gradients.values())
         if self._clip_grad_norm is not None:
@@ -170,7 +170,7 @@ class Training:
                 for custom in self._custom:
                     stack.enter_context(custom.helpers.watching())
                 stack.enter_context(marking_clocks(each for custom in self._custom for each in custom.helpers.objects))
-                for optimizer in self._optimizers:
+                for optimizer in self.optimizers:
                     optimizer.step()
         if scaler is not None:
             scaler.update()
