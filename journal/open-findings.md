@@ -69,16 +69,11 @@ The [second review](review-saved-data.md#a-second-review) left this:
 - An `apply` that raises on a logged step counts only once two workers of one host have failed there. So with one worker and fewer than two `--restarts`, `instep recover` may still offer that step.
 
 ## PyTorch
-- Python attributes that are in no `state_dict`, such as `training` or a dropout rate, are not replicated. A loop that sets one only once has another
-  on a joiner, and nothing says so. The same goes for [some averages of the weights](bugs/average-outside-the-state.md) outside `extra_state`.
+Those that can give a wrong model in silence are among the known issues.
 - Thawing after `advance`, as some GANs do, is refused although it would be right if it happened in every step ([why](review-users-loop.md#a-second-review-of-the-adapter)).
-- A GAN that doesn't freeze and trains its halves in alternate steps is found out only in the second kind of step. If the generator goes first, one wrong step
-  is committed. It is found in its fourth step if the flags differ between those steps, and not at all if both losses reach both optimizers and nothing is cleared.
-  No check can do better: in those steps one `backward` reaches two optimizers and both are stepped, exactly as in a sound loop with Muon and AdamW.
 - Clipping in the loop is an error only from the first step in which it changes something, which may be late in a job. No wrong step is agreed.
 - Dividing gradients in the loop by a number other than that of the step's backward passes or samples, such as its tokens, needs `local_edits=True`. So does a mask.
 - An encoder that only some batches reach needs `shared_losses=True` if it has its own optimizer, since it looks like a GAN's generator. The error may come late in a job.
-- Statistics that a forward pass has moved between two steps are lost if the job restarts just there. With spectral normalisation that changes later weights slightly.
 - An optimizer that keeps a generator from which the loop also draws, other than `torch.default_generator`, gets `UsageError`.
 - An optimizer that insists on a closure although its `step` has a default for it fails in `apply`, after the step is agreed.
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.

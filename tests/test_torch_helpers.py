@@ -323,9 +323,7 @@ def test_a_job_that_is_ended_and_killed_ends_like_a_plain_loop(cluster):
     assert [event.is_right for event in cluster.events("ended")] == [True] * 3
 
 
-@pytest.mark.parametrize(
-    "rule", [*RULES, pytest.param(global_container, marks=pytest.mark.xfail(reason="it may be the loop's statistics"))]
-)
+@pytest.mark.parametrize("rule", [*RULES, global_container])
 @pytest.mark.parametrize("saved_after", [0, 1])
 def test_a_worker_that_goes_back_forgets_what_later_steps_have_changed(rule, saved_after):
     model, optimizer = build(rule)

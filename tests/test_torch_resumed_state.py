@@ -225,7 +225,7 @@ def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
         "Timed",
         "TimedInIntegers",
         "TimedWithADeadline",
-        pytest.param("TimedInAnArray", marks=pytest.mark.xfail(reason="an array can't show that it came from a clock")),
+        "TimedInAnArray",
     ],
 )
 def test_the_log_of_an_optimizer_that_keeps_durations_can_be_replayed(cluster, name):

@@ -1,6 +1,6 @@
 # 508: A hand-written optimizer was saved only in part
 
-**Status:** partly fixed. The last paragraph says what is still not saved.
+**Status:** partly fixed. What is still not saved is listed [with the fix for global containers](optimizer-state-in-globals.md).
 
 **How it showed.** After a restart, generators in a list, of NumPy, or created by the first step began again, and so did a `deque`. Lists of
 float32 tensors came back in the parameter's bfloat16, so no worker could load the snapshot.
@@ -43,10 +43,5 @@ Numbers in classes and in global variables, and tensors and generators that a cl
 that must go back to before the first write to such a tensor raises `StateMismatch`, and is right after a restart. Still refused, with a hint, is a step that first
 makes a `datetime` or a compiled function. A configuration that holds 100,000 objects of the program's classes adds seconds to every step.
 
-A third review resumed optimizers that count steps and add up durations in globals and in their class, which held. But a global counter that both a step and the loop raise, as in a function that numbers log lines,
-is now refused after step 1, although it steers nothing. Keeping it in an object whose class's name ends in `Logger` avoids that. `test_a_step_and_the_loop_may_call_one_function_that_counts_its_calls` is expected to fail.
-The fix stays, since without it a counter that does steer the steps gives a wrong model in silence.
-
-**What is left.** Containers in classes and global variables, loggers, other libraries' objects, and objects and NumPy arrays that only a closure or a trainer holds are
-not saved. The case `global_container` is expected to fail. Watching every attribute of a class was tried and undone, since it takes lazily filled caches for state.
-Nothing tells a global container from the loop's own statistics. It remains to try saving one only if the loop has never changed it, which the workers would have to agree on in each step.
+A third review resumed optimizers that count steps and add up durations in globals and in their class, which held. It found that a global counter of log lines was refused,
+and that global containers were not saved. Both have [a file of their own](optimizer-state-in-globals.md).

@@ -1,8 +1,7 @@
 # A duration in a hand-written optimizer was hashed
 
-**Status:** partly fixed. A time is still hashed if it has lost its mark: by passing through a string, an array, a tensor or a
-function such as `int`, or as an integer that a float is multiplied by. So is a number that is computed from `datetime` or an
-accelerator's events. Two members that hash it then disagree, but a lone worker notices nothing until its log can't be replayed.
+**Status:** partly fixed. A time that has lost its mark is still hashed if the step's result may depend on it and it is kept elsewhere than in an attribute of the optimizer itself,
+or if the adapter can't see in the source that it comes from a clock. Two members that hash it then disagree, but a lone worker notices nothing until its log can't be replayed.
 
 **How it showed.** An optimizer kept the duration of its last step in an attribute. A lone worker was killed, and every
 later run ended with "this worker's state has drifted from the job's 3 times".
@@ -14,12 +13,16 @@ duration.
 (`torch/_clocks.py`). Arithmetic passes the class on, with a formula for what the result would be if no time passed, such
 as "the clock plus 60". The state holds the formula. A hook gives the program's own `state_dict` plain numbers.
 
+A time loses its mark in an array, a tensor, a string or `int`, and one from `datetime` has none. `_flows.py` finds the names of those in the source. If such a time
+[steers nothing](optimizer-state-in-globals.md), the state has a one or an empty string in its place. If it may steer and is an attribute of the optimizer, the first step that stores it raises `UsageError`.
+
 **Test.** `tests/test_torch_resumed_state.py::test_the_log_of_an_optimizer_that_keeps_durations_can_be_replayed`, and
-`tests/test_torch_clocks.py`. The case `TimedInAnArray` shows what is left, and is expected to fail.
+`tests/test_torch_clocks.py`. `TimedInAnArray`, and `ReportingTimes` and the last test in `tests/test_torch_outside_state.py`, fail without the second part.
+`KeepingAStartInTheState` there shows what is left, and is expected to fail.
 
 **Cost.** After a load, a reading is the present one and a duration is a millisecond, so an optimizer's limit on its own
 time begins again. A duration that a subclass adds to its `state_dict` after PyTorch's hooks have run keeps its class, and
-`weights_only=True` refuses a checkpoint with it. PyTorch's own optimizers are not affected.
+`weights_only=True` refuses a checkpoint with it. Other numbers in one container with an unmarked time are blank after a load too. The error also comes if only a branch that is not taken reads the clock. PyTorch's own optimizers are not affected.
 
 **What was ruled out,** by reading:
 - Leaving out every float loses real state, such as a running product of decay rates.
@@ -36,5 +39,7 @@ duration in a group or in the optimizer's own `state_dict` ended the job with an
 an attribute during a step could never call it. A start in milliseconds later turned out to come back as a duration.
 
 A second review ran optimizers that write times to a file or a progress bar, or compile their step, and those held. A logger of the program's own that kept
-dates as strings stopped the job, and is now left alone ([508](508-optimizer-saved-in-part.md)). It made no attempt at times in arrays and strings. What is left to try
-there is to refuse such a step at once, by running the optimizer's first steps twice and comparing the states.
+dates as strings stopped the job, and is now left alone ([508](508-optimizer-saved-in-part.md)).
+
+**Attempts.** Running each of the first three steps twice and comparing the states refused a time in a string. It passed one in whole seconds, which both runs share, and
+[harmed sound programs](optimizer-state-in-globals.md). It was not kept. No check can be complete: a step that stores a number from a library or a file looks the same whether that is a constant or a slow clock.

@@ -11,6 +11,8 @@ the result would be if no time ever passed, and the state holds that formula in 
 | a deadline, which is a reading plus a number | the present reading plus that number |
 | a duration | close to zero |
 | a countdown, which is a number minus durations | that number |
+
+A time loses its mark in an array, a string or a function such as `int`. `_flows.py` finds those in the source instead.
 """
 
 import contextlib
@@ -19,11 +21,14 @@ import json
 import operator
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any, NamedTuple
 
+import numpy as np
+import torch
+
 from .._classes import copied
-from ._values import instance_dict
+from ._values import _KIND, instance_dict
 
 _PLACEHOLDER = "instep: a time "
 _NO_TIME = 0.001
@@ -138,7 +143,11 @@ _BY_ORIGINAL = {id(clock.original): clock for clock in _CLOCKS.values()}
 
 def has_clock(holder: object) -> bool:
     """Whether one of its attributes is a clock, as after `from time import perf_counter`."""
-    return any(id(value) in _BY_ORIGINAL for value in instance_dict(holder).copy().values())
+    return any(map(is_clock, instance_dict(holder).copy().values()))
+
+
+def is_clock(value: object) -> bool:
+    return id(value) in _BY_ORIGINAL
 
 
 def is_time(value: object) -> bool:
@@ -217,12 +226,41 @@ def without_placeholders(state: Any) -> Any:
     return _replace_leaves(state, number)
 
 
+def with_blanks(tree: Any, names: Container[str], *, is_named: bool = False) -> Any:
+    """The state with a one or an empty string for each unmarked value that is kept under one of the names."""
+    if not isinstance(tree, dict | list | tuple):
+        return _blank(tree) if is_named else tree
+
+    def replace(key: Any, item: Any) -> Any:
+        if isinstance(tree, dict) and _KIND in tree:
+            return with_blanks(item, names, is_named=is_named) if key == "items" else item
+        # The key of a helper's attribute has the helper's path first.
+        name = key[-1] if isinstance(key, tuple) and key else key
+        return with_blanks(item, names, is_named=is_named or name in names)
+
+    return _replace_items(tree, replace)
+
+
+def _blank(leaf: Any) -> Any:
+    if isinstance(leaf, torch.Tensor):
+        return torch.ones_like(leaf)
+    if isinstance(leaf, np.ndarray):
+        return np.ones_like(leaf)
+    if isinstance(leaf, str):
+        return ""
+    return type(leaf)(1) if type(leaf) in (int, float) or isinstance(leaf, np.number) else leaf
+
+
 def _replace_leaves(tree: Any, replace: Callable[[Any], Any]) -> Any:
-    """Copies only the containers in which something is replaced."""
     if not isinstance(tree, dict | list | tuple):
         return replace(tree)
+    return _replace_items(tree, lambda _, item: _replace_leaves(item, replace))
+
+
+def _replace_items(tree: Any, replace: Callable[[Any, Any], Any]) -> Any:
+    """Copies the container only if something in it is replaced."""
     items = tree.items() if isinstance(tree, dict) else enumerate(tree)
-    changes = {key: new for key, old in items if (new := _replace_leaves(old, replace)) is not old}
+    changes = {key: new for key, old in items if (new := replace(key, old)) is not old}
     if not changes:
         return tree
     duplicate = list(tree) if isinstance(tree, tuple) else copied(tree)

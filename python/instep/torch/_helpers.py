@@ -9,6 +9,7 @@ state, such as this worker's rank, or counters that the loop keeps. So not all o
 | any other | from the first step of the optimizer that changes it |
 
 All that a closure or a trainer holds counts as the second kind, and so do counters in classes and in global variables.
+So do the containers, arrays, generators and objects there that the step's code names, if they steer it (`_flows.py`).
 Loggers are left alone. A step that stores what no other worker could make, such as a new lambda, raises `UsageError`.
 """
 
@@ -33,18 +34,19 @@ from torch.utils.data import DataLoader, Dataset, Sampler
 from .._classes import copied
 from .._errors import StateMismatch, UsageError
 from .._tensors import adopt_layouts
-from ._clocks import is_time
+from ._clocks import is_clock, is_time
+from ._flows import Flows, definitions_of, is_only_reported
 from ._guard import leaves
 from ._objects import Objects, Program, attributes_of, is_logger, set_attribute
 from ._optimizers import inner_optimizers, parameters_of
+from ._reach import Reach
 from ._values import Unsavable, Values, _refilled, instance_dict, is_own_generator, load_generator, save_generator
-from ._variables import Variables, updated_globals
+from ._variables import ABSENT, Entries, Variables, updated_globals
 
 _Slot = tuple[str, str]
 """The path of a helper, and the name of one of its attributes."""
 
 _ROOT = "optimizer"
-_ABSENT = object()
 _SCALARS = int | float | str | np.generic | enum.Enum | None
 _CONTAINERS = dict, list, tuple, deque, set
 _NEVER_HELPERS = torch.optim.Optimizer, LRScheduler, GradScaler, DataLoader, Dataset, Sampler, type, torch.Tensor
@@ -52,6 +54,14 @@ _TIMES = datetime.date | datetime.timedelta | torch.Event | torch.cuda.Event
 """Each worker keeps its own, if it had one at `join`."""
 _LONGEST_WATCHED = 1000
 """A longer container in a trainer or a closure is taken for data, and is compared by its identity alone."""
+_LARGEST_WATCHED_ARRAY = 1 << 16
+_READ_BY_OTHERS = "step data grad state param_groups attributes parts helpers made modules class".split()
+"""Names that steer although the optimizer's own code may not read them, and those of the parts of the saved state."""
+_CLOCK_STEERS = (
+    "a step has computed optimizer.{name} from a clock and uses it, so no other worker would reach the same state\n"
+    "hint: keep it as the float that time.monotonic() or time.time() returns, with nothing but arithmetic done to it. "
+    "Or keep it in an object whose class's name ends in Logger"
+)
 
 
 class Helpers:
@@ -74,8 +84,27 @@ class Helpers:
         self._note_saved_elsewhere(parts)
         self._search_attributes(_ROOT)
         self._search_variables()
+        reach = Reach(self._program, [each for each in self._known.items() if not each[0].startswith("part ")])
+        settings = [key for group in optimizer.param_groups for key in group]
+        definitions = [each for function in reach.functions for each in definitions_of(function)]
+        self._flows = Flows(definitions, [*_READ_BY_OTHERS, *settings])
+        clocks = [
+            name for _, owner, names in reach.places for name in names if is_clock(instance_dict(owner).get(name))
+        ]
+        times = self._flows.times(clocks)
+        unmarked = {name for name, is_marked in times.items() if not is_marked}
+        self.reported_times = unmarked & self._flows.only_reported
+        """The names of times that have lost their mark and steer nothing. The state has a blank for each."""
+        direct = self._flows.times(clocks, is_direct=True)
+        self._steering_times = {name for name in direct.keys() & self._flows.steering if not direct[name]}
+        self._named: set[str] = set()
+        """The holders that only the step's code leads to."""
+        self._search_places(reach, set(times))
         self._at_join = {slot: self._copy(value, slot) for slot, value in self._unsaved()}
         """For a load that goes back to before an attribute's first change."""
+        self._tensors_at_join = set(
+            map(id, _tensors([self._at_join[slot] for slot in self._at_join if slot[0] in self._named]))
+        )
         self._unsaved_tensors = self._find_unsaved_tensors()
         """By identity, those that only a closure or a trainer held at `join`, each with its count of writes then."""
 
@@ -98,7 +127,7 @@ class Helpers:
         for slot in sorted(self._saved):
             value = self._get(slot)
             try:
-                attributes[slot] = [] if value is _ABSENT else [values.encode(value)]
+                attributes[slot] = [] if value is ABSENT else [values.encode(value)]
             except Unsavable:
                 raise UsageError(
                     f"a step has changed {'.'.join(slot)}, a {type(value).__name__} that no worker could restore\n"
@@ -112,7 +141,7 @@ class Helpers:
         values = self._values()
         values.remake(state["made"])
         for slot in self._saved - state["attributes"].keys():
-            first = self._copy(self._at_join.get(slot, _ABSENT), slot)
+            first = self._copy(self._at_join.get(slot, ABSENT), slot)
             if any(each._version != self._unsaved_tensors.get(id(each), each._version) for each in _tensors(first)):
                 raise StateMismatch(
                     f"the job has gone back to before a step wrote to {'.'.join(slot)}, of which there is no copy\n"
@@ -123,7 +152,7 @@ class Helpers:
             self._set(slot, first)
         for slot, saved in state["attributes"].items():
             values.find(slot[0])
-            self._set(slot, values.decode(saved[0], self._get(slot)) if saved else _ABSENT)
+            self._set(slot, values.decode(saved[0], self._get(slot)) if saved else ABSENT)
         self._saved = set(state["attributes"])
         for path, saved in state["modules"].items():
             adopt_layouts(values.find(path), saved)
@@ -135,6 +164,7 @@ class Helpers:
         # The values are held meanwhile, so that no new object can get the identity of an old one.
         held: list[object] = []
         before = {slot: self._signature(value, slot, held) for slot, value in self._unsaved()}
+        old = {slot: value for slot, value in self._unsaved() if slot[0] in self._named}
         yield
         after = {slot: self._signature(value, slot, held) for slot, value in self._unsaved()}
         plain = Values(parameters_of(self._optimizer))
@@ -144,13 +174,31 @@ class Helpers:
             # Such as the time of the last report, which each worker's step sets at another moment.
             if isinstance(self._known[slot[0]], Variables) and is_time(self._get(slot)):
                 continue
+            if slot[0] in self._named and not self._is_state(slot, old.get(slot, ABSENT)):
+                continue
+            if slot[0] == _ROOT and slot[1] in self._steering_times and _has_unmarked_time(self._get(slot)):
+                raise UsageError(_CLOCK_STEERS.format(name=slot[1]))
             # `Attributes` saves these.
             is_plain = slot[0] == _ROOT and all(
-                value is _ABSENT or _can_encode(plain, value)
-                for value in (self._get(slot), self._at_join.get(slot, _ABSENT))
+                value is ABSENT or _can_encode(plain, value)
+                for value in (self._get(slot), self._at_join.get(slot, ABSENT))
             )
             if not is_plain:
                 self._saved.add(slot)
+
+    def _is_state(self, slot: _Slot, old: object) -> bool:
+        """Whether a change to a place that the step's code names is more than the filling of a cache, or a flag."""
+        holder = self._known[slot[0]]
+        if old is ABSENT and isinstance(holder, Entries):
+            key = holder.key(slot[1])
+            is_for_parameter = any(
+                key is each or (type(key) is int and key == id(each)) for each in parameters_of(self._optimizer)
+            )
+            if not is_for_parameter and not {holder.variable, key} & self._flows.accumulated:
+                return False
+        elif not _may_be_state(old):
+            return False
+        return self._get(slot) is ABSENT or _can_encode(self._values(), self._get(slot))
 
     def _values(self) -> Objects:
         return Objects(parameters_of(self._optimizer), self._program, self._paths, self._known)
@@ -168,7 +216,8 @@ class Helpers:
                     yield (path, name), value
 
     def _get(self, slot: _Slot) -> Any:
-        return attributes_of(self._known[slot[0]]).get(slot[1], _ABSENT)
+        holder = self._known[slot[0]]
+        return holder.get(slot[1]) if isinstance(holder, Variables) else attributes_of(holder).get(slot[1], ABSENT)
 
     def _set(self, slot: _Slot, value: Any) -> None:
         holder, old = self._known[slot[0]], self._get(slot)
@@ -176,11 +225,11 @@ class Helpers:
         if is_refillable and id(old) not in self._paths and id(value) not in self._paths:
             # Another object may refer to it.
             _refilled(old, value)
-        elif value is not _ABSENT:
+        elif value is not ABSENT or isinstance(holder, Entries):
             set_attribute(holder, slot[1], value)
         elif slot[1] in instance_dict(holder):
             del vars(holder)[slot[1]]
-        elif old is not _ABSENT:
+        elif old is not ABSENT:
             object.__delattr__(holder, slot[1])
 
     def _note(self, path: str, value: object) -> None:
@@ -265,11 +314,47 @@ class Helpers:
                     classes.add(kind)
                     functions += vars(kind).values()
                     self._add_holder(
-                        f"{path}.__class__.__mro__[{number}]", Variables(kind, vars(kind)), is_outsider=True
+                        f"{path}.__class__.__mro__[{number}]", self._counters(kind, vars(kind)), is_outsider=True
                     )
         for module, names in updated_globals(functions, self._program.has_module).items():
             if module in sys.modules:
-                self._add_holder(f"module {module}", Variables(sys.modules[module], names), is_outsider=True)
+                self._add_holder(f"module {module}", self._counters(sys.modules[module], names), is_outsider=True)
+
+    def _counters(self, owner: type | types.ModuleType, names: Iterable[str]) -> Variables:
+        """The numbers among the variables, but for those that the program only reports, as a count of log lines."""
+        numbers = [name for name in names if type(vars(owner).get(name)) in (int, float)]
+        return Variables(owner, [name for name in numbers if not is_only_reported(name, self._program.files)])
+
+    def _search_places(self, reach: Reach, times: set[str]) -> None:
+        steering, ignored = self._flows.steering - times, self._flows.only_reported | times
+        # The numbers of these are watched already.
+        counters = {
+            (id(each.owner), name)
+            for each in self._holders.values()
+            if isinstance(each, Variables)
+            for name in each.read()
+        }
+        seen = set(self._paths)
+        for path, owner, names in reach.places:
+            if id(owner) in self._paths or isinstance(owner, (torch.nn.Module, *_NEVER_HELPERS[:-2])):
+                continue
+            holders: dict[str, Variables] = {}
+            variables = []
+            for name in sorted(names & steering):
+                value = instance_dict(owner).get(name)
+                if (id(owner), name) in counters or id(value) in seen or not _may_be_state(value):
+                    continue
+                if type(value) not in (int, float):
+                    seen.add(id(value))
+                if not isinstance(value, dict):
+                    variables.append(name)
+                elif len(value) <= _LONGEST_WATCHED:
+                    holders[f"{path}.{name}[]"] = Entries(owner, name, Values(parameters_of(self._optimizer)), ignored)
+            if variables:
+                holders[f"variables of {path}"] = Variables(owner, variables)
+            for name, holder in holders.items():
+                self._add_holder(name, holder, is_outsider=True)
+                self._named.add(name)
 
     def _add_holder(self, path: str, holder: object, *, is_outsider: bool) -> None:
         self._note(path, holder)
@@ -285,8 +370,13 @@ class Helpers:
             return False
         return slot[0] not in self._outsiders or len(value) <= _LONGEST_WATCHED
 
+    def _is_watched_array(self, value: object, slot: _Slot) -> bool:
+        """One that is a view may be one of a parameter."""
+        is_array = type(value) is np.ndarray and value.base is None and not value.dtype.hasobject
+        return is_array and slot[0] in self._outsiders and value.size <= _LARGEST_WATCHED_ARRAY  # type: ignore[attr-defined]
+
     def _signature(self, value: Any, slot: _Slot, held: list[object]) -> object:
-        """Something that changes whenever the value does, apart from the insides of objects and NumPy arrays."""
+        """Something that changes whenever the value does, apart from the insides of objects and most arrays."""
         if isinstance(value, _SCALARS):
             return type(value), repr(value)
         if self._is_opened(value, slot):
@@ -301,7 +391,10 @@ class Helpers:
             state = leaves("", save_generator(value))
             return [leaf.tolist() if isinstance(leaf, torch.Tensor | np.ndarray) else leaf for _, leaf in state]
         held.append(value)
-        if id(value) in self._unsaved_tensors:
+        if self._is_watched_array(value, slot):
+            return id(value), value.tobytes()
+        is_new_tensor = type(value) is torch.Tensor and id(value) not in self._tensors_at_join and _tensors(value)
+        if id(value) in self._unsaved_tensors or (is_new_tensor and slot[0] in self._named):
             return id(value), value._version
         is_watched_iterator = _is_iterator(value) and slot[0] not in self._outsiders
         return id(value), _position(value) if is_watched_iterator else None
@@ -325,7 +418,7 @@ class Helpers:
         if slot[0] in self._outsiders and is_own_generator(value):
             return load_generator(save_generator(value), None)
         if not self._is_opened(value, slot):
-            return value
+            return value.copy("K") if self._is_watched_array(value, slot) else value
         if isinstance(value, dict):
             return _refilled(copied(value), {key: self._copy(item, slot) for key, item in value.items()})
         items = [self._copy(item, slot) for item in value]
@@ -333,6 +426,22 @@ class Helpers:
             is_same = all(map(operator.is_, items, value))
             return value if is_same else getattr(value, "_make", type(value))(items)
         return _refilled(copied(value), items)
+
+
+def _may_be_state(value: object) -> bool:
+    """`None`, a string or a truth value mostly says whether this process has set something up."""
+    kind = type(value)
+    is_number = issubclass(kind, int | float | np.number) and kind is not bool
+    is_array = kind in (torch.Tensor, np.ndarray)
+    return is_number or is_array or issubclass(kind, _CONTAINERS) or is_own_generator(value)
+
+
+def _has_unmarked_time(value: object) -> bool:
+    kinds = int, float, str, np.generic, np.ndarray, torch.Tensor
+    found = [leaf for _, leaf in leaves("", list(value) if isinstance(value, deque) else value)]
+    return any(isinstance(leaf, kinds) and not isinstance(leaf, bool) for leaf in found) and not any(
+        map(is_time, found)
+    )
 
 
 def _can_encode(values: Values, value: object) -> bool:

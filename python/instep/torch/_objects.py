@@ -35,8 +35,9 @@ class Program:
         self._packages = {_package(kind.__module__) for kind in type(optimizer).__mro__} - {"torch", "builtins"}
         self.modules = set(sys.modules)
         """Those that every worker has imported by the time it loads the state."""
-        own = (module for name, module in sys.modules.copy().items() if self.has_module(name))
+        own = [module for name, module in sys.modules.copy().items() if self.has_module(name)]
         self.modules_with_clocks = [module for module in own if has_clock(module)]
+        self.files = [file for module in own if isinstance(file := instance_dict(module).get("__file__"), str)]
 
     def has_module(self, module: str) -> bool:
         """The optimizer's own package counts as part of the program."""
@@ -94,7 +95,7 @@ def _slots(kind: type) -> list[str]:
 def set_attribute(holder: object, name: str, value: object) -> None:
     """Runs none of the class's own code, which may forbid it, as that of a frozen dataclass does."""
     if isinstance(holder, Variables):
-        setattr(holder.owner, name, value)
+        holder.set(name, value)
     elif isinstance(holder, types.CellType) or name in _slots(type(holder)):  # type: ignore[arg-type]
         object.__setattr__(holder, name, value)
     else:

@@ -16,7 +16,14 @@ from .._tensors import adopt_layouts
 from ._arithmetic import Arithmetic
 from ._attributes import Attributes
 from ._buffers import Buffers
-from ._clocks import keeping_marks, marking_clocks, unmark_state_dict, with_placeholders, without_placeholders
+from ._clocks import (
+    keeping_marks,
+    marking_clocks,
+    unmark_state_dict,
+    with_blanks,
+    with_placeholders,
+    without_placeholders,
+)
 from ._freezing import Freezing
 from ._guard import Guard
 from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, save_optimizer
@@ -103,6 +110,9 @@ class Training:
         with keeping_marks():
             optimizers = {name: save_optimizer(optimizer) for name, optimizer in self._innermost.items()}
             parts = {name: part.state_dict() for name, part in self._parts.items()}
+        if times := {name for custom in self._custom for name in custom.helpers.reported_times}:
+            optimizers = {name: with_blanks(each, times) for name, each in optimizers.items()}
+            parts |= {name: with_blanks(parts[name], times) for name in _by_name("custom optimizer", self._custom)}
         state = {"model": self.buffers.model_state()} | optimizers | parts
         return with_placeholders(state) if self._custom else state
 

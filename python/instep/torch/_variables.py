@@ -1,24 +1,76 @@
-"""Counters in the attributes of a hand-written optimizer's classes, and in global variables that its code assigns.
+"""State that a hand-written optimizer keeps outside itself: in global variables, in classes, and in what those hold.
 
-Only numbers are taken. Other values there are mostly caches, flags and statistics that are each worker's own.
+Most values there are caches, flags and statistics that are each worker's own. `Helpers` says which ones it watches.
 """
 
+import ast
+import contextlib
 import dis
 import inspect
 import types
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from ._values import Unsavable, Values, instance_dict
+
+ABSENT = object()
+_LARGEST_INDEX = 1 << 32
+"""A larger key is taken for an object's `id`, which differs between processes."""
+
 
 class Variables:
-    """Some variables of a class or a module, which `Helpers` watches as it does the attributes of an object."""
+    """Some variables of a class, a module or an object, which `Helpers` watches as it does a helper's attributes."""
 
-    def __init__(self, owner: type | types.ModuleType, names: Iterable[str]) -> None:
+    def __init__(self, owner: object, names: Iterable[str]) -> None:
         self.owner = owner
-        self._names = [name for name in names if type(vars(owner).get(name)) in (int, float)]
+        self._names = list(names)
 
     def read(self) -> dict[str, Any]:
-        return {name: vars(self.owner).get(name) for name in self._names}
+        return {name: self.get(name) for name in self._names}
+
+    def get(self, name: str) -> Any:
+        return instance_dict(self.owner).get(name)
+
+    def set(self, name: str, value: object) -> None:
+        if isinstance(self.owner, type):
+            setattr(self.owner, name, value)
+        else:
+            vars(self.owner)[name] = value
+
+
+class Entries(Variables):
+    """The same for the entries of the dict in one such variable. The others may be the loop's, or have its rank."""
+
+    def __init__(self, owner: object, variable: str, values: Values, ignored: Iterable[str]) -> None:
+        super().__init__(owner, ())
+        self.variable = variable
+        self._values = values
+        self._ignored = frozenset(ignored)
+
+    def _entries(self) -> dict[Any, Any]:
+        entries = super().get(self.variable)
+        return entries if isinstance(entries, dict) else {}
+
+    def key(self, name: str) -> Any:
+        return self._values._decode_key(ast.literal_eval(name))
+
+    def read(self) -> dict[str, Any]:
+        found = {}
+        for key, value in list(self._entries().items()):
+            with contextlib.suppress(Unsavable):
+                name = self._values._encode_key(key)
+                if name not in self._ignored and not (isinstance(name, int) and name >= _LARGEST_INDEX):
+                    found[repr(name)] = value
+        return found
+
+    def get(self, name: str) -> Any:
+        return self._entries().get(self.key(name), ABSENT)
+
+    def set(self, name: str, value: object) -> None:
+        if value is ABSENT:
+            self._entries().pop(self.key(name), None)
+        else:
+            self._entries()[self.key(name)] = value
 
 
 def updated_globals(functions: Iterable[object], has_module: Callable[[str], bool]) -> dict[str, set[str]]:
@@ -36,7 +88,7 @@ def updated_globals(functions: Iterable[object], has_module: Callable[[str], boo
             continue
         seen.add(function)
         module = function.__globals__.get("__name__", "builtins")
-        for instruction in _instructions(function.__code__) if has_module(module) else ():
+        for instruction in instructions(function.__code__) if has_module(module) else ():
             if instruction.opname == "STORE_GLOBAL":
                 assigned.add((module, instruction.argval))
             elif instruction.opname == "LOAD_GLOBAL":
@@ -48,8 +100,8 @@ def updated_globals(functions: Iterable[object], has_module: Callable[[str], boo
     return found
 
 
-def _instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
+def instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
     yield from dis.get_instructions(code)
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
-            yield from _instructions(constant)
+            yield from instructions(constant)

@@ -1,0 +1,28 @@
+# An optimizer's state in global containers was not saved
+
+**Status:** partly fixed. No check can find all state, and larger containers are left out because of the cost.
+
+**How it showed.** A hand-written optimizer counted in a global dict, and a resumed job differed in silence ([508](508-optimizer-saved-in-part.md)). And a program
+whose step and loop both called a function that numbers log lines was refused.
+
+**Cause.** That a step changes a value doesn't say whether it is state, a statistic or a cache. The adapter took every such number for state, and no container.
+
+**Fix.** At `join`, `torch/_reach.py` finds the program's code that a step can reach, and `_flows.py` reads its source. A value *steers* unless it is only printed, logged, or used to compute others that don't steer.
+A container, an array, a generator or an object's number that steers, in a global variable, a class or a closure, is saved from the first step that changes it. A dict is saved entry by entry,
+so its other entries stay each worker's own. A new entry is taken for a cache's, unless its key is a parameter or it is computed from its old value. A global number that the whole program only reports is left alone.
+
+**Test.** `tests/test_torch_outside_state.py`, and the case `global_container`, fail without the fix. They include statistics and caches that the loop changes too. Hand-written Lion, Muon,
+Shampoo, SAM and Lookahead with loggers, progress bars and caches, and the Adafactor of `transformers`, were run by hand, and saved the same state as before.
+
+**Cost.** If the loop also changes such a value, that is now an error. A global workspace that a step overwrites and then reads is saved, and must be the same on every worker.
+
+**What is left.** These are not saved: another library's objects, loggers, flags, a dict's entry that is written once under another key than a parameter, containers with more than 1,000 items
+at `join`, NumPy arrays with more than 65,536, and what only code without a source reads. `InALibrarysObject` is expected to fail. A counter that both the step and the loop raise is still
+refused if any code returns it or passes it on, so `test_a_step_and_the_loop_may_call_one_function_that_counts_its_calls` is expected to fail too.
+
+**Attempts.** Watching every attribute of a class took lazily filled caches for state. A general check was then tried: in each of the first three steps, save, step, load, step again, and compare.
+It refused an optimizer that divides by a progress bar's count, but passed one that halves its rate when that count reaches 1,000. In sound programs it doubled the bar's count and the lines of a log file.
+It also needs a second copy of the state, 15.8 GB a worker. It was not kept.
+
+**Why no check can do it.** That optimizer and one that only shows the bar make the same changes, and give the same results until the count is reached. One must be refused, and the other not.
+In a job whose workers are restarted before that, it is never reached. The same holds for a counter that the loop raises too. Larger containers are mostly data, and would be walked twice in every step.

@@ -1,0 +1,16 @@
+# Three wrong PyTorch loops look like sound ones
+
+**Status:** open. No fix is possible.
+
+**How it showed.** By reading, and then in `tests/test_torch_unseen.py`, where each has a case that is expected to fail.
+
+**An attribute that is set once.** A loop sets a dropout rate, or calls `eval()` on a layer, in step 2 only. A worker that joins later has the old value, and trains another model.
+Take a second loop that sets the same value before `advance` and puts the old one back after it, and kill both just after step 2 is committed. The runtime has seen the same of both,
+but step 3 needs the new value in one and the old value in the other. Refusing the change would refuse a loop that sets the value from `step.number` in every step, since setting it again leaves no trace.
+
+**Statistics that are moved between two steps.** An evaluation in training mode moves those of BatchNorm and spectral normalisation, and that worker's next step begins with them. A restart
+just there drops them, which with spectral normalisation changes later weights slightly. A worker that was killed before its evaluation and one that was killed after it leave the same
+saved data. Such an evaluation [was once an error](../review-users-loop.md#a-second-review-of-the-adapter), which refused ordinary programs such as the DCGAN tutorial. `model.eval()` or `job.evaluation()` avoids it.
+
+**A GAN that doesn't freeze.** If it trains its halves in alternate steps, the error comes only in the second kind of step, or [in the fourth step](509-gan-that-freezes-its-generator.md), after one or two wrong ones.
+If both losses reach both optimizers and nothing is cleared, it never comes. In each of those steps one `backward` reaches two optimizers and both are stepped, exactly as in a sound loop with Muon and AdamW.

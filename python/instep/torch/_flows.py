@@ -1,0 +1,246 @@
+"""Reads source code, to tell the values that may steer an optimizer from those that it only reports.
+
+A value is known by its name: that of a variable, an attribute or a constant key. It *steers* unless all that is done
+with it is to print it, to log it, or to compute other values that don't steer. Code without a source is not read.
+"""
+
+import ast
+import functools
+import linecache
+import re
+import types
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+_CONTAINER_WRITES = "append appendleft extend insert add update setdefault pop popleft clear".split()
+_REPORT = re.compile(
+    r"(.*_)?(print|log|write|dump|flush|save|report|debug|info|warn|warning|error|scalars?|postfix|description)(_.+)?"
+)
+_MARKED_CLOCK = re.compile(r"(time|perf_counter|monotonic|process_time|thread_time)(_ns)?")
+_OTHER_CLOCKS = "now utcnow today strftime ctime asctime localtime gmtime elapsed_time".split()
+_KEEPING_MARKS = "round abs min max sum dict list tuple get".split()
+_STEERS = "the step"
+"""Stands for whatever a statement may do that is no assignment to a name."""
+
+_Definition = ast.FunctionDef | ast.Lambda | ast.Module
+
+
+class _Scope(NamedTuple):
+    """A function. Its local variables get a prefix, which keeps them apart from other names."""
+
+    name: str
+    prefix: str
+    variables: set[str]
+
+    def name_of(self, node: ast.AST) -> str | None:
+        match node:
+            case ast.Name(name):
+                return self.prefix + name if name in self.variables else name
+            case ast.Attribute(_, name) | ast.Subscript(_, ast.Constant(str(name))) | ast.Constant(str(name)):
+                return name
+        return None
+
+    def names_in(self, nodes: Iterable[ast.AST]) -> set[str]:
+        return {name for node in nodes for each in ast.walk(node) if (name := self.name_of(each))}
+
+    def is_local(self, name: str) -> bool:
+        return name.startswith(self.prefix)
+
+
+class Flows:
+    def __init__(self, definitions: Iterable[_Definition], steering: Iterable[str] = ()) -> None:
+        """`steering` has the names that code elsewhere reads."""
+        self._sources: dict[str, set[str]] = defaultdict(set, {_STEERS: set(steering)})
+        """For each name that is assigned, those that its value depends on."""
+        self._assignments: list[tuple[str, ast.expr, _Scope]] = []
+        self._arguments: list[tuple[str, ast.expr, _Scope]] = []
+        """Like assignments, what each call passes to the parameters of any function of that name."""
+        self.accumulated: set[str] = set()
+        """The names whose new value is computed from their old one."""
+        scopes = {
+            each: _Scope(getattr(each, "name", ""), f"local {number} ", _local_variables(each))
+            for number, each in enumerate(definitions)
+        }
+        self._note_arguments(scopes)
+        for each, scope in scopes.items():
+            self._read(each.body if isinstance(each.body, list) else [ast.Return(each.body)], scope)
+        self.steering, new = set[str](), {_STEERS}
+        while new:
+            self.steering |= new
+            new = {source for name in new for source in self._sources.get(name, ())} - self.steering
+        self.only_reported = self._sources.keys() - self.steering
+        """The names that are assigned, and don't steer."""
+
+    def times(self, clocks: Iterable[str], *, is_direct: bool = False) -> dict[str, bool]:
+        """The names of what is computed from a clock, and whether it keeps the mark of `_clocks.py`.
+
+        Args:
+            clocks: Other names that the program has for the clocks of the `time` module.
+            is_direct: Follows no attributes and no arguments, since those may hold more than times.
+        """
+        found: dict[str, bool] = {}
+        followed = dict.fromkeys(clocks, True)
+        functions = {scope.name for _, _, scope in self._assignments}
+        while True:
+            before = dict(found)
+            for name, value, scope in self._assignments + ([] if is_direct else self._arguments):
+                if marks := _marks(value, scope, followed):
+                    found[name] = found.get(name, True) and all(marks)
+                    if not is_direct or scope.is_local(name) or name in functions:
+                        followed[name] = found[name]
+            if found == before:
+                return found
+
+    def _note_arguments(self, scopes: dict[_Definition, _Scope]) -> None:
+        functions = defaultdict(list)
+        for each, scope in scopes.items():
+            if isinstance(each, ast.FunctionDef):
+                names = [argument.arg for argument in each.args.args if argument.arg not in ("self", "cls")]
+                functions[each.name].append((scope.prefix, names))
+        for each, scope in scopes.items():
+            for call in (node for node in ast.walk(each) if isinstance(node, ast.Call)):
+                for prefix, names in functions.get(scope.name_of(call.func) or "", ()):
+                    passed = [*zip(names, call.args, strict=False), *((it.arg, it.value) for it in call.keywords)]
+                    self._arguments += [(f"{prefix}{name}", value, scope) for name, value in passed]
+
+    def _read(self, statements: Sequence[ast.stmt], scope: _Scope) -> set[str]:
+        """Returns the names that the statements assign."""
+        return {name for each in statements for name in self._read_statement(each, scope)}
+
+    def _read_statement(self, statement: ast.stmt, scope: _Scope) -> set[str]:
+        match statement:
+            case ast.Assign(targets, value):
+                return {name for target in targets for name in self._assign(target, value, scope)}
+            case ast.AnnAssign(target, _, ast.expr() as value):
+                return self._assign(target, value, scope)
+            case ast.AugAssign(target, _, value):
+                # A local variable may be a parameter, which this changes in place.
+                if isinstance(target, ast.Name) and target.id in scope.variables:
+                    self._depend({_STEERS}, scope.names_in([target]))
+                return self._assign(target, ast.Tuple([target, value]), scope)
+            case ast.Expr(ast.Call(ast.Attribute(target, method), values, keywords)) if method in _CONTAINER_WRITES:
+                return self._assign(target, ast.Tuple([*values, *(each.value for each in keywords)]), scope)
+            case ast.Expr(ast.Call(ast.Name(name) | ast.Attribute(_, name))) if _REPORT.fullmatch(name):
+                return set()
+            case ast.If(test, body, orelse):
+                return self._depend(self._read([*body, *orelse], scope), scope.names_in([test]))
+            case ast.For(target, items, body, orelse):
+                assigned = scope.names_in([target]) | self._read([*body, *orelse], scope)
+                return self._depend(assigned, scope.names_in([items]))
+            case ast.With(items, body):
+                return self._depend(self._read(body, scope), scope.names_in(items))
+            case ast.Try(body, handlers, orelse, finalbody):
+                handling = [each for handler in handlers for each in handler.body]
+                return self._read([*body, *handling, *orelse, *finalbody], scope)
+            case ast.FunctionDef(body=body) | ast.ClassDef(body=body):
+                self._read(body, scope._replace(name=statement.name))
+                return set()
+            case ast.Global() | ast.Nonlocal() | ast.Pass() | ast.Expr(ast.Constant()):
+                return set()
+            case ast.Return(ast.expr() as value):
+                self._assignments.append((scope.name, value, scope))
+        return self._depend({_STEERS}, scope.names_in([statement]))
+
+    def _assign(self, target: ast.expr, value: ast.expr, scope: _Scope) -> set[str]:
+        if isinstance(target, ast.Tuple | ast.List):
+            if not isinstance(value, ast.Tuple) or len(value.elts) != len(target.elts):
+                return self._depend(scope.names_in([target]), scope.names_in([value]))
+            pairs = zip(target.elts, value.elts, strict=True)
+            return {name for each, item in pairs for name in self._assign(each, item, scope)}
+        path = list(_path(target))
+        names = [name for node in path if (name := scope.name_of(node))]
+        if len(names) > 1 and scope.is_local(names[-1]):
+            # Such as `self`, or the state of a parameter.
+            names.pop()
+        elif not names or (len(path) > 1 and scope.is_local(names[0])):
+            names.append(_STEERS)
+        # An element of an array loses a time's mark, as the argument of an unknown function does.
+        is_element = isinstance(target, ast.Subscript) and not scope.name_of(target)
+        self._assignments.append((names[0], ast.Call(ast.Constant(None), [value], []) if is_element else value, scope))
+        sources = scope.names_in([value])
+        self.accumulated |= sources & {names[0]}
+        indices = [each.slice for each in path if isinstance(each, ast.Subscript) and not scope.name_of(each)]
+        return self._depend(set(names), sources | scope.names_in(indices))
+
+    def _depend(self, assigned: set[str], sources: set[str]) -> set[str]:
+        for name in assigned:
+            self._sources[name] |= sources
+        return assigned
+
+
+def _marks(node: ast.AST, scope: _Scope, times: dict[str, bool]) -> set[bool]:
+    """For each time in the expression, whether it still has its mark in the result."""
+    if isinstance(node, ast.Compare | ast.Constant):
+        return set()
+    if isinstance(node, ast.Name | ast.Attribute | ast.Subscript):
+        return {times[name]} if (name := scope.name_of(node)) in times else set()
+    children = [node.body, node.orelse] if isinstance(node, ast.IfExp) else list(ast.iter_child_nodes(node))
+    loses_marks = isinstance(node, ast.JoinedStr)
+    if isinstance(node, ast.Call):
+        called = scope.name_of(node.func) or ""
+        if called in _OTHER_CLOCKS or _MARKED_CLOCK.fullmatch(called):
+            return {called not in _OTHER_CLOCKS}
+        if called == "len":
+            return set()
+        children += [node.func.value] if isinstance(node.func, ast.Attribute) else []
+        loses_marks = called not in _KEEPING_MARKS and called not in times
+    return {mark and not loses_marks for child in children for mark in _marks(child, scope, times)}
+
+
+def _path(target: ast.expr) -> Iterator[ast.expr]:
+    """For `a.b[c]`, that and `a.b` and `a`."""
+    yield target
+    if isinstance(target, ast.Attribute | ast.Subscript):
+        yield from _path(target.value)
+    elif isinstance(target, ast.Call) and isinstance(target.func, ast.Attribute):
+        # As in `statistics.setdefault(key, []).append(value)`.
+        yield from _path(target.func.value)
+
+
+def _local_variables(definition: _Definition) -> set[str]:
+    found, others = set(), set()
+    for node in () if isinstance(definition, ast.Module) else ast.walk(definition):
+        match node:
+            case ast.arg(name) | ast.Name(name, ast.Store()):
+                found.add(name)
+            case ast.Global(names) | ast.Nonlocal(names):
+                others.update(names)
+    return found - others
+
+
+def definitions_of(function: types.FunctionType) -> list[_Definition]:
+    """One line may have several lambdas."""
+    code = function.__code__
+    return _definitions(code.co_filename).get((code.co_firstlineno, code.co_name), [])
+
+
+def is_only_reported(name: str, files: Iterable[str]) -> bool:
+    """Whether one of the files assigns the name, and it steers in none."""
+    flows = [_flows_in(file) for file in files if name in "".join(linecache.getlines(file))]
+    return any(name in each.only_reported for each in flows) and not any(name in each.steering for each in flows)
+
+
+@functools.cache
+def _flows_in(file: str) -> Flows:
+    return Flows([_parsed(file)])
+
+
+@functools.cache
+def _definitions(file: str) -> dict[tuple[int, str], list[_Definition]]:
+    """A file's functions, by their first line and their name."""
+    found: dict[tuple[int, str], list[_Definition]] = defaultdict(list)
+    for node in ast.walk(_parsed(file)):
+        if isinstance(node, ast.FunctionDef):
+            first = min([node.lineno, *(each.lineno for each in node.decorator_list)])
+            found[first, node.name].append(node)
+        elif isinstance(node, ast.Lambda):
+            found[node.lineno, "<lambda>"].append(node)
+    return found
+
+
+def _parsed(file: str) -> ast.Module:
+    try:
+        return ast.parse("".join(linecache.getlines(file)))
+    except (SyntaxError, ValueError):
+        return ast.Module([], [])

@@ -1,0 +1,306 @@
+"""What steers a hand-written optimizer is saved wherever it is kept. What it only reports or caches is left alone."""
+
+import collections
+import copy
+import datetime
+import io
+import json
+import os
+import random
+import time
+import types
+from time import time as reading
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from tqdm import tqdm
+
+import instep
+import instep.torch
+from harness import await_flag, log
+
+
+def reset():
+    """Gives the global variables the values that they have in a new process."""
+    global SETTINGS, COUNTS, MOMENTA, NORMS, TOTAL, DECAY, NOISE, WARMUP, STATISTICS, LINES, MASKS, FUNCTIONS
+    global WARNED, METER, READY, lines_so_far
+    SETTINGS = {"rate": 1.0, "process": os.getpid(), "batches": 0}
+    COUNTS, MOMENTA, NORMS = collections.defaultdict(int), {}, collections.deque(maxlen=3)
+    TOTAL, DECAY, NOISE, WARMUP = torch.zeros(()), np.ones(1), random.Random(0), Warmup()
+    STATISTICS, LINES, MASKS, FUNCTIONS = collections.defaultdict(list), [], {}, {}
+    WARNED, METER, READY, lines_so_far = set(), Meter(), {"is_set_up": False}, 0
+    InItsClass.history, KeepingStatistics.norms = [], []
+
+
+class Descent(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+        self.begin()
+
+    def begin(self):
+        pass
+
+    def in_the_loop(self):
+        pass
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            parameter.sub_(0.1 * self.rate(parameter) * parameter.grad)
+
+
+class InGlobalDicts(Descent):
+    def rate(self, parameter):
+        assert SETTINGS["process"] == os.getpid()
+        SETTINGS["rate"] *= 0.9
+        SETTINGS["written"] = str(datetime.datetime.now())
+        COUNTS[parameter.dim()] += 1
+        if parameter not in MOMENTA:
+            MOMENTA[parameter] = torch.zeros_like(parameter)
+        return SETTINGS["rate"] / COUNTS[parameter.dim()] + MOMENTA[parameter].add_(parameter.grad).norm()
+
+    def in_the_loop(self):
+        SETTINGS["batches"] += 1
+
+
+class Warmup:
+    def __init__(self):
+        self.calls = 0
+
+    def next(self):
+        self.calls += 1
+        return min(1, self.calls / 20)
+
+
+class InOtherGlobals(Descent):
+    def rate(self, parameter):
+        NORMS.append(parameter.grad.norm().item())
+        DECAY[0] *= 0.9
+        return sum(NORMS) + TOTAL.add_(0.1) + DECAY[0] + NOISE.random() + WARMUP.next()
+
+
+class InItsClass(Descent):
+    def rate(self, parameter):
+        self.history.append(parameter.grad.norm().item())
+        return self.history[-1] / max(self.history) + 1 / len(self.history)
+
+
+class InAClosure(Descent):
+    def begin(self):
+        warmup, decay = Warmup(), np.ones(1)
+        self.rate = lambda _: warmup.next() + np.multiply(decay, 0.9, out=decay)[0]
+
+
+class Meter:
+    def __init__(self):
+        self.sum, self.count, self.mean = 0.0, 0, 0.0
+
+    def record(self, value):
+        self.sum += value
+        self.count += 1
+        self.mean = self.sum / self.count
+
+
+def say(message):
+    global lines_so_far
+    lines_so_far += 1
+    LINES.append(f"{lines_so_far} {os.getpid()} {message}")
+    if len(LINES) > 3:
+        with io.StringIO() as file:
+            json.dump(LINES, file)
+        LINES.clear()
+
+
+class KeepingStatistics(Descent):
+    def begin(self):
+        self.bar = tqdm(file=io.StringIO())
+
+    def rate(self, parameter):
+        norm = parameter.grad.norm().item()
+        STATISTICS["norm"].append(norm)
+        self.norms.append(norm)
+        METER.record(norm)
+        say("a step")
+        if METER.count % 2 == 0:
+            self.bar.set_postfix(mean=METER.mean, largest=max(STATISTICS["norm"]))
+        return 1
+
+    def in_the_loop(self):
+        say(self.summary())
+        METER.record(os.getpid())
+        STATISTICS.clear()
+        self.norms.clear()
+
+    def summary(self):
+        return sum(self.norms)
+
+
+def mask(size):
+    if size not in MASKS:
+        MASKS[size] = torch.ones(size, size).triu_()
+    return MASKS[size]
+
+
+class FillingCaches(Descent):
+    def rate(self, parameter):
+        if not READY["is_set_up"]:
+            FUNCTIONS[parameter.device] = FUNCTIONS["mean"] = lambda tensor: tensor.mean()
+            READY["is_set_up"] = True
+        if parameter.shape not in WARNED:
+            print("a new shape")
+            WARNED.add(parameter.shape)
+        return FUNCTIONS["mean"](mask(parameter.numel()))
+
+    def in_the_loop(self):
+        mask(3), mask(4 + len(MASKS))
+        WARNED.add(len(WARNED))
+
+
+def milliseconds():
+    return int(time.time() * 1000)
+
+
+class ReportingTimes(Descent):
+    def begin(self):
+        self.total, self.durations, self.last_report, self.decay = 0, collections.deque(maxlen=4), 0, 1.0
+        self.timer = types.SimpleNamespace(laps=np.zeros(2))
+
+    def rate(self, parameter):
+        began, moment = time.perf_counter_ns(), datetime.datetime.now()
+        self.decay *= 0.9
+        self.keep(reading())
+        self.state[parameter]["when"] = moment.isoformat()
+        self.param_groups[0]["took"] = torch.tensor(time.perf_counter_ns() - began)
+        self.durations.append((datetime.datetime.now() - moment).total_seconds())
+        self.timer.laps[0] = time.perf_counter_ns() - began
+        self.total += int(time.perf_counter_ns() - began)
+        if milliseconds() - self.last_report > 5:
+            print(self.stamp, 1 / self.total, np.mean(self.durations))
+            self.last_report = milliseconds()
+        return self.decay
+
+    def keep(self, moment):
+        self.stamp = f"at {moment}"
+
+
+SOUND = InGlobalDicts, InOtherGlobals, InItsClass, InAClosure, KeepingStatistics, FillingCaches, ReportingTimes
+
+
+class KeepingADeadlineInAnInteger(Descent):
+    def begin(self):
+        self.deadline = None
+
+    def rate(self, parameter):
+        self.deadline = self.deadline or milliseconds() + 86_400_000
+        return 1 if milliseconds() < self.deadline else 0
+
+
+class InALibrarysObject(Descent):
+    def begin(self):
+        self.bar = tqdm(file=io.StringIO())
+
+    def rate(self, parameter):
+        self.bar.update()
+        return 1 / self.bar.n
+
+
+class KeepingAStartInTheState(Descent):
+    def rate(self, parameter):
+        if "start" not in self.state[parameter]:
+            self.state[parameter]["start"] = int(time.time() * 1e6)
+        return 1 if self.state[parameter]["start"] / 1e6 > time.time() - 86_400 else 0
+
+
+def build(names):
+    reset()
+    torch.manual_seed(0)
+    model = nn.Sequential(*[nn.Linear(3, 3) for _ in names])
+    return model, [globals()[name](layer.parameters()) for name, layer in zip(names, model, strict=True)]
+
+
+def compute(model, optimizers):
+    for optimizer in optimizers:
+        optimizer.in_the_loop()
+    model(torch.ones(3)).sin().mean().backward()
+
+
+def weights(model):
+    return [each.tolist() for each in model.parameters()]
+
+
+def plain_loop(names, until):
+    model, optimizers = build(names)
+    for _ in range(until):
+        compute(model, optimizers)
+        for optimizer in optimizers:
+            optimizer.step()
+        model.zero_grad()
+    return weights(model)
+
+
+def train(names, until, killed_in=None):
+    model, optimizers = build(names)
+    # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
+    with instep.torch.join(model, optimizers, batch=1, extra_state={"ballast": nn.Linear(512, 512)}) as job:
+        for step in job.steps(until):
+            if step.number == killed_in:
+                log("waiting")
+                await_flag("never")
+            compute(model, optimizers)
+            step.commit()
+    return weights(model)
+
+
+def train_and_compare(**arguments):
+    log("ended", is_right=train(**arguments) == plain_loop(arguments["names"], arguments["until"]))
+
+
+def test_a_job_that_is_ended_and_killed_ends_like_a_plain_loop(cluster):
+    directory, names = cluster.dir / "job", [kind.__name__ for kind in SOUND]
+    cluster.finish(cluster.host(train_and_compare, 2, {"names": names, "until": 1}, dir=directory))
+    killed = cluster.host(train_and_compare, 1, {"names": names, "until": 7, "killed_in": 5}, dir=directory)
+    cluster.wait_events("waiting")
+    killed.kill()
+    cluster.finish(cluster.host(train_and_compare, 2, {"names": names, "until": 7}, dir=directory))
+    assert [event.is_right for event in cluster.events("ended")] == [True] * 4
+
+
+def resumed(name, saved_after, until):
+    """The weights and the state of a new optimizer that has loaded another's state."""
+    saved = None
+    for steps in saved_after, until - saved_after:
+        model, optimizers = build([name])
+        options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"])
+        training = instep.torch._training.Training(model, optimizers, schedulers=[], extra_state={}, **options)
+        if saved is not None:
+            training.load_state_dict(saved)
+        for _ in range(steps):
+            compute(model, optimizers)
+            training.guard.check()
+            training._optimize()
+            training.guard.remember()
+            model.zero_grad()
+        saved = copy.deepcopy(training.state_dict())
+    return weights(model), repr([saved["optimizer"], saved["custom optimizer"]])
+
+
+@pytest.mark.parametrize("saved_after", [1, 2])
+@pytest.mark.parametrize(
+    "kind",
+    [
+        *SOUND,
+        pytest.param(InALibrarysObject, marks=pytest.mark.xfail(reason="it can't be told from a progress bar")),
+        pytest.param(KeepingAStartInTheState, marks=pytest.mark.xfail(reason="it has lost its mark, and steers")),
+    ],
+)
+def test_a_worker_that_has_loaded_the_state_reaches_that_of_one_that_has_not(kind, saved_after):
+    model, state = resumed(kind.__name__, saved_after, 5)
+    assert model == plain_loop([kind.__name__], 5)
+    assert state == resumed(kind.__name__, 0, 5)[1]
+
+
+def test_a_time_without_a_mark_that_steers_the_steps_is_refused_at_once():
+    with pytest.raises(instep.UsageError, match=r"optimizer\.deadline from a clock"):
+        train(["KeepingADeadlineInAnInteger"], 1)
