@@ -25,12 +25,13 @@ from harness import await_flag, log
 def reset():
     """Gives the global variables the values that they have in a new process."""
     global SETTINGS, COUNTS, MOMENTA, NORMS, TOTAL, DECAY, NOISE, WARMUP, STATISTICS, LINES, MASKS, FUNCTIONS
-    global WARNED, METER, READY, lines_so_far
+    global WARNED, METER, READY, SUM, lines_so_far, updates
     SETTINGS = {"rate": 1.0, "process": os.getpid(), "batches": 0}
     COUNTS, MOMENTA, NORMS = collections.defaultdict(int), {}, collections.deque(maxlen=3)
     TOTAL, DECAY, NOISE, WARMUP = torch.zeros(()), np.ones(1), random.Random(0), Warmup()
     STATISTICS, LINES, MASKS, FUNCTIONS = collections.defaultdict(list), [], {}, {}
     WARNED, METER, READY, lines_so_far = set(), Meter(), {"is_set_up": False}, 0
+    SUM, updates = torch.zeros(()), 0
     InItsClass.history, KeepingStatistics.norms = [], []
 
 
@@ -93,14 +94,34 @@ class InAClosure(Descent):
         self.rate = lambda _: warmup.next() + np.multiply(decay, 0.9, out=decay)[0]
 
 
+class CountingForItsBase(torch.optim.SGD):
+    """Only PyTorch reads what it computes from its counter."""
+
+    def step(self):
+        global updates
+        updates += 1
+        for settings in self.param_groups:
+            settings["lr"] = 0.1 / updates
+        super().step()
+
+    def in_the_loop(self):
+        pass
+
+
 class Meter:
     def __init__(self):
-        self.sum, self.count, self.mean = 0.0, 0, 0.0
+        self.sum, self.count, self.mean, self.values = 0.0, 0, 0.0, []
 
     def record(self, value):
         self.sum += value
         self.count += 1
         self.mean = self.sum / self.count
+        self.values.append(value)
+
+    def median(self):
+        if not self.values:
+            return 0
+        return np.median(self.values)
 
 
 def say(message):
@@ -122,15 +143,17 @@ class KeepingStatistics(Descent):
         STATISTICS["norm"].append(norm)
         self.norms.append(norm)
         METER.record(norm)
+        SUM.mul_(0.9).add_(norm)
         say("a step")
         if METER.count % 2 == 0:
-            self.bar.set_postfix(mean=METER.mean, largest=max(STATISTICS["norm"]))
+            self.bar.set_postfix(mean=METER.mean, median=METER.median(), largest=max(STATISTICS["norm"]))
         return 1
 
     def in_the_loop(self):
         say(self.summary())
         METER.record(os.getpid())
         STATISTICS.clear()
+        SUM.zero_()
         self.norms.clear()
 
     def summary(self):
@@ -185,7 +208,16 @@ class ReportingTimes(Descent):
         self.stamp = f"at {moment}"
 
 
-SOUND = InGlobalDicts, InOtherGlobals, InItsClass, InAClosure, KeepingStatistics, FillingCaches, ReportingTimes
+SOUND = (
+    CountingForItsBase,
+    InGlobalDicts,
+    InOtherGlobals,
+    InItsClass,
+    InAClosure,
+    KeepingStatistics,
+    FillingCaches,
+    ReportingTimes,
+)
 
 
 class KeepingADeadlineInAnInteger(Descent):

@@ -22,6 +22,7 @@ _OTHER_CLOCKS = "now utcnow today strftime ctime asctime localtime gmtime elapse
 _KEEPING_MARKS = "round abs min max sum dict list tuple get".split()
 _STEERS = "the step"
 """Stands for whatever a statement may do that is no assignment to a name."""
+_RETURNS = "whether it returns"
 
 _Definition = ast.FunctionDef | ast.Lambda | ast.Module
 
@@ -56,15 +57,22 @@ class Flows:
         self._assignments: list[tuple[str, ast.expr, _Scope]] = []
         self._arguments: list[tuple[str, ast.expr, _Scope]] = []
         """Like assignments, what each call passes to the parameters of any function of that name."""
+        self._functions: set[str] = set()
+        """The names of those that return something. The name stands for the result."""
         self.accumulated: set[str] = set()
         """The names whose new value is computed from their old one."""
         scopes = {
-            each: _Scope(getattr(each, "name", ""), f"local {number} ", _local_variables(each))
+            each: _Scope(getattr(each, "name", "<lambda>"), f"local {number} ", _local_variables(each))
             for number, each in enumerate(definitions)
         }
         self._note_arguments(scopes)
+        named = {name for each, scope in scopes.items() for name in scope.names_in([each])}
         for each, scope in scopes.items():
-            self._read(each.body if isinstance(each.body, list) else [ast.Return(each.body)], scope)
+            assigned = self._read(each.body if isinstance(each.body, list) else [ast.Return(each.body)], scope)
+            self._depend(assigned, {scope.prefix + _RETURNS})
+            if scope.name not in named or scope.name.startswith("__"):
+                # It is called under another name.
+                self._depend({_STEERS}, {scope.name})
         self.steering, new = set[str](), {_STEERS}
         while new:
             self.steering |= new
@@ -81,13 +89,12 @@ class Flows:
         """
         found: dict[str, bool] = {}
         followed = dict.fromkeys(clocks, True)
-        functions = {scope.name for _, _, scope in self._assignments}
         while True:
             before = dict(found)
             for name, value, scope in self._assignments + ([] if is_direct else self._arguments):
                 if marks := _marks(value, scope, followed):
                     found[name] = found.get(name, True) and all(marks)
-                    if not is_direct or scope.is_local(name) or name in functions:
+                    if not is_direct or scope.is_local(name) or name in self._functions:
                         followed[name] = found[name]
             if found == before:
                 return found
@@ -134,12 +141,23 @@ class Flows:
                 handling = [each for handler in handlers for each in handler.body]
                 return self._read([*body, *handling, *orelse, *finalbody], scope)
             case ast.FunctionDef(body=body) | ast.ClassDef(body=body):
-                self._read(body, scope._replace(name=statement.name))
+                inner = scope._replace(name=statement.name)
+                self._read(body, inner)
+                # It may be passed on, or called from another file.
+                self._depend({_STEERS}, {inner.name, inner.prefix + _RETURNS})
                 return set()
             case ast.Global() | ast.Nonlocal() | ast.Pass() | ast.Expr(ast.Constant()):
                 return set()
-            case ast.Return(ast.expr() as value):
-                self._assignments.append((scope.name, value, scope))
+            case ast.Return(value):
+                result = value or ast.Constant(None)
+                self._functions.add(scope.name)
+                self._assignments.append((scope.name, result, scope))
+                return self._depend({scope.name}, scope.names_in([result])) | {scope.prefix + _RETURNS}
+            case ast.Expr(ast.Call(ast.Attribute(target, method)) as call) if method.endswith("_"):
+                # To write to a tensor in place is not to read it.
+                written = {it for node in _path(target) if (it := scope.name_of(node)) and not scope.is_local(it)}
+                self._depend(written, set())
+                return self._depend({_STEERS}, scope.names_in([call]) - written)
         return self._depend({_STEERS}, scope.names_in([statement]))
 
     def _assign(self, target: ast.expr, value: ast.expr, scope: _Scope) -> set[str]:
@@ -217,13 +235,28 @@ def definitions_of(function: types.FunctionType) -> list[_Definition]:
 
 def is_only_reported(name: str, files: Iterable[str]) -> bool:
     """Whether one of the files assigns the name, and it steers in none."""
-    flows = [_flows_in(file) for file in files if name in "".join(linecache.getlines(file))]
-    return any(name in each.only_reported for each in flows) and not any(name in each.steering for each in flows)
+    is_assigned = False
+    for file in files:
+        if re.search(rf"\b{re.escape(name)}\b", "".join(linecache.getlines(file))):
+            flows = _flows_in(file, name)
+            if name in flows.steering:
+                return False
+            is_assigned |= name in flows.only_reported
+    return is_assigned
 
 
-@functools.cache
-def _flows_in(file: str) -> Flows:
-    return Flows([_parsed(file)])
+def _flows_in(file: str, name: str) -> Flows:
+    """Code elsewhere may read whatever the file assigns, but for local variables, lists of lines, and `name`."""
+    module, read_elsewhere, collected = _parsed(file), set[str](), set[str]()
+    scope = _Scope("", "", set())
+    for node in ast.walk(module):
+        if isinstance(node, ast.Global):
+            read_elsewhere.update(node.names)
+        elif isinstance(node, ast.Attribute | ast.Subscript) and isinstance(node.ctx, ast.Store):
+            read_elsewhere |= scope.names_in([node])
+        elif isinstance(node, ast.Attribute) and node.attr == "append":
+            collected |= scope.names_in([node.value])
+    return Flows([module], read_elsewhere - collected - {name})
 
 
 @functools.cache
@@ -239,6 +272,7 @@ def _definitions(file: str) -> dict[tuple[int, str], list[_Definition]]:
     return found
 
 
+@functools.cache
 def _parsed(file: str) -> ast.Module:
     try:
         return ast.parse("".join(linecache.getlines(file)))

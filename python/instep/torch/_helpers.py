@@ -163,8 +163,8 @@ class Helpers:
         """Makes whatever changes in the block part of the state."""
         # The values are held meanwhile, so that no new object can get the identity of an old one.
         held: list[object] = []
-        before = {slot: self._signature(value, slot, held) for slot, value in self._unsaved()}
-        old = {slot: value for slot, value in self._unsaved() if slot[0] in self._named}
+        old = dict(self._unsaved())
+        before = {slot: self._signature(value, slot, held) for slot, value in old.items()}
         yield
         after = {slot: self._signature(value, slot, held) for slot, value in self._unsaved()}
         plain = Values(parameters_of(self._optimizer))
