@@ -32,5 +32,8 @@ Under `advance` the third host was removed 6 ms after its admission, as unable t
 the host's count of failures was left over from its own cut. A host now counts as failing only while something that it failed to fetch is still missing (`Supply::is_failing`).
 `nor_does_it_if_the_third_host_has_yet_to_fetch_the_last_steps` fails without that.
 
+With further timings, a healthy host that was removed first stayed out for a minute after the faulty one had gone. It was kept out for its link to the third host, which had failed in that host's own cut.
+Links that failed before a veteran's last step no longer keep it out. `a_healthy_host_is_not_kept_out_for_a_link_that_failed_before_its_last_step` fails without that.
+
 A second review cut three to five hosts off in turn in 36 scripts, with a store or none, `commit` or `advance`, and a restart of the leader or of the removed host. No step was wrong or lost, and every job
 went on once the cut had ended.

@@ -61,8 +61,9 @@ pub struct BrokenLinks {
     recent: Vec<FailedAttempt>,
     /// The links that count against their ends.
     remembered: BTreeMap<Link, Failure>,
-    /// The hosts that were removed for a link, and have not been members since.
-    kept_out: BTreeSet<HostId>,
+    /// The hosts that were removed for a link, and have not been members since. Each has the step that it took last, if it
+    /// was a veteran. Its links that failed before that step don't keep it out, since the other end was at fault then.
+    kept_out: BTreeMap<HostId, Option<Step>>,
     /// The last step that was agreed when a host which had taken part in it was removed for a link.
     veteran_removed_after: Option<Step>,
 }
@@ -95,17 +96,19 @@ impl BrokenLinks {
                 cx.record.agreed > failure.agreed && link.ends().iter().all(|it| veterans.contains(it));
             cx.since(failure.last) < MEMORY && link.ends().iter().all(|host| cx.fleet.get(*host).is_some())
         });
-        for host in std::mem::take(&mut self.kept_out).difference(&members).copied() {
-            if self.unreached_by(host).any(|other| members.contains(&other)) {
-                self.kept_out.insert(host);
-            } else {
+        self.kept_out.retain(|host, _| !members.contains(host));
+        for host in Vec::from_iter(self.kept_out.keys().copied()) {
+            if !self.unreached_by(host).any(|other| members.contains(&other)) {
+                self.kept_out.remove(&host);
                 liveness.let_in(host);
             }
         }
     }
 
     fn unreached_by(&self, host: HostId) -> impl Iterator<Item = HostId> {
-        self.unmended().filter_map(move |link| link.other_end(host))
+        let last_step = self.kept_out.get(&host).copied().flatten();
+        let counts = move |failure: &Failure| !failure.is_mended && Some(failure.agreed) >= last_step;
+        self.remembered.iter().filter(move |(_, it)| counts(it)).filter_map(move |(link, _)| link.other_end(host))
     }
 
     fn unmended(&self) -> impl Iterator<Item = &Link> {
@@ -115,7 +118,7 @@ impl BrokenLinks {
     /// The members for which this host is kept out. There are none once it only waits for room.
     pub fn obstacles(&self, cx: &Context, liveness: &Liveness, host: HostId) -> Vec<HostId> {
         let is_ready = || cx.fleet.get(host).is_some_and(|peer| peer.applied.is_some());
-        if !self.kept_out.contains(&host) || (is_ready() && !liveness.is_barred(cx.now, liveness::whole(host))) {
+        if !self.kept_out.contains_key(&host) || (is_ready() && !liveness.is_barred(cx.now, liveness::whole(host))) {
             return Vec::new();
         }
         self.unreached_by(host).filter(|other| cx.record.membership.crew(*other).is_some()).collect()
@@ -165,7 +168,7 @@ impl BrokenLinks {
                 cx.send(out, ToHost::MustReach(peer.host.clone()));
                 // A probe passes if only the other direction fails, or only large packets are lost.
                 liveness.keep_out(cx.now, liveness::whole(out));
-                self.kept_out.insert(out);
+                self.kept_out.insert(out, (!is_new(&out)).then_some(cx.record.agreed));
                 if !is_new(&out) {
                     self.veteran_removed_after = Some(cx.record.agreed);
                 }

@@ -129,6 +129,21 @@ fn among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_health
     }
 }
 
+/// Only the faulty host's last link is left to judge by, so a healthy one goes first. The timing decides whether it does.
+#[test]
+fn a_healthy_host_is_not_kept_out_for_a_link_that_failed_before_its_last_step() {
+    Setup { hosts: 3, store: true, timings: 16, ..Setup::default() }.play(|job| {
+        for faulty in [1, 2, 0] {
+            let healthy: Vec<_> = (0..3).filter(|host| *host != faulty).collect();
+            let cut = job.cut(&nodes(&[faulty]), &nodes(&healthy));
+            job.run_for(secs(5));
+            job.expect_within(secs(5), "the healthy hosts are the members", |job| member_hosts(job) == names(&healthy));
+            job.end(cut);
+            job.run_until("it has rejoined", |job| job.ledger().membership.len() == 3);
+        }
+    });
+}
+
 /// Cuts each of three hosts off in turn, as soon as the last is a member again, in a job without a store.
 fn cut_off_in_turn(finish: Finish) {
     for order in [[0, 1, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0], [0, 2, 1], [1, 0, 2]] {
