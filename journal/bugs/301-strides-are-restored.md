@@ -25,3 +25,5 @@ such arrays has changed.
 and the program's own was left behind, which gave wrong weights. A load now assigns to `data` too. The tests are the
 case `strides_through_data`, and `Retracting` and `test_a_module_gets_the_strides_that_apply_gave_its_weights` in
 `tests/test_torch_resumed_state.py`, which fail without that.
+
+A later review resumed states with diagonals, the real and imaginary parts of a complex array, and slices of temporaries, which held. It found bugs with [read-only arrays](read-only-array-is-replaced.md) and with [padding](padding-in-an-array.md).

@@ -29,3 +29,5 @@ fails without that.
 
 A second review ended, killed and resumed jobs whose `apply` unties, ties and swaps entries by turns, as arrays, as tensors and in an
 object. Each ended like a plain loop.
+
+A third review tried the same with dicts in place of arrays, and found [another bug](shared-dicts-and-lists.md). Swapped dicts, and objects whose `state_dict` copies or hands out its arrays, held.

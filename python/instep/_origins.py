@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from ._tensors import Layout, is_torch
+from ._tensors import Layout, is_torch, locked_owner
 
 Path = tuple[str, ...]
 """The keys and indices that lead to an entry."""
@@ -22,7 +22,8 @@ Path = tuple[str, ...]
 class Origins:
     def __init__(self, state: Any, *, follows_apply: bool) -> None:
         self._at_join = {path: Layout.of(array) for path, array in _arrays(state, ())}
-        is_followed = follows_apply and isinstance(state, dict) and len(self._at_join) > 1
+        is_any_locked = any(locked_owner(array) is not None for _, array in _arrays(state, ()))
+        is_followed = follows_apply and isinstance(state, dict) and (len(self._at_join) > 1 or is_any_locked)
         self._set_kept(set(self._at_join) if is_followed else set())
 
     def _set_kept(self, paths: set[Path]) -> None:
@@ -39,6 +40,12 @@ class Origins:
         # A worker that goes back to an earlier state may have replaced an entry that the state has kept.
         is_where_it_began = _is_array(old) and Layout.of(old) == self._at_join.get(path)
         return 2 * (path in self._kept) + is_where_it_began
+
+    def is_kept(self, path: Path) -> bool:
+        return path in self._kept
+
+    def has_kept_inside(self, container: Path) -> bool:
+        return any(path[: len(container)] == container for path in self._kept)
 
     @contextlib.contextmanager
     def watching(self, current: Callable[[], Any]) -> Iterator[None]:

@@ -11,6 +11,7 @@ from ._errors import StateMismatch, UnsupportedType, changed_state
 from ._origins import Origins
 from ._samples import summary
 from ._tensors import Array, Layout, adopt_layouts, is_torch_module
+from ._ties import Ties
 
 
 class Stateful(Protocol):
@@ -35,7 +36,8 @@ class Replica:
 
     new_update = Update
     _origins: Origins
-    """Known once the state has been read, which `join` does first."""
+    _ties: Ties
+    """Both are known once the state has been read, which `join` does first."""
 
     def __init__(self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object]) -> None:
         if not isinstance(state, dict) and not (hasattr(state, "state_dict") and hasattr(state, "load_state_dict")):
@@ -68,8 +70,15 @@ class Replica:
         if not self._classes.has_joined:
             self._classes.has_joined = True
             # An adapter copies what it is given into the program's own tensors, whichever memory that is in.
-            self._origins = Origins(state, follows_apply=not hasattr(self._state, "_instep_owners"))
+            is_adapter = hasattr(self._state, "_instep_owners")
+            self._origins = Origins(state, follows_apply=not is_adapter)
+            follows_join = isinstance(state, dict) and not is_adapter
+            self._ties = Ties(state, follows_join=follows_join, follows_changes=isinstance(self._state, dict))
         return self._origins.kept_json
+
+    def ties_json(self) -> str:
+        """The state's `"ties"`, or nothing."""
+        return self._ties.json
 
     def note_joined(self) -> None:
         self._as_joined = summary(self.current())
@@ -86,7 +95,7 @@ class Replica:
     def apply(self, update: Update) -> None:
         self._as_joined = None
         self.applied = update.step - 1
-        with self._context.entered(), self._origins.watching(self.current):
+        with self._context.entered(), self._origins.watching(self.current), self._ties.watching(self.current):
             self._apply(update)
         self.applied = update.step
 
@@ -106,6 +115,7 @@ class Replica:
                 self.current(),
                 classes=self._classes,
                 origins=self._origins,
+                ties=self._ties,
                 reuse_containers=in_place,
             )
             if is_torch_module(self._state):

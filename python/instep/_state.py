@@ -4,8 +4,9 @@ The tree that is read here is written, and described, in crates/python/src/flatt
 """
 
 import ast
+import contextlib
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -14,12 +15,15 @@ from ._classes import Classes, Description, copied, has_class
 from ._errors import UnsupportedType
 from ._origins import Origins, Path
 from ._restore import Entry, restore_arrays
-from ._tensors import Array, Layout, check_not_masked, from_torch, is_torch, numpy_dtype
+from ._tensors import Array, Layout, check_not_masked, from_torch, is_torch, locked_owner, numpy_dtype
+from ._ties import Targets, Ties
 
 _PLAIN_TYPES = frozenset(map(np.dtype, "? i1 i2 i4 i8 u1 u2 u4 u8 f2 f4 f8 c8".split()))
 _PLAIN_EXTENSIONS = frozenset(
     "bfloat16 float8_e4m3fn float8_e4m3fnuz float8_e5m2 float8_e5m2fnuz float8_e8m0fnu".split()
 )
+# On x86, a `longdouble` fills only some of its 16 bytes.
+_X87_FRACTION_BITS, _X87_BYTES = 63, 10
 
 
 def portable(value: Any, name: str, classes: Classes) -> tuple[str, Array, Array | Layout | None]:
@@ -56,8 +60,26 @@ def portable(value: Any, name: str, classes: Classes) -> tuple[str, Array, Array
 
 
 def _bytes_of(array: Array) -> Array:
-    """The array with one more axis, that of each element's bytes."""
-    return np.ascontiguousarray(array).reshape(-1).view(np.uint8).reshape(*array.shape, array.itemsize)
+    """The array with one more axis, that of each element's bytes. Padding may hold anything, so it becomes zeros."""
+    data = np.ascontiguousarray(array).reshape(-1).view(np.uint8).reshape(*array.shape, array.itemsize)
+    mask = _value_mask(array.dtype)
+    return data if mask.all() else data & mask
+
+
+def _value_mask(dtype: np.dtype[Any]) -> Array:
+    """For each byte of an element, 255 if it is part of the value, and 0 if it is padding."""
+    if dtype.subdtype is not None:
+        return np.resize(_value_mask(dtype.base), dtype.itemsize)
+    if dtype.fields:
+        mask = np.zeros(dtype.itemsize, np.uint8)
+        for field, offset, *_ in dtype.fields.values():
+            mask[offset : offset + field.itemsize] |= _value_mask(field)
+        return mask
+    if dtype.type in (np.longdouble, np.clongdouble) and np.finfo(np.longdouble).nmant == _X87_FRACTION_BITS:
+        mask = np.zeros(np.dtype(np.longdouble).itemsize, np.uint8)
+        mask[:_X87_BYTES] = 255
+        return np.resize(mask if dtype.isnative else mask[::-1], dtype.itemsize)
+    return np.full(dtype.itemsize, 255, np.uint8)
 
 
 def restore(
@@ -68,12 +90,16 @@ def restore(
     *,
     classes: Classes,
     origins: Origins,
+    ties: Ties,
     reuse_containers: bool,
 ) -> Any:
     """The state that a tree and its arrays describe, made of `old`'s own arrays wherever they fit."""
     remaining = iter(arrays.items())
     entries = []
+    locked = []
     origins.load(tree)
+    ties.load(tree)
+    targets = ties.choose_containers(old, origins)
 
     def collect(node: dict[str, Any], old_value: Any, path: Path) -> None:
         name, array = next(remaining)
@@ -82,11 +108,26 @@ def restore(
         if "class" in node:
             entry.array_class = classes.find(node["class"])
         entries.append(entry)
+        # One that `apply` has replaced may be a constant of the program, and stays as it is.
+        if reuse_containers and origins.is_kept(path) and (owner := locked_owner(old_value)) is not None:
+            locked.append(owner)
 
     # Which array may keep its memory depends on all the others, so they are gathered before any is written.
-    _Walk(collect, None, reuse_containers=False).restore(tree, old)
-    values = iter(restore_arrays(entries, sharing))
-    return _Walk(lambda *_: next(values), classes, reuse_containers=reuse_containers).restore(tree, old)
+    _Walk(collect, None, targets, reuse_containers=False).restore(tree, old)
+    with _unlocked(locked):
+        values = iter(restore_arrays(entries, sharing))
+    return _Walk(lambda *_: next(values), classes, targets, reuse_containers=reuse_containers).restore(tree, old)
+
+
+@contextlib.contextmanager
+def _unlocked(arrays: list[Array]) -> Iterator[None]:
+    for array in arrays:
+        array.flags.writeable = True
+    try:
+        yield
+    finally:
+        for array in arrays:
+            array.flags.writeable = False
 
 
 def _with_own_type(array: Array, described: str | None) -> Array:
@@ -105,10 +146,16 @@ class _Walk:
     """
 
     def __init__(
-        self, on_array: Callable[[dict[str, Any], Any, Path], Any], classes: Classes | None, *, reuse_containers: bool
+        self,
+        on_array: Callable[[dict[str, Any], Any, Path], Any],
+        classes: Classes | None,
+        targets: Targets,
+        *,
+        reuse_containers: bool,
     ) -> None:
         self._on_array = on_array
         self._classes = classes
+        self._targets = targets
         self._reuse_containers = reuse_containers
 
     def restore(self, node: Any, old: Any = None, path: Path = ()) -> Any:
@@ -139,12 +186,17 @@ class _Walk:
 
     def _container(self, base: type, description: Description | None, old: Any, path: Path) -> Any:
         """The dict or list to fill. The class of the outermost is no part of the state."""
-        if self._classes is None:
+        classes = self._classes
+        if classes is None:
             return base()
-        if has_class(old, base, description) or (not path and isinstance(old, base)):
-            # Even a copy keeps the attributes, such as the versions in a module's `state_dict`, and the keys' order.
-            return old if self._reuse_containers else copied(old)
-        return base() if description is None else self._classes.empty(description)
+
+        def make(old: Any, is_free: bool) -> Any:
+            if has_class(old, base, description) or (not path and isinstance(old, base)):
+                # Even a copy keeps the keys' order and the attributes, such as the versions in a module's `state_dict`.
+                return old if self._reuse_containers and is_free else copied(old)
+            return base() if description is None else classes.empty(description)
+
+        return self._targets.get(path, old, make)
 
     def _list(self, nodes: list[Any], description: Description | None, old: Any, path: Path) -> Any:
         values = self._items(nodes, old, path)

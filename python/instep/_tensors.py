@@ -72,6 +72,13 @@ class Layout(NamedTuple):
         return True
 
 
+def locked_owner(value: Any) -> Array | None:
+    """The array that owns a NumPy array's memory, if the program has made it read-only."""
+    while isinstance(value, np.ndarray) and not value.flags.owndata:
+        value = value.base
+    return value if isinstance(value, np.ndarray) and not value.flags.writeable else None
+
+
 def overlapping(layouts: Mapping[K, Layout]) -> list[list[K]]:
     """Each run of two or more arrays whose address ranges overlap."""
     filled = [key for key, layout in layouts.items() if all(extent for extent, _ in layout.axes)]

@@ -5,7 +5,8 @@
 //! which stands for the next array of the list. `python/instep/_state.py` reads it back.
 //!
 //! The node of a subclass has a `"class"` too (`python/instep/_classes.py`), and is `{"list": [...]}` for a list and
-//! `{"str": "..."}` for a string. The outermost node has no class, and may have a `"kept"` (`python/instep/_origins.py`).
+//! `{"str": "..."}` for a string. The outermost node has no class, and may have a `"kept"` (`python/instep/_origins.py`)
+//! and `"ties"` (`python/instep/_ties.py`).
 
 use std::fmt::Write;
 
@@ -61,9 +62,12 @@ pub fn flatten(replica: &Bound<'_, PyAny>) -> PyResult<Flat> {
     let mut walk = Walk { flat: Flat::default(), path: String::new(), layouts: Vec::new(), portable, describe_class };
     walk.value(&state, 0)?;
     let kept: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
-    if !kept.is_empty() && state.is_instance_of::<PyDict>() {
-        walk.flat.tree.pop();
-        walk.flat.tree.extend([r#","kept":"#, &kept, "}"]);
+    let ties: String = replica.call_method0(intern!(py, "ties_json"))?.extract()?;
+    for (key, value) in [("kept", kept), ("ties", ties)] {
+        if !value.is_empty() && state.is_instance_of::<PyDict>() {
+            walk.flat.tree.pop();
+            walk.flat.tree.extend([",\"", key, "\":", &value, "}"]);
+        }
     }
     make_names_unique(&mut walk.flat.leaves);
     walk.flat.sharing = sharing::describe(walk.layouts);
