@@ -16,3 +16,5 @@ it has a job on one machine, whose leader exits with each run.
 
 **Review.** An independent review found nothing to fix. On real processes, a replay failed at one step, the job went on, and a later replay failed at the same step. `instep recover` offered no loss,
 since a failure counts only for the same snapshot and log. By the code, one interrupt that reaches two hosts in the same step counts as two failures, until some worker has caught up.
+
+A later review found that such an interrupt is common, and [it no longer counts](interrupted-replay.md).

@@ -1,6 +1,8 @@
 """Everything that instep raises. The native module looks these classes up by name."""
 
+import inspect
 import operator
+import traceback
 from typing import Any
 
 from . import _native
@@ -97,6 +99,20 @@ def wrong_program(message: str) -> UsageError:
     _native.note_wrong_program()
     _native.note_changed_state()
     return WrongProgram(message)
+
+
+def is_from_signal(error: BaseException) -> bool:
+    """Whether Ctrl-C or a signal handler has raised it. A handler is known by the frame among its arguments."""
+    if isinstance(error, KeyboardInterrupt):
+        return True
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        names, rest, _, values = inspect.getargvalues(frame)
+        arguments = [values.get(name) for name in names]
+        if rest is not None and isinstance(values.get(rest), tuple):
+            arguments += values[rest]
+        if any(map(inspect.isframe, arguments)):
+            return True
+    return False
 
 
 def whole_number(name: str, value: Any, least: int = 0) -> int:

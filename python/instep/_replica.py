@@ -7,7 +7,7 @@ from typing import Any, Protocol
 from . import _native, _state
 from ._classes import Classes
 from ._context import ApplyContext
-from ._errors import StateMismatch, UnsupportedType, changed_state
+from ._errors import StateMismatch, UnsupportedType, changed_state, is_from_signal
 from ._origins import Origins
 from ._samples import summary
 from ._tensors import Array, Layout, adopt_layouts, is_torch_module
@@ -35,6 +35,7 @@ class Replica:
     """One worker's copy of the state."""
 
     new_update = Update
+    is_interrupt = staticmethod(is_from_signal)
     _origins: Origins
     _ties: Ties
     """Both are known once the state has been read, which `join` does first."""

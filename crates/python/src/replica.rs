@@ -105,4 +105,13 @@ impl Replica for PythonReplica {
             Ok(())
         })
     }
+
+    fn is_interrupt(&self, error: &UserError) -> bool {
+        let Some(error) = error.downcast_ref::<PyErr>() else { return false };
+        Python::attach(|py| {
+            let answer = self.object.call_method1(py, "is_interrupt", (error.clone_ref(py).into_value(py),));
+            // Only a second signal can make that call fail.
+            answer.and_then(|answer| answer.is_truthy(py)).unwrap_or(true)
+        })
+    }
 }

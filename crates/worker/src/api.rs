@@ -32,6 +32,11 @@ pub trait Replica: 'static {
 
     /// Applies one agreed step. It must give the same bits on every worker, and again in a replay.
     fn apply(&mut self, update: &Update<'_>) -> Result<(), UserError>;
+
+    /// Whether an error of `apply` was caused by a signal, and so says nothing about the step.
+    fn is_interrupt(&self, _error: &UserError) -> bool {
+        false
+    }
 }
 
 /// A result, in shared memory.

@@ -76,7 +76,7 @@ impl<R: Replica> RealProcess<R> {
         Ok(())
     }
 
-    /// The inner result is that of the user's `apply`.
+    /// The inner result is that of the user's `apply`. An interrupt is no failure of that, and is the outer error.
     fn call_apply(&mut self, results: StepResults<Pinned>) -> Result<Result<(), UserError>, Error> {
         let StepResults { step, epoch, rounds, replayed, .. } = results;
         let mut tensors = Vec::new();
@@ -91,7 +91,14 @@ impl<R: Replica> RealProcess<R> {
         if replayed {
             self.link.status.set_phase(phase);
         }
-        Ok(applied)
+        match applied {
+            Err(error) if self.state.get().is_interrupt(&error) => {
+                // The state may be half changed.
+                self.link.close();
+                Err(Error::User(error))
+            }
+            applied => Ok(applied),
+        }
     }
 }
 

@@ -1,0 +1,15 @@
+# One Ctrl-C during a replay made `instep recover` offer to give up sound steps
+
+**Status:** fixed.
+
+**How it showed.** Two workers of a resumed job were replaying the same step when Ctrl-C came, or a SIGTERM whose handler raised. `instep status` then said that no worker could replay the log,
+and `instep recover --accept-data-loss` would have dropped every step from there on. In a step beyond the end of the loop the interrupt was swallowed, and the loop ended as `"finished"` with an older state.
+
+**Cause.** Whatever came out of `apply` counted as its failure. Two failures are needed because one may be an interrupt, but an interrupt reaches all workers of a host.
+
+**Fix.** A `KeyboardInterrupt`, or anything that a signal handler has raised, ends the worker's part and is not reported. A handler is known in the traceback by the frame among its arguments.
+An `apply` that calls `sys.exit` by itself has still failed.
+
+**Test.** `tests/test_interrupted_replay.py`, whose first five cases fail without the fix.
+
+**Cost.** A handler that deletes its arguments before it raises is not recognised, and counts as before. An `apply` that a watchdog's handler ends in every replay is no longer reported.

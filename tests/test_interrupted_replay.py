@@ -1,0 +1,78 @@
+"""A signal that arrives while `apply` replays a step ends the worker, and says nothing about that step."""
+
+import os
+import signal
+import sys
+import threading
+
+import pytest
+
+import instep
+from harness import log
+
+
+class Preempted(Exception):
+    pass
+
+
+def raise_preempted(number, frame):
+    raise Preempted
+
+
+HANDLERS = {"exit": lambda *_: sys.exit(143), "raise": raise_preempted}
+
+
+def count(until, dies_at=None, handler=None, exits_in_apply=False):
+    """Any replay stays in step 4."""
+    state = {"count": 0}
+    if handler:
+        signal.signal(signal.SIGTERM, HANDLERS[handler])
+
+    def apply(update):
+        if update.replayed and update.step == 4:
+            if exits_in_apply:
+                sys.exit("the loss is not finite")
+            log("replaying")
+            while True:
+                threading.Event().wait(0.1)
+        state["count"] += 1
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(until):
+            if step.number == dies_at:
+                os._exit(1)
+            step.commit()
+    log("ended")
+
+
+def crash_after_six_steps(cluster):
+    cluster.coordinator(store=cluster.store())
+    assert cluster.host(count, 1, {"until": 10, "dies_at": 7}).wait() == 1
+
+
+def interrupt_two_replays(cluster, until, handler):
+    crash_after_six_steps(cluster)
+    host = cluster.host(count, 2, {"until": until, "handler": handler})
+    for replay in cluster.wait_events("replaying", 2):
+        os.kill(replay.pid, signal.SIGTERM if handler else signal.SIGINT)
+    return host.wait()
+
+
+@pytest.mark.parametrize("handler", [None, *HANDLERS])
+def test_an_interrupted_replay_is_no_reason_to_give_steps_up(cluster, handler):
+    assert interrupt_two_replays(cluster, 10, handler) == 1
+    assert "would go on after step 6" in cluster.operate("recover")
+    assert not cluster.status()["data_lost"]
+
+
+@pytest.mark.parametrize("handler", [None, "exit"])
+def test_an_interrupt_is_not_swallowed_in_a_step_beyond_the_end_of_the_loop(cluster, handler):
+    assert interrupt_two_replays(cluster, 2, handler) == 1
+    assert not cluster.events("ended")
+
+
+def test_an_apply_that_exits_by_itself_has_failed(cluster):
+    crash_after_six_steps(cluster)
+    assert cluster.host(count, 2, {"until": 10, "exits_in_apply": True}).wait() == 1
+    assert "Committed steps 4 to 6 would be lost" in cluster.operate("recover")
