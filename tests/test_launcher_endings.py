@@ -70,6 +70,33 @@ def test_a_long_first_step_of_a_further_loop_is_no_hang(cluster):
     cluster.finish(cluster.host(begin_the_second_loop_slowly))
 
 
+def work_after_a_break(uses_torch):
+    """The program still refers to the steps after its loop, as it does through a progress bar."""
+    if uses_torch:
+        import torch
+
+        from instep.torch import join
+
+        model = torch.nn.Linear(1, 1)
+        job = join(model, torch.optim.SGD(model.parameters()), batch=1, timeout=10)
+    else:
+        job = instep.join({}, id, batch=1, timeout=10)
+    with job:
+        steps = job.steps()
+        for _ in steps:
+            break
+        log("working")
+        time.sleep(LONGER_THAN_THE_TIMEOUT)
+
+
+@pytest.mark.parametrize("uses_torch", [False, True])
+def test_work_after_a_break_is_spared_although_the_steps_are_still_referred_to(cluster, uses_torch):
+    host = cluster.host(work_after_a_break, args={"uses_torch": uses_torch})
+    cluster.wait_events("working")
+    host.terminate()
+    cluster.finish(host)
+
+
 def change_the_state(index):
     """Worker 0 changes the state and fails. Worker 1, which has joined later, is then killed by their parent."""
     if index == 1:

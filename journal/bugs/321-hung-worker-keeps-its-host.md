@@ -31,3 +31,6 @@ step beyond the last is now spared unless the job is stopped or has no samples l
 
 A second review ran 14 s of work after four kinds of `break`, and a spare that replays slowly at the job's end, all with a `timeout` of
 10 s, and no sound worker was killed.
+
+A third review kept the steps in a variable, as a progress bar does. The `break` then went unnoticed, and work after it was killed `timeout` after a notice. Each `for` statement now gets an iterator of its own
+(`test_work_after_a_break_is_spared_although_the_steps_are_still_referred_to`, whose plain case failed before). A program that keeps that iterator too, as in `pairs = enumerate(job.steps())`, may go on with it, and is still in its loop.

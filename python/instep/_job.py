@@ -7,8 +7,8 @@ import os
 import shutil
 import sys
 import sysconfig
-from collections.abc import Callable, Iterator
-from typing import Any, Literal
+from collections.abc import Callable, Generator, Iterator
+from typing import Any, Literal, TypeVar
 
 from . import _native, _rejoining
 from ._callbacks import Callbacks
@@ -18,10 +18,31 @@ from ._replica import Replica, Stateful, Update
 from ._step import Step
 
 Outcome = Literal["finished", "stopped", "preempted"]
+T = TypeVar("T")
 
 _FOREVER_S = 100 * 365 * 86_400
 # Tells an `instep stop` which this process runs that it must not wait for a snapshot from this process.
 _WORKER_VARIABLE = "INSTEP_WORKER"
+
+
+class Steps(Iterator[T]):
+    """What `Job.steps` returns. It notices a `break` even if the program still refers to it, as a progress bar does."""
+
+    def __init__(self, steps: Generator[T, None, None]) -> None:
+        self._steps = steps
+        self.close = steps.close
+
+    def __next__(self) -> T:
+        return next(self._steps)
+
+    def __iter__(self) -> Iterator[T]:
+        """Only the `for` statement refers to this generator, so a `break` closes it."""
+        for step in self._steps:
+            try:
+                yield step
+            except GeneratorExit:
+                _native.note_loop_left()
+                raise
 
 
 class Job:
@@ -75,9 +96,9 @@ class Job:
         Args:
             until: Also ends it once this step is committed.
         """
-        return self._steps(None if until is None else whole_number("until", until))
+        return Steps(self._steps(None if until is None else whole_number("until", until)))
 
-    def _steps(self, until: int | None) -> Iterator[Step]:
+    def _steps(self, until: int | None) -> Generator[Step, None, None]:
         self._replica.check_as_joined()
         while True:
             self._outcome = None

@@ -2,7 +2,7 @@
 
 import contextlib
 import sys
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -153,6 +153,9 @@ class Job:
 
     def steps(self, until: int | None = None) -> Iterator[Step]:
         """Yields the steps to be done, each with no gradients yet, and catches up between them when it must."""
+        return _job.Steps(self._steps(until))
+
+    def _steps(self, until: int | None) -> Generator[Step, None, None]:
         self._check_after_a_loop()
         # A loop that was left in the middle of a step has left that step's changes behind.
         if self._offered is None or self._offered._submitted:
