@@ -77,6 +77,14 @@ def test_a_host_that_is_started_again_after_an_early_stop_ends(cluster):
     assert late.wait() == 0
 
 
+@pytest.mark.parametrize("end", [{"loops": [None], "stop_at": 40}, {"loops": [40]}], ids=["early stop", "finished"])
+def test_a_short_timeout_does_not_turn_a_missed_end_into_a_loss(cluster, end):
+    late = start_and_lose_one(cluster, end, lambda host: host.kill())
+    again = cluster.host(count, 1, end | {"timeout": 8}, dir=late.dir)
+    cluster.finish(again, timeout=60)
+    assert outcomes(cluster, again) == ["stopped"]
+
+
 def test_a_host_that_has_been_told_of_an_early_stop_waits_for_the_others_when_the_job_is_run_again(cluster):
     late = start_and_lose_one(cluster, {"loops": [None], "stop_at": 40, "timeout": 14}, lambda host: host.kill())
     late.start()

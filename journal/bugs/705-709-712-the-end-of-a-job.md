@@ -38,3 +38,4 @@ A third review found that such a host at first ended after 10 s. If it was the f
 `test_a_host_that_had_dropped_out_may_be_the_first_of_another_run_after_an_early_stop` fails without the longer wait. The review found no harm in a host taking the record of a leader without a quorum: it doesn't
 vote or sync on that record, and shows it to the next leader. `crates/sim/tests/scripts/missed_ends.rs` tries that with a restored ledger.
 A fourth review started such a host alone. With a `timeout` of 20 s it exited with 0 after 17 s. With one of 5 s, which is shorter than the 10 s that it must wait in any case, it failed with `DataLost`, although nothing was lost.
+So did a host that came after a finished job. A `timeout` below 14 s now stands still during those 10 s, once they have begun, which takes a second. `test_a_short_timeout_does_not_turn_a_missed_end_into_a_loss` fails without that.

@@ -72,6 +72,12 @@ impl MissedEnd {
         false
     }
 
+    /// Whether the worker will be told of an end unless its state comes. A leader that has reason to wait on says so twice
+    /// a second, so a wait that has lasted longer is one that ends.
+    pub fn is_coming(self, cx: &Context) -> bool {
+        matches!(self, Self::Waiting { since, .. } if cx.since(since) >= ms(1_000))
+    }
+
     pub fn handle_resume(&mut self) {
         if let Self::Told { resumes, .. } = self {
             *resumes = true;

@@ -236,6 +236,9 @@ impl Host {
             }
             (self.last_heard, self.cx.has_answered_inquiry) = (self.cx.now, false);
         }
+        if matches!(message, ToHost::Ping { .. } | ToHost::Holdup(_)) {
+            self.hold_short_timeouts();
+        }
         match message {
             ToHost::Welcome { record, store } => self.handle_welcome(link, *record, store),
             ToHost::Inquiry(inquiry) => self.handle_inquiry(link, inquiry),

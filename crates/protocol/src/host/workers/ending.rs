@@ -127,6 +127,16 @@ impl Host {
         self.pass_on(&ToWorker::Progress, |_| true);
     }
 
+    /// A `timeout` that is too short for its worker to be told of an end doesn't run meanwhile. Its error would speak of
+    /// a loss, or of a job that is stuck.
+    pub(in crate::host) fn hold_short_timeouts(&mut self) {
+        for (serial, worker) in &self.workers {
+            if worker.introduction.timeout < missed_end::TIME_TO_END && worker.missed_end.is_coming(&self.cx) {
+                self.cx.tell(*serial, ToWorker::Progress);
+            }
+        }
+    }
+
     pub(in crate::host) fn handle_skip_snapshot(&mut self, step: Step) {
         for worker in self.workers.values_mut() {
             worker.skips_snapshot |= worker.is_done() && worker.reached == step;
