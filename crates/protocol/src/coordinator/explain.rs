@@ -232,9 +232,14 @@ fn awaited_workers(cx: &Context, leader: &Leader) -> String {
         let hosts = some_of(cannot_reach(cx, leader, peer.info().id).iter().map(String::as_str))?;
         Some(format!("; {} is kept out, since it can't reach {hosts}", peer.info().name))
     });
+    let present = present_workers(cx);
+    let hint = match present {
+        1.. if present < least => format!("; start more, or run `instep resize --min-workers {present}`"),
+        _ => String::new(),
+    };
     format!(
-        "workers: {members} of at least {least} are members, {} are on their way{}{}",
-        present_workers(cx).saturating_sub(members),
+        "workers: {members} of at least {least} are members, {} are on their way{}{}{hint}",
+        present.saturating_sub(members),
         leader.failed_downloads.describe_downloads(cx),
         kept_out.unwrap_or_default()
     )
