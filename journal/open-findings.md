@@ -63,11 +63,6 @@ The [second review](review-saved-data.md#a-second-review) left this:
   It models neither hedging on a host nor the limit on requests in flight, and no test has a real disk that is slow.
 - Uploads over TLS were tried once by hand, against a local server. No test covers them, and nothing was run against Amazon's S3.
 
-## The user's loop
-- A sample that makes every worker give its step up is dealt again after each removal. A large job then limps on without it, and no worker may ever give up ten times in a row.
-- On a line that breaks a write at least every 30 s, no write counts as progress, so a step that takes longer than `timeout` to save raises `Unreachable`.
-- An `apply` that raises on a logged step counts only once two workers of one host have failed there. So with one worker and fewer than two `--restarts`, `instep recover` may still offer that step.
-
 ## PyTorch
 Those that can give a wrong model in silence are among the known issues.
 - Thawing after `advance`, as some GANs do, is refused although it would be right if it happened in every step ([why](review-users-loop.md#a-second-review-of-the-adapter)).

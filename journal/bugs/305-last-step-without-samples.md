@@ -22,3 +22,5 @@ ended with the same finite weights.
 
 **Review.** Another review ran three hosts of two workers without a store, with one or two samples left for the last step, under
 `advance` and `commit`, and with a host killed in that step or not. Every surviving worker finished with each sample counted once.
+
+A later review ran one job of three workers nine times, with `samples=` of 0, 1, 12, 7 and none, and with empty tensors and `all_gather`. No sample was lost or repeated, and each run ended as `"finished"`.

@@ -21,3 +21,5 @@ independent review every join takes whole checksums, on several threads. The rev
 `compile` or `tie_weights`, freeze a layer, seed again or make a warm-up pass after `join`. None was refused, and each ended like a plain loop.
 A later review resumed jobs that evaluate or make a warm-up pass after `join`, and states with structured, empty and transposed arrays. Those held, but `join` failed in a thread
 that outlives the main thread, since a thread pool takes no work then. That thread now takes the checksums itself. `test_a_thread_may_join_after_the_main_thread_has_ended` fails without that.
+
+A further review called `aside` and `flush` before the first loop, ran a loop with `until=0`, and joined four times with one state. None was refused.
