@@ -56,3 +56,23 @@ def train_after_the_main_thread():
 def test_a_thread_may_join_after_the_main_thread_has_ended(cluster):
     cluster.finish(cluster.host(train_after_the_main_thread))
     assert cluster.events("ended")
+
+
+def train_in_phases(loops, change=None):
+    state = {"w": np.zeros(1 << 20)}
+    with instep.join(state, lambda _: None, batch=1) as job:
+        for until in loops:
+            for step in job.steps(until):
+                step.commit()
+            if until == 2 and change:
+                state["w"][12_345] = 1
+            if change == "borrowed":
+                state["w"][12_345] = 0
+
+
+@pytest.mark.parametrize(("change", "code"), [("kept", 3), ("borrowed", 0)])
+def test_a_change_after_a_loop_that_had_no_step_left_is_an_error_too(cluster, change, code):
+    """A finished job is given a second phase, which begins by changing the weights."""
+    cluster.finish(cluster.host(train_in_phases, 2, {"loops": [2]}, dir=cluster.dir / "job"))
+    host = cluster.host(train_in_phases, 2, {"loops": [2, 4], "change": change}, dir=cluster.dir / "job", restarts=3)
+    assert host.wait() == code

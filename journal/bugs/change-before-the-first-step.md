@@ -23,3 +23,6 @@ A later review resumed jobs that evaluate or make a warm-up pass after `join`, a
 that outlives the main thread, since a thread pool takes no work then. That thread now takes the checksums itself. `test_a_thread_may_join_after_the_main_thread_has_ended` fails without that.
 
 A further review called `aside` and `flush` before the first loop, ran a loop with `until=0`, and joined four times with one state. None was refused.
+It found the same bug one loop later. A finished job was run again with a second loop, and changed a weight before that. The first loop had no step left and took no hash, so the change was undone and the run exited with 0.
+A worker now hashes a state that it has only loaded or replayed when a loop ends with it (`test_a_change_after_a_loop_that_had_no_step_left_is_an_error_too`, which fails without that).
+That costs such a worker one more hash of the whole state there, and one in its next step: 2 s each for 15.8 GB.

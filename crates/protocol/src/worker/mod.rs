@@ -331,6 +331,9 @@ impl<B> Worker<B> {
             if polled.is_pending() {
                 return Ok(Next::Pending);
             }
+            if done && self.ending.is_none() {
+                self.replica.prepare_for_loop_end(process)?;
+            }
             // Only a notice is for good. After the others have finished, a new loop starts the job again.
             self.ending = self.ending.filter(|ending| *ending == Ending::Preempted);
             return self.end_loop(process, if done { Ending::Finished } else { ending }, ending.rest());

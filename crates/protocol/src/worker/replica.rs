@@ -219,6 +219,16 @@ impl Replica {
         Ok(())
     }
 
+    /// Hashes a state that has only been loaded or replayed, before a loop ends with it. A change that the program makes
+    /// before its next loop would otherwise look like a drift, and be undone.
+    pub fn prepare_for_loop_end<P: Process>(&mut self, process: &mut P) -> Result<(), P::Error> {
+        if self.baseline.best().is_none() {
+            process.refresh_state();
+            self.baseline.extend(process, self.applied.next(), Duty::Whole)?;
+        }
+        Ok(())
+    }
+
     /// Hashes the state as the loop ends a step.
     pub fn audit<P: Process>(&mut self, process: &mut P, duty: Duty) -> Result<Hashes, P::Error> {
         process.refresh_state();
