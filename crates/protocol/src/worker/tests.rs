@@ -365,7 +365,18 @@ fn a_replay_hashes_the_whole_state_only_where_it_is_told_to_and_at_the_end_of_th
     script.hear([committed(8), load(4, false), after(5, false), after(6, true), apply(7, 7, SOUND), after(8, false)]);
     assert_eq!(script.next_step(Some(8)), Ok(Next::Ended(Rest::Ended)));
     script.process.effects.retain(|effect| !effect.starts_with("send"));
-    script.expect(&["load 4", "replay 5", "replay 6", "hash", "hash", "replay 7", "replay 8", "hash"]);
+    script.expect(&[
+        "load 4",
+        "replay 5",
+        "replay 6",
+        "hash",
+        "hash",
+        "replay 7",
+        "replay 8",
+        "hash",
+        "refresh",
+        "audit Whole",
+    ]);
 }
 
 #[test]
@@ -423,7 +434,7 @@ fn a_loop_that_has_ended_helps_with_the_last_snapshot_and_may_start_again() {
     assert_eq!(script.worker.poll_released(&mut script.process), Ok(Poll::Ready(())));
     assert!(script.worker.has_ended());
     assert_eq!(script.next_step(None), Ok(Next::Pending));
-    script.expect(&["load 4", "send Rest(Ended)", "copy 4", "replay 5", "send reached 5"]);
+    script.expect(&["load 4", "audit Whole", "send Rest(Ended)", "copy 4", "replay 5", "send reached 5"]);
     assert!(!script.worker.has_ended());
 }
 
