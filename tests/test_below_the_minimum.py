@@ -3,7 +3,6 @@
 import os
 
 import numpy as np
-import pytest
 
 import instep
 from harness import log
@@ -18,7 +17,6 @@ def train():
                 raise RuntimeError("this worker fails for good")
 
 
-@pytest.mark.xfail(reason="status counts the workers, and names no command")
 def test_status_names_the_command_that_ends_the_wait_for_workers(cluster):
     cluster.coordinator(min_workers=2)
     cluster.host(train, 2, restarts=0)
