@@ -14,7 +14,7 @@ from harness.obstacles import Valve
 
 TOKEN = "correct horse battery staple"
 
-SLOW_RESOLVER = r"""
+RESOLVER = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <netdb.h>
@@ -23,23 +23,34 @@ SLOW_RESOLVER = r"""
 #include <unistd.h>
 
 int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
-    if (name && strcmp(name, "etcd.example") == 0) {
-        sleep(5);
-        name = getenv("ETCD_ADDRESS");
+    const char *suffix = name ? strstr(name, ".example") : NULL;
+    if (suffix) {
+        sleep(atoi(getenv("LOOKUP_SECONDS")));
+        if (access(getenv("OUTAGE_FILE"), F_OK) == 0) return EAI_AGAIN;
+        name = strndupa(name, suffix - name);
     }
     return ((typeof(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, found);
 }
 """
 
 
+def resolver(cluster, lookup_seconds: int) -> dict[str, str]:
+    """An environment in which the name `ADDRESS.example` stands for that address, until the flag `outage` is set."""
+    if shutil.which("cc") is None:
+        pytest.skip("the resolver is a library that needs a C compiler")
+    library, outage = cluster.dir / "resolver.so", cluster.dir / "outage.flag"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"], input=RESOLVER.encode(), check=True)
+    return {"LD_PRELOAD": str(library), "LOOKUP_SECONDS": str(lookup_seconds), "OUTAGE_FILE": str(outage)}
+
+
 @pytest.fixture
 def ipv6_address(cluster) -> str:
     cluster.env["INSTEP_TOKEN"] = TOKEN
     try:
-        with socket.create_server(("::1", 0), family=socket.AF_INET6) as probe:
-            return f"[::1]:{probe.getsockname()[1]}"
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
     except OSError:
         pytest.skip("this machine has no IPv6")
+    return f"[::1]:{cluster.free_address().rpartition(':')[2]}"
 
 
 @pytest.mark.parametrize("flags", [{"advertise": "[::1]"}, {"listen": "[::]:0"}, {}])
@@ -59,17 +70,29 @@ def test_an_advertised_address_with_a_port_is_refused(cluster):
         assert process.wait(30) == 2 and "without a port" in process.output()
 
 
-@pytest.mark.skipif(shutil.which("cc") is None, reason="the slow resolver is a library that needs a C compiler")
-def test_a_coordinator_keeps_its_connection_to_an_etcd_whose_name_is_slow_to_look_up(cluster):
-    """Each lookup takes 5 s, as when the first of two name servers is down."""
-    library = cluster.dir / "resolver.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"], input=SLOW_RESOLVER.encode(), check=True
-    )
-    address, port = cluster.etcd(1).removeprefix("http://").split(":")
-    env = {"LD_PRELOAD": str(library), "ETCD_ADDRESS": address}
-    cluster.coordinator(etcd=f"etcd.example:{port}", store=cluster.store(), env=env)
+@pytest.mark.parametrize("lookup_seconds", [5, 10])
+def test_a_coordinator_keeps_its_connection_to_an_etcd_whose_name_is_slow_to_look_up(cluster, lookup_seconds):
+    """A lookup takes 5 s for each name server that is down."""
+    etcd = cluster.etcd(1).replace(".1:", ".1.example:")
+    cluster.coordinator(etcd=etcd, store=cluster.store(), env=resolver(cluster, lookup_seconds))
     cluster.finish(cluster.host(train, args={"until": 20}), timeout=60)
+
+
+def test_hosts_find_each_other_and_their_coordinator_again_while_no_name_can_be_looked_up(cluster):
+    cluster.env["INSTEP_TOKEN"] = TOKEN
+    env, coordinator = resolver(cluster, 0), cluster.coordinator(store=cluster.store(), min_workers=3)
+    subnet, join = coordinator.address.rpartition(".")[0], coordinator.address.replace(":", ".example:")
+    for address in (f"{subnet}.{number}" for number in range(2, 5)):
+        cluster.host(train, env=env, join=join, listen=address, advertise=f"{address}.example")
+    step_on(cluster)
+    cluster.flag("outage")
+    coordinator.kill()
+    coordinator.start()
+    step_on(cluster, 20)
+    cluster.hosts[0].pause()
+    cluster.wait_status(lambda it: it["leading"] and len(it["members"]) < 3, "the host to be removed")
+    cluster.hosts[0].resume()
+    step_on(cluster, 20)
 
 
 class CrowdedLine(Valve):

@@ -24,3 +24,5 @@ removed. The ledger has a new variant of `Cause`.
 **Review.** An independent review made all connections among two and three hosts die in silence three times, ten steps
 apart. The job went on each time with the right sums. Hosts were removed for a while, as they are meant to be when a
 link fails twice within 10 s.
+
+A second review gave the hosts names that were slow to look up. Dialling all peers anew then made every link fail, which is [fixed](names-that-were-forgotten.md).

@@ -16,3 +16,6 @@ linked to (`crates/agent/src/coordinators.rs`). A command treats a name as the l
 
 **Cost.** Such a takeover takes over 5 s, where a list of names takes about one. While no entry is written, each host looks its names up every 5 s and makes one connection to each other address.
 With 512 hosts that is 100 handshakes a second for each standby. A silent address of a name now delays a command by 1.5 s.
+
+**Further runs.** Five hosts had one name for three coordinators, each in a network namespace, with a store and without. The leader was cut off from etcd, from the hosts, in one direction and from everything, and was paused
+and killed. Steps stood still for at most 5.6 s where it was cut off from etcd and still reached its hosts, and for at most 3 s otherwise.

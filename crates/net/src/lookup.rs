@@ -1,6 +1,7 @@
 //! Looking names up. A lookup outlives the caller that gives up on it, so the next try finds its result.
 //!
 //! A resolver whose first name server is down takes 5 s for every lookup, which is longer than any dial's deadline.
+//! So a name's last addresses are used while a lookup is slow or fails. The handshake shows who is there now.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,8 +14,9 @@ use tokio::time::timeout;
 
 /// How long a new lookup is waited for when an earlier one has a result to fall back on.
 const FRESH_WAIT: Duration = Duration::from_millis(250);
-/// Hosts come and go under ever new names, so unused ones are forgotten.
-const FORGET_AFTER: Duration = Duration::from_secs(600);
+/// Hosts come and go under ever new names, so beyond this many the one that has been unused for longest is
+/// forgotten. Time alone would not do: a connection can last for days, and a fleet dials all of them anew at once.
+const MOST_NAMES: usize = 16_384;
 
 static NAMES: Mutex<BTreeMap<String, Name>> = Mutex::new(BTreeMap::new());
 
@@ -26,7 +28,7 @@ struct Name {
 #[derive(Default)]
 struct State {
     is_running: bool,
-    /// The result of the last lookup that has ended.
+    /// The result of the last lookup that has succeeded, or else of the last that has ended.
     last: Option<Result<Vec<SocketAddr>, String>>,
 }
 
@@ -43,8 +45,13 @@ async fn look_up_with(name: &str, resolver: fn(&str) -> io::Result<Vec<SocketAdd
     if state.send_if_modified(|state| !std::mem::replace(&mut state.is_running, true)) {
         let (name, shared) = (name.to_owned(), state.clone());
         let thread = std::thread::Builder::new().name("instep-lookup".into()).spawn(move || {
-            let last = Some(resolver(&name).map_err(|error| error.to_string()));
-            shared.send_replace(State { is_running: false, last });
+            let found = resolver(&name).map_err(|error| error.to_string());
+            shared.send_modify(|state| {
+                state.is_running = false;
+                if found.is_ok() || !matches!(state.last, Some(Ok(_))) {
+                    state.last = Some(found);
+                }
+            });
         });
         if let Err(error) = thread {
             state.send_modify(|state| state.is_running = false);
@@ -62,7 +69,10 @@ async fn look_up_with(name: &str, resolver: fn(&str) -> io::Result<Vec<SocketAdd
 fn state_of(name: &str) -> watch::Sender<State> {
     let mut names = NAMES.lock().unwrap_or_else(PoisonError::into_inner);
     let now = Instant::now();
-    names.retain(|_, name| now - name.used < FORGET_AFTER);
+    if names.len() > MOST_NAMES {
+        let oldest = names.values().map(|name| name.used).min();
+        names.retain(|_, name| Some(name.used) > oldest);
+    }
     let entry = names.entry(name.to_owned()).or_insert_with(|| Name { used: now, state: Default::default() });
     entry.used = now;
     entry.state.clone()
@@ -84,5 +94,17 @@ mod tests {
             }
         }
         panic!("no try got the addresses");
+    }
+
+    /// A connection may last for days, and is then dialled anew together with all others.
+    #[tokio::test]
+    async fn a_name_that_has_not_been_used_for_long_is_still_known() {
+        let quick = |_: &str| Ok(vec![([127, 0, 0, 1], 7).into()]);
+        look_up_with("old:7", quick).await.unwrap();
+        // The clock may have begun only at boot.
+        let Some(long_ago) = Instant::now().checked_sub(Duration::from_secs(700)) else { return };
+        NAMES.lock().unwrap().get_mut("old:7").unwrap().used = long_ago;
+        look_up_with("new:7", quick).await.unwrap();
+        assert!(state_of("old:7").borrow().last.is_some());
     }
 }

@@ -28,6 +28,8 @@ const MAX_PATIENCE: Duration = Duration::from_secs(1);
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 /// A connection that is silent for this long is replaced, since after a cut TCP backs off for far longer.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A new connection begins with a lookup, which takes 5 s for each name server that is down.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Writes wait for disks and reads mostly don't, so each has its own idea of late.
 #[derive(Clone, Copy)]
@@ -140,9 +142,8 @@ impl Member {
     async fn watch(self: Arc<Self>, index: usize, preferred: Arc<AtomicUsize>) {
         let mut has_answered = false;
         loop {
-            // A new connection begins with a lookup, which takes 5 s if the first name server is down.
-            let patience = if has_answered { WATCH_TIMEOUT } else { DEADLINE };
-            match timeout(DEADLINE, self.client()).await {
+            let patience = if has_answered { WATCH_TIMEOUT } else { FIRST_ANSWER_TIMEOUT };
+            match timeout(FIRST_ANSWER_TIMEOUT, self.client()).await {
                 Ok(Ok(mut client)) => match timeout(patience, client.status()).await {
                     Ok(status) => {
                         has_answered = true;
