@@ -126,7 +126,7 @@ BEHIND = [
         "Some(Feed::Load(manifest)) => {",
         "Some(Feed::Load(manifest)) => {"
         "let step = manifest.step.next().min(cx.committed.step);"
-        "let manifest = crate::saved::Manifest { step, ..(*manifest).clone() };",
+        "let manifest = Arc::new(crate::saved::Manifest { step, ..(*manifest).clone() });",
     )
 ]
 NO_AUDITS = [
