@@ -133,7 +133,7 @@ These come from reading, and no failure is known to follow from them.
   keep every snapshot from being proved.
 - No test fails if a learner is admitted to save a step while an earlier one waits in `commit` (the condition on `pending` in
   `Admission::add_writer`). The condition may no longer be needed.
-- `old-chunk` and `receipt-by-step-number` fail only 2 or 3 of 1,000 seeds, so a change that gives the seeds other runs may let
+- `old-chunk`, `too-few-witnesses` and `receipt-by-step-number` fail only a few of 1,000 seeds, so a change that gives the seeds other runs may let
   `make planted` miss them.
 
 ## The everyday sweep

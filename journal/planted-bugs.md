@@ -121,3 +121,7 @@ In each case a later rule had taken over, so that the bug now only costs time or
 | `silent-hasher-kept` | The members' reports of the result prove the snapshot. | The silent members have made none. |
 | `last-step-in-shares` | The members' reports of the result show the drift. | Only that whole hashes are ordered. No script shows harm from shares. |
 | `borrowed-state-believed`, `majority-ties-in-a-snapshot` | The members' reports of the result, by reading. | Other scripts did catch them, and are now named. |
+
+On `27255156` all 159 were then caught by their scripts. On that commit or shortly before it, the 32 bugs that a sweep must catch each failed one of seeds 0 to 999, and the two that only a drill can catch compiled.
+`too-few-witnesses` first failed at seed 907 and `receipt-by-step-number` at 579, so a change that gives the seeds other runs may let them through.
+Each bug was built without optimisation and given only its own script or the sweep. `make planted` itself and its drills were not run.

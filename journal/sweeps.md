@@ -6,8 +6,9 @@ The sections after the first three are history: "open" there means that a seed h
 ## On `be907a1`
 100,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
 **None failed in the everyday sweep, from 700,000,000, and one in the full one, from 701,000,000.** That was 701057100, [a repair that waits for ever](bugs/snapshot-waits-for-a-step-that-waits-for-a-flush.md), which is fixed.
+On `3501e87a`, which has that fix and some later ones, none failed of 30,000 everyday seeds from 702,000,000, nor of 30,000 full ones from 703,000,000.
 
-Every script was also played once with `INSTEP_SIM_TIMINGS=60`. Of 504, 476 passed and 14 failed. The other 14 were stopped after a minute of CPU time each, so they have had fewer timings.
+On `be907a1` every script was also played once with `INSTEP_SIM_TIMINGS=60`. Of 504, 476 passed and 14 failed. The other 14 were stopped after a minute of CPU time each, so they have had fewer timings.
 Seven of those are in `large_spares.rs`. The failures were read in their traces, and no script was changed for them.
 
 | script (its first words) | what happens in that timing | verdict |
