@@ -85,3 +85,22 @@ def test_an_agent_is_not_of_the_version_that_an_older_worker_accepts(cluster):
         wait_until(lambda: worker.connect_ex(path) == 0, "the agent's socket")
         message = worker.recv(256)
     assert message and not message.startswith(b"\x050.1.0")
+
+
+@pytest.mark.parametrize("lost", ["nothing", "ledger"])
+def test_so_is_the_data_of_format_3(cluster, lost):
+    """`data/format-3.tar.xz` has a job of three steps as commit be907a1 saved it."""
+    old = cluster.dir / "old"
+    with tarfile.open(Path(__file__).parent / "data/format-3.tar.xz") as archive:
+        archive.extractall(old, filter="data")
+    if lost == "ledger":
+        shutil.rmtree(old / "run/ledger")
+    before = contents(old / "run/pieces"), contents(old / "store")
+    for command in [
+        ["run", "--workers", 1, "--dir", old / "run", "--", "true"],
+        ["export", "--dir", old / "run", "--out", old / "model.safetensors"],
+        ["export", "--store", (old / "store").as_uri(), "--out", old / "model.safetensors"],
+    ]:
+        result = cluster.command(*command)
+        assert_refused(result.returncode, result.stderr)
+    assert (contents(old / "run/pieces"), contents(old / "store")) == before

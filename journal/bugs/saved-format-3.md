@@ -8,7 +8,7 @@ have passed for an empty one, and a coordinator waited without end for a store w
 
 **Cause.** Only the envelope of a commit record had a version.
 
-**Fix.** One number, `SAVED_FORMAT`, now 3, is in that envelope and in front of every item of the ledger. Files of pieces have a new form of
+**Fix.** One number, `SAVED_FORMAT`, then 3, is in that envelope and in front of every item of the ledger. Files of pieces have a new form of
 name, and the old form is recognised. `run`, `coordinator`, `recover`, `store` and `export` all fail with one error, which says what to do.
 A directory is refused before anything in it is opened. An embedded ledger of a coordinator is opened, and none of its entries is changed.
 
@@ -16,6 +16,9 @@ A directory is refused before anything in it is opened. An embedded ledger of a 
 was tried by hand.
 
 **Cost.** A job that 17b4704 saved can't be resumed by this version. It must be finished or exported with the old one. The file `job-ID` is gone.
+
+**Format 4.** Later fixes changed what is hashed for [shared containers](shared-dicts-and-lists.md) and for [hand-written optimizers](508-optimizer-saved-in-part.md). The log of such a job
+from be907a1 would have replayed to other hashes, and looked like a drift. So the number is now 4, and all jobs of be907a1 are refused too. `test_so_is_the_data_of_format_3` fails without that.
 
 **Review.** An independent review read the refusal, and the decoding of saved commit records, ledger items and states, which now refuses bytes that are left over. Each is
 given its exact bytes, so the padding of a slot does no harm.

@@ -33,7 +33,7 @@ pub use ids::*;
 
 /// The version of everything that is saved: the ledger's items, commit records, promises, and what those name. The
 /// encoding is positional, so raise this with every change to any of them. Data of any other version is refused.
-pub const SAVED_FORMAT: u8 = 3;
+pub const SAVED_FORMAT: u8 = 4;
 
 /// The one encoding of everything that is sent or saved.
 pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
