@@ -61,6 +61,8 @@ fn element(&Signature { dtype, op, .. }: &Signature, tree: &Tree) -> u64 {
         (Op::Min | Op::Max, _) if floats.clone().any(f64::is_nan) => from_float(dtype, f64::NAN),
         (Op::Min, _) => from_float(dtype, floats.min_by(f64::total_cmp).unwrap()),
         (Op::Max, _) => from_float(dtype, floats.max_by(f64::total_cmp).unwrap()),
+        (Op::Sum, DType::F64) => from_float(dtype, sum(tree, f64::from_bits)),
+        (Op::Sum, _) => from_float(dtype, sum(tree, |bits| to_float(dtype, bits) as f32).into()),
         (_, DType::F64) => from_float(dtype, mean(tree, f64::from_bits, |count| count as f64 * scale, divisor)),
         _ => {
             let count = |count| count as f32 * scale as f32;
@@ -89,6 +91,23 @@ where
     };
     let group = |hosts: &Vec<Vec<Term>>| hosts.iter().filter_map(host).reduce(F::add);
     tree.iter().filter_map(group).reduce(F::add).unwrap() / count(divisor)
+}
+
+/// Each host, each group and the whole job add their terms as they are. If that is not finite, a second sum stands in for
+/// it, of terms that are divided by 2^20.
+fn sum<F>(tree: &Tree, value: impl Fn(u64) -> F) -> F
+where
+    F: Add<Output = F> + Mul<Output = F> + Div<Output = F> + From<f32> + Into<f64> + Copy,
+{
+    let scale = F::from(1_048_576.0);
+    let add = |terms: Vec<(F, F)>| {
+        let (plain, scaled) = terms.into_iter().reduce(|left, right| (left.0 + right.0, left.1 + right.1)).unwrap();
+        (plain, if plain.into().is_finite() { plain / scale } else { scaled })
+    };
+    let host = |terms: &Vec<Term>| add(terms.iter().map(|term| (value(term.bits), value(term.bits) / scale)).collect());
+    let group = |hosts: &Vec<Vec<Term>>| add(hosts.iter().map(host).collect());
+    let (plain, scaled) = add(tree.iter().map(group).collect());
+    if plain.into().is_finite() { plain } else { scaled * scale }
 }
 
 fn to_float(dtype: DType, bits: u64) -> f64 {
