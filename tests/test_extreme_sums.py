@@ -86,7 +86,6 @@ def sum_terms_that_cancel():
             step.commit()
 
 
-@pytest.mark.xfail(reason="see journal/bugs/float-sum-overflows-midway.md")
 def test_a_float_sum_that_fits_its_type_is_finite_or_an_error(cluster):
     cluster.run(sum_terms_that_cancel, hosts=1, workers=3)
     assert [event.is_right for event in cluster.events("summed")] == [True] * 3

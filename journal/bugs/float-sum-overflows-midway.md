@@ -1,15 +1,19 @@
-# A floating-point sum that fits its type can overflow midway
+# A floating-point sum that fits its type could overflow midway
 
-**Status:** open. It takes three or more members, and terms of both signs whose magnitudes add up to more than the type's greatest number.
+**Status:** fixed. It took three or more members, and terms of both signs whose magnitudes add up to more than the type's greatest number.
 
 **How it showed.** An independent review varied [scenario 344](344-mean-of-large-floats.md) over types, operations and 1 to 9 members. Every mean and every integer sum
-was right. But the `sum` of the float32 terms max, max and -max is infinite, with no error, and on several hosts such a sum can be NaN. So it is for bfloat16 and float64.
-That breaks the letter of D10, by which a result is right to within rounding. All members get the same bits, and NumPy's own sum overflows in the same way.
+was right. But the `sum` of the float32 terms max, max and -max was infinite, with no error, and on several hosts such a sum could be NaN. So it was for bfloat16 and float64.
+That broke the letter of D10, by which a result is right to within rounding. All members got the same bits, and NumPy's own sum overflows in the same way.
 
-**Cause.** Only the terms of a mean are scaled down before they are added.
+**Cause.** Only the terms of a mean were scaled down before they are added.
 
-**Fix.** None has been tried. Scaling the terms of a sum too would cost bits of every sum of subnormal numbers, which is exact today.
+**Fix.** A sum is made as before, so no finite result changes a bit. An element that is not finite is summed again from terms that are divided by 2²⁰, and multiplied back at the end.
+A partial with such an element is followed by a rescaled copy, which its length shows (`crates/reduce/src/kernel/rescaled.rs`). A sum that really doesn't fit is still infinite, as loss scaling expects.
 
-**Test.** `tests/test_extreme_sums.py::test_a_float_sum_that_fits_its_type_is_finite_or_an_error` is expected to fail.
+Three simpler ways were not taken. Scaling every sum loses the bits of subnormal terms, wider partials double the traffic of every sum, and an error would end a program that skips a step whose sum is infinite.
 
-**Cost.** None.
+**Test.** `tests/test_extreme_sums.py::test_a_float_sum_that_fits_its_type_is_finite_or_an_error`, which fails without the fix. Two tests in `crates/reduce/tests/all_reduce.rs` cover
+three types, groups of hosts, subnormal and infinite terms, and random cuts.
+
+**Cost.** Each partial and each result of a `sum` in bfloat16, float32 or float64 is read once more. A shard in which one is not finite is summed twice, and its partials take twice the bytes. Means cost nothing more.

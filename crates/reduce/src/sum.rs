@@ -7,6 +7,7 @@ use instep_protocol::Rank;
 use instep_protocol::tensor::{Op, Signature};
 
 use crate::Layout;
+use crate::kernel::rescaled::{self, Partial, SCALE};
 use crate::kernel::{self, Block, OverflowAt, Source};
 
 /// One of a host's members.
@@ -51,6 +52,8 @@ impl Totals {
 ///
 /// `source(contributor, tensor)` gives that whole tensor, at any alignment. Its contents may be anything, but it
 /// must be at least as long as its signature says.
+///
+/// The partial has [`Layout::partial_bytes`], or twice that if a floating-point sum in it is not finite.
 pub fn sum_local<'a>(
     layout: &Layout,
     range: Range<u64>,
@@ -59,8 +62,25 @@ pub fn sum_local<'a>(
     source: impl Fn(usize, usize) -> &'a [u8],
 ) -> Bytes {
     let mut out = Vec::with_capacity(layout.partial_bytes(&range));
+    let is_finite = widen(layout, range.clone(), contributors, |op| totals.divisor(op), &source, &mut out);
+    if !is_finite {
+        widen(layout, range, contributors, |_| SCALE, &source, &mut out);
+    }
+    out.into()
+}
+
+/// Appends a partial to `out`. Returns whether it needs no rescaled copy.
+fn widen<'a>(
+    layout: &Layout,
+    range: Range<u64>,
+    contributors: &[Contributor],
+    divisor: impl Fn(Op) -> u64,
+    source: &impl Fn(usize, usize) -> &'a [u8],
+    out: &mut Vec<u8>,
+) -> bool {
     let mut block = Block::new();
     let mut sources = Vec::with_capacity(contributors.len());
+    let mut is_finite = true;
     for (tensor, span) in layout.spans(range) {
         let signature = &layout.signatures()[tensor];
         let kernel = kernel::of(signature);
@@ -69,11 +89,12 @@ pub fn sum_local<'a>(
         let counted = weights.enumerate().filter(|&(_, weight)| weight > 0);
         sources.clear();
         sources.extend(counted.map(|(who, weight)| Source { bytes: &source(who, tensor)[data.clone()], weight }));
-        let padded_end = out.len() + span.len() * kernel.widening();
-        kernel.widen(&sources, data.len(), totals.divisor(signature.op), &mut block, &mut out);
-        out.resize(padded_end, 0);
+        let start = out.len();
+        kernel.widen(&sources, data.len(), divisor(signature.op), &mut block, out);
+        is_finite &= rescaled::of(signature).is_none_or(|rescaling| rescaling.is_finite(&out[start..]));
+        out.resize(start + span.len() * kernel.widening(), 0);
     }
-    out.into()
+    is_finite
 }
 
 /// The sum of this tensor of a round is too large for its integer type.
@@ -89,8 +110,9 @@ pub(crate) fn merge(
     partials: &[Bytes],
     totals: Option<Totals>,
 ) -> Result<Bytes, Overflow> {
-    let size = if totals.is_some() { (range.end - range.start) as usize } else { layout.partial_bytes(&range) };
-    let mut out = Vec::with_capacity(size);
+    let partial_bytes = layout.partial_bytes(&range);
+    let mut out = Vec::with_capacity(if totals.is_some() { (range.end - range.start) as usize } else { partial_bytes });
+    let mut rescaled_copy = Vec::new();
     let mut block = Block::new();
     let mut sources = Vec::with_capacity(partials.len());
     let mut at = 0;
@@ -100,11 +122,26 @@ pub(crate) fn merge(
         sources.clear();
         sources.extend(partials.iter().map(|partial| Source { bytes: &partial[at..at + len], weight: 1 }));
         let divisor = totals.map(|totals| totals.divisor(signature.op));
+        let start = out.len();
         if let Err(OverflowAt(offset)) = kernel.merge(&sources, len, divisor, &mut block, &mut out) {
             return Err(Overflow { tensor: layout.tensor_at(range.start + offset as u64) });
         }
+        if let Some(rescaling) = rescaled::of(signature) {
+            let terms = partials.iter().map(|partial| {
+                let (plain, copy) = partial.split_at(partial_bytes);
+                Partial { plain: &plain[at..at + len], rescaled: copy.get(at..at + len) }
+            });
+            let terms = Vec::from_iter(terms);
+            if totals.is_some() {
+                rescaling.finish(&terms, &mut out[start..]);
+            } else if !rescaling.is_finite(&out[start..]) {
+                rescaled_copy.resize(partial_bytes, 0);
+                rescaling.merge(&terms, &mut rescaled_copy[at..at + len]);
+            }
+        }
         at += len;
     }
+    out.append(&mut rescaled_copy);
     Ok(out.into())
 }
 

@@ -152,6 +152,53 @@ fn a_mean_of_the_most_extreme_floats_is_finite_and_close() {
 }
 
 #[test]
+fn a_float_sum_that_fits_is_exact_even_if_a_part_of_it_does_not_and_keeps_its_small_terms() {
+    let rng = &mut Rng::with_seed(1);
+    let of_f32 = |value: f32| u64::from(value.to_bits());
+    // The greatest power of two, the sign and infinity.
+    let formats = [
+        (DType::Bf16, 0x7f00, 1 << 15, 0x7f80),
+        (DType::F32, of_f32(2f32.powi(127)), 1 << 31, of_f32(f32::INFINITY)),
+        (DType::F64, 2f64.powi(1023).to_bits(), 1 << 63, f64::INFINITY.to_bits()),
+    ];
+    for (dtype, large, sign, infinity) in formats {
+        for (hosts, direct_up_to) in [(&[3][..], 9), (&[2, 1], 9), (&[1; 9], 9), (&[1; 9], 0), (&[3; 9], 0)] {
+            let members: usize = hosts.iter().sum();
+            let bytes = |elements: [u64; 4]| {
+                let all = elements.iter().cycle().take(400);
+                Vec::from_iter(all.flat_map(|bits| bits.to_le_bytes().into_iter().take(dtype.size())))
+            };
+            // Terms that cancel but for one, the least subnormal, a sum that doesn't fit, and one with an infinite term.
+            let input = |rank: usize| {
+                let cancels = if 2 * rank < members { large } else { large | sign };
+                vec![bytes([cancels, 1, large, if rank + 1 == members { infinity | sign } else { large }]).into()]
+            };
+            let mut job = Job::new(hosts, vec![signature(dtype, Op::Sum, 400)], rng);
+            job.inputs = (0..members).map(input).collect();
+            let right = bytes([large, members as u64, infinity, infinity | sign]);
+            assert!(expected(&job, direct_up_to) == right, "{dtype:?}, {hosts:?}");
+            for _ in 0..20 {
+                assert!(randomly_cut(&job, direct_up_to, rng).run(rng) == right, "{dtype:?}, {hosts:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn sums_of_huge_and_tiny_floats_give_the_bits_of_the_reference_however_they_are_cut() {
+    for seed in 0..40 {
+        let rng = &mut Rng::with_seed(seed);
+        let (hosts, direct_up_to) = (vec![rng.usize(1..4); rng.usize(1..12)], rng.usize(..12));
+        let mut job = Job::new(&hosts, vec![signature(DType::F32, Op::Sum, 100); 3], rng);
+        for input in job.inputs.iter_mut().flatten() {
+            let mut term = |_| (rng.f32() * 2.0 - 1.0) * [f32::MAX, f32::MAX / 4.0, 1e-38][rng.usize(..3)];
+            *input = (0..100).flat_map(|index| term(index).to_le_bytes()).collect();
+        }
+        assert!(randomly_cut(&job, direct_up_to, rng).run(rng) == expected(&job, direct_up_to), "seed {seed}");
+    }
+}
+
+#[test]
 fn an_integer_sum_that_fits_is_exact_even_if_a_part_of_it_does_not() {
     let rng = &mut Rng::with_seed(1);
     let terms = [i64::MIN, i64::MIN, i64::MAX, 1];

@@ -82,12 +82,19 @@ impl Shard {
     pub fn share_out(&mut self, level: usize, partial: Bytes, actions: &mut Actions) {
         let (head, circle) = (self.head(level, ChunkKind::Partial), &self.circles[level]);
         let Level { cut, mine, shared, .. } = &mut self.levels[level];
-        assert!(!*shared && partial.len() == self.layout.partial_bytes(&cut.range), "not the partial asked for");
+        let plain_bytes = self.layout.partial_bytes(&cut.range);
+        let has_copy = partial.len() == 2 * plain_bytes;
+        assert!(!*shared && (has_copy || partial.len() == plain_bytes), "not the partial asked for");
         *shared = true;
         let slice = |part: usize| {
             let Range { start, end } = cut.part(part);
             let offset = |at| self.layout.partial_bytes(&(cut.range.start..at));
-            partial.slice(offset(start)..offset(end))
+            let (start, end) = (offset(start), offset(end));
+            if has_copy {
+                [&partial[start..end], &partial[plain_bytes..][start..end]].concat().into()
+            } else {
+                partial.slice(start..end)
+            }
         };
         // Each host starts at another part, so that no owner is everybody's first.
         let parts = (0..cut.parts).map(|nth| (circle.my_seat + nth) % cut.parts);
@@ -114,7 +121,10 @@ impl Shard {
         match head.kind {
             ChunkKind::Partial => {
                 let range = level.cut.part(level.mine.ok_or(BadChunk::WrongSender)?);
-                level.partials.check(seat, self.layout.partial_bytes(&range), &payload)?;
+                // A rescaled copy may follow. See [`crate::kernel::rescaled`].
+                let plain_bytes = self.layout.partial_bytes(&range);
+                let expected = if payload.len() == 2 * plain_bytes { payload.len() } else { plain_bytes };
+                level.partials.check(seat, expected, &payload)?;
                 self.add_partial(index, seat, payload, actions);
             }
             ChunkKind::Result if !level.shared => return Err(BadChunk::TooEarly),

@@ -3,6 +3,7 @@
 //! Each element is a left fold over the sources, so vector width and block size can't change a bit of it.
 
 mod float;
+pub(crate) mod rescaled;
 mod rules;
 
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
