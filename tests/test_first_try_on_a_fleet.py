@@ -105,6 +105,42 @@ def test_the_state_of_a_first_host_that_is_preempted_is_kept(cluster, how):
     assert sums(cluster)[-1] == 30
 
 
+def start_an_agent(cluster):
+    """Returns a function that starts a worker, which attaches to it."""
+    cluster.coordinator(store=cluster.store())
+    socket = str(cluster.dir / "agent")
+    flags = ["--attach", socket, "--workers", "1", "--dir", f"{socket}.dir", "--listen", "127.0.0.1"]
+    cluster.spawn("agent", [INSTEP, "run", *flags, "--join", cluster.addresses()])
+    env = {"INSTEP_AGENT": socket, "LOCAL_RANK": "0"}
+    return lambda name, **args: cluster.spawn(name, command_for(train, args), env)
+
+
+def preempt_the_worker_alone(cluster):
+    """A scheduler's notice may reach a worker before its host, or only the worker."""
+    pid = cluster.wait_events("joined")[0].pid
+    cluster.operate("resize", "--min-workers", 2)
+    os.kill(pid, signal.SIGTERM)
+    cluster.flag("go")
+
+
+def test_so_is_that_of_one_whose_worker_alone_has_had_the_notice(cluster):
+    cluster.coordinator(store=cluster.store())
+    first = cluster.host(train, 1, {"rate": 10, "waits": True})
+    preempt_the_worker_alone(cluster)
+    cluster.finish(first)
+    cluster.finish(cluster.host(train, 2))
+    assert sums(cluster) == [0, 30, 30]
+
+
+def test_also_if_that_worker_had_attached(cluster):
+    attach = start_an_agent(cluster)
+    first = attach("first", rate=10, waits=True)
+    preempt_the_worker_alone(cluster)
+    assert first.wait() == 0
+    assert [worker.wait() for worker in [attach("second"), attach("third")]] == [0, 0]
+    assert sums(cluster) == [0, 30, 30]
+
+
 def test_one_faulty_host_stops_neither_a_host_of_the_same_try_nor_a_later_one(cluster):
     cluster.coordinator(store=cluster.store())
     sound = cluster.host(train, 1, {"rate": 10, "waits": True})

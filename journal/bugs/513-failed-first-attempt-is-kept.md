@@ -12,7 +12,7 @@ a run, no record in sight has a step, and the job has not finished. The record m
 as one does to put pretrained weights into a store, saves the hash of its result in one more commit record, and a record that has one is never dropped.
 
 **Fix on a fleet.** The first worker may be the only one that had the pretrained weights, so its state is never dropped. Instead a host reports every end of a worker before step 1 that is no
-preemption: a failure, an exit with 0, Ctrl-C, `instep stop` or `evict`, and under `--attach` any end without a notice to the host. That is saved like [a changed state](501-restart-hides-a-usage-error.md) after step 0.
+preemption: a failure, an exit with 0, Ctrl-C, `instep stop` or `evict`, and under `--attach` any end without a notice. That is saved like [a changed state](501-restart-hides-a-usage-error.md) after step 0.
 Step 1 then needs a member on a host that was there before, whose first worker has the saved state as its own, or that has `--mended 0`. Under `--attach`, having been there counts only until the host's last worker has gone.
 Without such a host, `join` raises `StateMismatch`, and says how to go on and how to begin anew (`host/workers/first_try.rs`).
 
@@ -34,3 +34,8 @@ A Ctrl-C that no leader hears of in those 5 s is a kill as far as the job can kn
 **Attempts.** Every other initial state was refused once the hosts of the first try were gone, however they had ended. The test of B then passed for both signals. But a sound job whose first host was preempted
 stopped with an error, so both cases of `test_the_state_of_a_first_host_that_is_preempted_is_kept` failed, and so did the test of a worker that is killed once. It was undone: B is a restart of a job that
 [the documents](../../docs/api.md#state) say keeps its first state, while A is the fault that instep exists to survive. Beginning anew from the later host's state was not built, since in A it drops the only copy of the weights.
+
+**Review.** An independent review tried `evict`, SIGINT to one of two hosts, SIGTERM to a host and to its whole process group, and `until=0` with and without a store, below `--min-workers` and under `--attach`.
+It found that a worker which alone had had the notice, or had it before its host, counted as a failed try since it exits with 0. A sound job with a random initial state was then refused.
+Such an exit is now a preemption (`test_so_is_that_of_one_whose_worker_alone_has_had_the_notice` and `test_also_if_that_worker_had_attached`, which fail without that).
+A program that only joins and closes, to save its weights, still counts as a try that has exited; a loop with `until=0` doesn't.

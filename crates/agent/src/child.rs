@@ -39,6 +39,10 @@ impl AttachedWorker {
         self.pid.into_iter().for_each(kill_with_descendants);
     }
 
+    pub fn has_left_on_notice(&self) -> bool {
+        self.status.has_left_on_notice()
+    }
+
     fn has_failed_with_changed_state(&self) -> bool {
         self.has_exited && self.status.has_changed_state() && !self.status.has_ended_well()
     }
@@ -135,8 +139,12 @@ impl Child {
         !self.workers.is_empty()
     }
 
-    /// Whether it was killed, and for the first time. A worker that is killed again may have run out of memory.
-    pub fn may_be_preempted(&self) -> bool {
+    /// Whether it has obeyed a notice, or was killed for the first time. A worker that is killed again may have run out of memory.
+    pub fn may_be_preempted(&self, anonymous_workers: &[AttachedWorker]) -> bool {
+        let workers = if self.has_attached() { &self.workers } else { anonymous_workers };
+        if self.exit.is_some_and(|exit| exit.success()) && workers.iter().any(AttachedWorker::has_left_on_notice) {
+            return true;
+        }
         let is_kill = |number: i32| [Signal::KILL, Signal::TERM].iter().any(|signal| signal.as_raw() == number);
         let signal = self.exit.and_then(|exit| exit.signal().or_else(|| exit.code()?.checked_sub(128)));
         self.restarts == 0 && signal.is_some_and(is_kill)

@@ -227,7 +227,7 @@ impl Control {
             }
             self.unproven.remove(&serial);
             self.machine.handle_gone(serial);
-            self.tidings.send(Tiding::Detached).ok();
+            self.tidings.send(Tiding::Detached { had_notice: local.status.has_left_on_notice() }).ok();
         }
     }
 

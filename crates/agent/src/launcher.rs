@@ -36,7 +36,9 @@ pub enum Outcome {
 pub enum Tiding {
     /// With the number of the launch that it says it comes from.
     Attached(Option<u32>, AttachedWorker),
-    Detached,
+    Detached {
+        had_notice: bool,
+    },
     /// The process of a worker that has detached has ended.
     Exited(Serial),
     /// The worker of this launch has taken part in committed steps for long enough.
@@ -170,11 +172,12 @@ impl<'a> Brood<'a> {
             let Some(child) = self.children.remove(&launch) else { continue };
             let worker = format!("worker {} (pid {})", child.slot, Pid::as_raw(child.pid));
             let may_have_joined = child.has_attached() || !self.anonymous_workers.is_empty();
+            let may_be_preempted = child.may_be_preempted(&self.anonymous_workers);
             let verdict = match verdict {
                 Verdict::NeverJoined => judge_by_anonymous_worker(&child, &mut self.anonymous_workers),
                 verdict => verdict,
             };
-            if may_have_joined && !self.is_leaving && !child.may_be_preempted() {
+            if may_have_joined && !self.is_leaving && !may_be_preempted {
                 self.desk.post(Event::WorkerEnded);
             }
             match verdict {
@@ -260,9 +263,9 @@ pub async fn supervise(
                     (attached, ever_attached) = (attached + 1, ever_attached + 1);
                     brood.handle_attached(launch, worker);
                 }
-                Some(Tiding::Detached) => {
+                Some(Tiding::Detached { had_notice }) => {
                     attached -= 1;
-                    if matches!(options.source, Source::Attach { .. }) && !brood.is_leaving {
+                    if matches!(options.source, Source::Attach { .. }) && !brood.is_leaving && !had_notice {
                         desk.post(Event::WorkerEnded);
                     }
                 }

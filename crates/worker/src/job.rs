@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use instep_protocol::cursor::{Pace, total};
 use instep_protocol::local::Introduction;
 use instep_protocol::message::Rest;
-use instep_protocol::worker::{Next, TimeWaited, Worker};
+use instep_protocol::worker::{Next, Process as _, TimeWaited, Worker};
 use instep_protocol::{Step, WorkerId};
 
 use crate::chores::Guarded;
@@ -184,7 +184,7 @@ impl<R: Replica> Job<R> {
             self.end_loop()
         };
         if left.is_ok() {
-            self.process.link.status.note_left();
+            self.process.link.status.note_left(self.process.has_notice());
         }
         if left.is_ok() && !self.process.link.is_closed() {
             // The program's work is done, whether or not its agent is still there to hear of it.
@@ -300,7 +300,7 @@ impl<R: Replica> Job<R> {
             self.process.link.release(&self.machine);
             if let Err(Error::Preempted(why)) = &polled {
                 tell_user(&format!("warning: {why}"));
-                self.process.link.status.note_left();
+                self.process.link.status.note_left(self.process.has_notice());
                 self.process.link.close();
             }
             match polled? {

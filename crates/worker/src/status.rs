@@ -45,6 +45,7 @@ struct Fields {
     has_changed_state: AtomicU64,
     is_program_wrong: AtomicU64,
     has_left: AtomicU64,
+    had_notice: AtomicU64,
     /// One more than the exit code, or zero if there is none.
     exit_code: AtomicU64,
 }
@@ -117,6 +118,11 @@ impl StatusPage {
         }
     }
 
+    /// Whether the worker has left the job cleanly after a notice to its own process.
+    pub fn has_left_on_notice(&self) -> bool {
+        self.fields().had_notice.load(SeqCst) != 0
+    }
+
     pub(crate) fn set_phase(&self, phase: LoopPhase) {
         let fields = self.fields();
         self.note_activity();
@@ -144,7 +150,8 @@ impl StatusPage {
         self.fields().timeout_seconds.store(timeout.as_secs_f64().ceil() as u64, SeqCst);
     }
 
-    pub(crate) fn note_left(&self) {
+    pub(crate) fn note_left(&self, has_notice: bool) {
+        self.fields().had_notice.store(has_notice.into(), SeqCst);
         self.fields().has_left.store(1, SeqCst);
     }
 }
