@@ -17,3 +17,7 @@ Scenario 309 passes.
 **Review.** An independent review hung a needed member in the simulator. A new host replaced it, also after the snapshot was lost. But after `instep stop` it stayed
 for ever, and the last snapshot waited for its hash, since only a running step finds a member late. Now a member that is still in its loop is removed once the others
 have waited for it for 10 s, or three typical steps or `--patience` if that is longer (`a_hung_member_that_the_job_needed_does_not_keep_a_stop_from_its_last_snapshot`).
+
+**Review.** A second review gave a notice to a member that was waiting for the hung one. It never left, since nothing ended the attempt any more, and failed at its `timeout`. A late member is now removed in any case
+once a member with a notice has waited for it for 3 s and three typical steps. A worker also reports its own notice while it is in `wait`. `nor_does_it_keep_a_member_from_obeying_its_notice` in `lateness.rs`
+and the last test of `tests/test_hung_member.py` fail without that. The same review found that [a member which hangs at the end of the loop](member-that-hangs-at-the-end.md) was never removed.

@@ -13,7 +13,7 @@ use crate::clock::ms;
 use crate::cursor::Samples;
 use crate::membership::{Crew, Proposal};
 use crate::message::{Heartbeat, Rest, Roster};
-use crate::{HostId, Step, Time, WorkerId};
+use crate::{HostId, Step, Time, WorkerId, notice};
 
 /// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
 /// out anything longer costs more than removing it again.
@@ -33,7 +33,7 @@ const DOUBLINGS_FOR_SAMPLES: u32 = 2;
 const MOST_DOUBLINGS_FOR_SAMPLES: u32 = 16;
 /// The longest that the job waits for its last veteran to replay a disputed step.
 const LONGEST_REPLAY: Duration = ms(300_000);
-/// After a stop, the least time that members whose loops have ended wait for the others.
+/// The least time that members whose loops have ended wait for the others.
 const LEAST_WAIT_AFTER_STOP: Duration = ms(10_000);
 /// How long removals are held against anyone.
 const MEMORY: Duration = ms(30_000);
@@ -121,7 +121,7 @@ pub struct Liveness {
     held_by_flush: BTreeMap<WorkerId, Time>,
     /// When members were last seen waiting, once most have waited long in the open attempt.
     last_waiting: BTreeMap<WorkerId, Time>,
-    /// Since when members have waited for others to end their loops, in a job that is stopped.
+    /// Since when members have waited for others to end their loops.
     ended_since: Option<Time>,
     /// When the first of the losses in hand was found, when the last was, and how many they are.
     gathering: Option<(Time, Time, usize)>,
@@ -316,10 +316,12 @@ impl Liveness {
         held.map(|known| known.doublings).max().unwrap_or(0)
     }
 
-    /// If the job can't go on without them, removing members gains nothing, and `status` would no longer name them.
-    fn can_spare(&self, cx: &Context, proposal: &Proposal, count: usize) -> bool {
+    /// If the job can't go on without them, removing members gains nothing, and `status` would no longer name them. The
+    /// exception is a member with a notice that has `waited` for them for long enough, since it leaves only once the attempt ends.
+    fn can_spare(&self, cx: &Context, proposal: &Proposal, count: usize, waited: Duration) -> bool {
         let staying = cx.record.membership.len().saturating_sub(proposal.leave.len() + count);
         staying + self.ready_learners(cx).count() >= cx.record.min_members()
+            || (waited >= notice::patience(&cx.record) && is_any_waiting_to_leave(cx))
     }
 
     /// Returns whether another host is well on its way to being silent, and so worth a moment's wait.
@@ -451,7 +453,7 @@ impl Liveness {
                 late.push((worker, waited));
             }
         }
-        if late.is_empty() || !self.can_spare(cx, proposal, late.len()) {
+        if late.is_empty() || !self.can_spare(cx, proposal, late.len(), waited) {
             return;
         }
         for (worker, waited) in late {
@@ -490,7 +492,8 @@ impl Liveness {
             let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
             (is_first_step || is_overdue) && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
         });
-        if stuck.is_empty() || !self.can_spare(cx, proposal, stuck.len()) {
+        let Some(waited) = stuck.iter().map(|straggler| straggler.excess).max() else { return };
+        if !self.can_spare(cx, proposal, stuck.len(), waited) {
             return;
         }
         for straggler in stuck {
@@ -503,23 +506,27 @@ impl Liveness {
         }
     }
 
-    /// Members that don't end their loops after a stop. No step is running that would find them late, and the last
-    /// snapshot waits for every member.
+    /// Members that don't end their loops after a stop, or when most others have ended theirs. No step is running that would
+    /// find them late, and the last snapshot and the end of the job wait for every member.
     fn add_stuck_after_stop(&mut self, cx: &Context, census: Census, proposal: &mut Proposal) {
         let record = &cx.record;
+        // After a finish, the others may have begun another loop.
+        let have_most_ended = 2 * census.resting >= record.membership.len() && !record.finished;
+        let is_ending = record.stopped || have_most_ended;
         // A loop ends only once its steps are committed.
-        let do_others_wait = record.stopped && census.resting > 0 && cx.committed.step >= record.agreed;
+        let do_others_wait = is_ending && census.resting > 0 && cx.committed.step >= record.agreed;
         self.ended_since = do_others_wait.then(|| self.ended_since.unwrap_or(cx.now));
         let Some(waited) = self.ended_since.map(|since| cx.since(since)) else { return };
-        if waited < Self::lateness(cx).max(LEAST_WAIT_AFTER_STOP) || self.awaits_replay(cx) {
+        let limit = Self::lateness(cx).max(LEAST_WAIT_AFTER_STOP);
+        if waited < limit || self.awaits_replay(cx) {
             return;
         }
+        let end = if record.stopped { "the stop" } else { "the others had ended theirs" };
         for crew in &record.membership.crews {
             for worker in crew.workers().filter(|worker| resting(cx, crew).all(|(other, _)| other != *worker)) {
-                if proposal.leave.insert(worker) {
+                if waited >= limit + Self::hashing_time(cx, worker) && proposal.leave.insert(worker) {
                     let whereabouts = record.membership.whereabouts(worker);
-                    proposal
-                        .because(format!("{whereabouts} was still in its loop {} s after the stop", waited.as_secs()));
+                    proposal.because(format!("{whereabouts} was still in its loop {} s after {end}", waited.as_secs()));
                 }
             }
         }
@@ -552,6 +559,14 @@ fn activities<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (Work
         Some(beat) if beat.busy.contains(&worker.serial) => (worker, Activity::Computing),
         Some(_) => (worker, Activity::Waiting),
         None => (worker, Activity::Unknown),
+    })
+}
+
+/// Whether a member that has been told to leave waits for others in the open attempt.
+fn is_any_waiting_to_leave(cx: &Context) -> bool {
+    cx.record.membership.crews.iter().any(|crew| {
+        let Some(roster) = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref()) else { return false };
+        activities(cx, crew).any(|(worker, it)| it == Activity::Waiting && roster.going.contains(&worker.serial))
     })
 }
 

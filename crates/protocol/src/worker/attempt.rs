@@ -247,6 +247,7 @@ impl<B> Worker<B> {
             }
             process.send(ToAgent::Wait(attempt.start.attempt, key))?;
         }
+        self.report_notice(process)?;
         Ok(Poll::Pending)
     }
 

@@ -36,6 +36,19 @@ fn a_hung_member_that_the_job_needed_does_not_keep_a_stop_from_its_last_snapshot
     }
 }
 
+#[test]
+fn nor_does_it_keep_a_member_from_obeying_its_notice() {
+    for store in [false, true] {
+        Setup { min_workers: 3, store, ..Setup::default() }.play(|job| {
+            job.run_steps(5);
+            job.hang_worker(1, 0);
+            job.run_for(secs(5));
+            job.give_notice(0);
+            job.expect_within(secs(25), "the host has left", |job| !job.is_running(0));
+        });
+    }
+}
+
 /// What two hashes of the whole state take in [`with_a_large_state`], at 8 GB/s.
 const HASHING: Duration = secs(4);
 

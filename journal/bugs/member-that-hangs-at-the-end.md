@@ -1,0 +1,15 @@
+# A member that hung at the end of the loop held all others for their whole `timeout`
+
+**Status:** fixed.
+
+**How it showed.** An independent review hung one of three members in the `apply` of the last step, after its last `advance`, and just before the others' `break`. The other two waited for their whole `timeout`,
+10 minutes by default, and then exited with 0. The job was not finished, and with `until` or `break` it had no last snapshot. With `samples=`, status said that it waited for nothing.
+
+**Cause.** Only a running step finds a member late, and the end of a job waits for every member. That had been mended for `instep stop` alone ([309](309-needed-member-removed.md)).
+
+**Fix.** The rule for a stop now also holds once half of the members have ended or left their loops, until the job has finished. The rest are removed after three typical steps or `--patience`, and 10 s at least,
+plus their time to hash the whole state if they must. A worker that was only slow compares its state with the saved hash, like any spare, and ends as `"finished"`.
+
+**Test.** `tests/test_hung_member.py::test_the_others_end_the_job_with_its_last_snapshot`, whose three cases fail without the fix.
+
+**Cost.** A member that evaluates in the loop's body for longer than that, after the last step of one of several loops, must join again. If more than half of the members hang, the others still wait for their `timeout`.

@@ -1,0 +1,66 @@
+"""One member hangs where no step would remove it. The others must not wait for their whole `timeout`."""
+
+import os
+import signal
+
+import numpy as np
+import pytest
+
+import instep
+from harness import await_flag, host_name, log
+
+LAST = 10
+
+
+def train(hangs, end=None):
+    state = {"w": np.zeros(2)}
+
+    def hang_if(place, step):
+        if (place, step, host_name()) == (hangs, LAST, "host-1"):
+            log("hung")
+            await_flag("go")
+
+    def apply(update):
+        hang_if("apply", update.step)
+        state["w"] += update["w"]
+
+    with instep.join(state, apply, batch=1, samples=3 * LAST if end == "samples" else None) as job:
+        for step in job.steps(LAST if end == "until" else None):
+            hang_if("compute", step.number - 1)
+            if end == "break" and step.number > LAST:
+                break
+            try:
+                step.submit("w", np.ones(2)).wait()
+            except instep.Refused:
+                continue
+            if step.advance():
+                hang_if("after advance", step.number)
+    log("ended", outcome=job.outcome, w=state["w"][0])
+
+
+def start(cluster, **args):
+    cluster.coordinator(store=cluster.store(), min_workers=3, max_workers=3)
+    hosts = [cluster.host(train, 1, args) for _ in range(3)]
+    cluster.wait_events("hung")
+    return hosts
+
+
+@pytest.mark.parametrize(("hangs", "end"), [("apply", "until"), ("after advance", "samples"), ("compute", "break")])
+def test_the_others_end_the_job_with_its_last_snapshot(cluster, hangs, end):
+    first, hung, third = start(cluster, hangs=hangs, end=end)
+    cluster.finish(first, third, timeout=120)
+    status = cluster.status()
+    assert status["snapshot"] == LAST
+    # It may only have been slow, as with an evaluation.
+    cluster.flag("go")
+    cluster.finish(hung)
+    outcome = None if end == "break" else "finished"
+    assert [(event.outcome, event.w) for event in cluster.events("ended")] == [(outcome, LAST)] * 3
+    cluster.wait_status(lambda status: status["finished"] == (end != "break"), "the end")
+
+
+def test_a_worker_that_waits_for_a_result_obeys_its_notice_although_the_job_needs_the_hung_member(cluster):
+    first, *_ = start(cluster, hangs="compute")
+    os.kill(first.children()[0], signal.SIGTERM)
+    cluster.finish(first, timeout=120)
+    assert [event.outcome for event in cluster.events("ended")] == ["preempted"]
