@@ -344,6 +344,30 @@ def test_a_job_that_stands_still_at_the_end_fails_however_short_the_drill(tmp_pa
     assert "`fault[1]` never falls due" in drill.stderr
 
 
+def test_a_drill_that_is_interrupted_while_its_job_stands_still_does_not_pass(tmp_path):
+    drill = Drill(tmp_path, 2, [fault("kill", "worker", 1)], hosts=1, workers_per_host=2)
+    process = drill.start("--coordinator-flags", "--min-workers 2")
+    try:
+        wait_until(lambda: drill.events("end"), "the end of the schedule")
+    finally:
+        process.terminate()
+        output = process.communicate()[0]
+    assert process.returncode == 130 and output.splitlines()[-1].startswith("interrupted"), output
+    assert not drill.report["passed"]
+
+
+def test_a_process_that_falls_over_while_the_store_is_repaired_fails_the_drill(tmp_path):
+    drill = Drill(tmp_path, 2, [fault("damage", "store", 1)], hosts=1, workers_per_host=2, store=True)
+    process = drill.start()
+    try:
+        next(line for line in process.stderr if "to repair its store" in line)
+        (worker, *_) = (event for event in drill.events("started") if "w" in event["label"])
+        os.kill(worker["pid"], signal.SIGKILL)
+    finally:
+        output = process.communicate()[0]
+    assert process.returncode == 1 and "ended by itself" in drill.report["errors"][0], output
+
+
 def test_a_job_that_stands_still_at_the_end_fails_on_many_machines_too(tmp_path):
     drill = Drill(tmp_path, 4, [fault("kill", "worker", 3)], hosts=2, workers_per_host=1)
     machines = ",".join(f"127.10.{os.getpid() % 250}.{index + 1}" for index in range(2))

@@ -93,7 +93,7 @@ impl State {
 impl Conductor<'_> {
     pub fn run(mut self) -> Ending {
         self.perform(self.agenda.boot());
-        let ending = match self.clock.map_or_else(|| self.await_first_commit(), Ok) {
+        let mut ending = match self.clock.map_or_else(|| self.await_first_commit(), Ok) {
             Ok(clock) => self.play(clock),
             Err(ending) => ending,
         };
@@ -105,8 +105,15 @@ impl Conductor<'_> {
         // Workers are given receipts in their next call. Two further steps let all of them have the run's last ones before
         // they are destroyed, or the commit lag would leave those steps out. Other machines would not wait for that.
         let waits = if self.can_resume() && self.layout.place().1 == 1 { 3 } else { 1 };
-        let is_sound =
-            ending == Ending::Completed && (!self.agenda.could_step() || (0..waits).all(|_| self.keep_vigil()));
+        let mut is_sound = ending == Ending::Completed;
+        for _ in 0..waits {
+            if is_sound && self.agenda.could_step() {
+                is_sound = self.keep_vigil().unwrap_or_else(|interrupted| {
+                    ending = interrupted;
+                    false
+                });
+            }
+        }
         let ending = if is_sound && self.can_resume() {
             self.destroy_and_resume()
         } else {
@@ -341,8 +348,16 @@ impl Conductor<'_> {
         self.recorder.record(Event::Error { message });
     }
 
+    /// A process has fallen over after the schedule's end, while the job was left running. The report overlooks such exits,
+    /// since on many machines the others may have stopped their shares by then.
+    pub fn record_late_exit(&self, what: String) {
+        if self.layout.place().1 == 1 {
+            self.recorder.record(Event::Error { message: what });
+        }
+    }
+
     /// Returns whether the job was seen to be sound.
-    fn keep_vigil(&mut self) -> bool {
+    fn keep_vigil(&mut self) -> Result<bool, Ending> {
         let (began, among_others) = (Instant::now(), self.layout.place().1 > 1);
         let crews = if self.state.capped { Default::default() } else { self.agenda.healthy_crews() };
         let mut vigil = Vigil::new(crews, among_others);
@@ -350,15 +365,22 @@ impl Conductor<'_> {
         while !vigil.is_over() {
             if began.elapsed() > vigil.limit(self.workload, self.patience()) {
                 self.recorder.record(Event::StoodStill);
-                return false;
+                return Ok(false);
             }
             match self.news.recv_timeout(GLANCE) {
                 Ok(News::Status(_, status)) => vigil.observe(&status),
-                Ok(News::Interrupted) => return false,
+                Ok(News::Exited(what)) => self.record_late_exit(what),
+                Ok(News::Interrupted) => {
+                    // The checker faults only a long wait, so it would pass a job that has just hung.
+                    if !among_others {
+                        self.fail("interrupted before the job was seen to go on after the last fault".into());
+                    }
+                    return Err(Ending::Interrupted);
+                }
                 _ => {}
             }
         }
-        true
+        Ok(true)
     }
 
     /// Lets workers leave and close their histories, which tells the checker that none of them had hung.

@@ -149,7 +149,12 @@ impl Conductor<'_> {
     }
 
     fn wait(&self, at_most: Duration) -> Result<(), Interrupted> {
-        if matches!(self.news.recv_timeout(at_most), Ok(News::Interrupted)) { Err(Interrupted) } else { Ok(()) }
+        match self.news.recv_timeout(at_most) {
+            Ok(News::Interrupted) => return Err(Interrupted),
+            Ok(News::Exited(what)) => self.record_late_exit(what),
+            _ => {}
+        }
+        Ok(())
     }
 
     fn tell(&self, text: &str) {
