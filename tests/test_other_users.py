@@ -10,6 +10,7 @@ import sys
 import pytest
 
 import chronicle
+import instep
 from harness import INSTEP, log, stranger, wait_until
 from harness.cluster import command_for
 from harness.tap import split
@@ -106,12 +107,16 @@ def test_the_jobs_own_user_is_served_on_a_socket_that_is_bound_to_the_loopback_i
         assert connection.makefile().readline().split()[1] == "200"
 
 
+def needs(*prefix: str) -> list[str]:
+    """A prefix for commands. The test is skipped if it doesn't work here."""
+    if not shutil.which(prefix[0]) or subprocess.run([*prefix, "true"], check=False).returncode:
+        pytest.skip(f"it needs `{' '.join(prefix)}`")
+    return list(prefix)
+
+
 def as_nobody() -> list[str]:
     """In a user namespace, the kernel also shows every user that is not mapped as "nobody"."""
-    prefix = ["unshare", f"--map-user={NOBODY}"]
-    if not shutil.which("unshare") or subprocess.run([*prefix, "true"], check=False).returncode:
-        pytest.skip("it needs a user namespace")
-    return prefix
+    return needs("unshare", f"--map-user={NOBODY}")
 
 
 def test_a_job_that_cannot_tell_its_user_from_others_needs_a_token(cluster):
@@ -138,3 +143,39 @@ def test_another_user_cannot_attach_to_a_job_that_sees_every_user_as_its_own(clu
         f"import os, socket; os.setuid(4321); s = socket.socket(socket.AF_UNIX); s.connect({name!r}); print(s.recv(9))"
     )
     assert subprocess.run([sys.executable, "-c", attach], capture_output=True, text=True).stdout == "b''\n"
+
+
+def train_alone():
+    with instep.join({}, id, batch=1) as job:
+        for step in job.steps(until=3):
+            step.submit("t", 1)
+            step.commit()
+
+
+def test_a_lone_program_runs_as_nobody_in_a_user_namespace_without_a_token(cluster):
+    assert cluster.spawn("program", [*as_nobody(), *command_for(train_alone)]).wait() == 0
+
+
+def test_a_job_that_cannot_see_whether_it_is_in_a_user_namespace_needs_a_token(cluster):
+    without_proc = ["sh", "-c", 'mount -t tmpfs none /proc && exec "$@"', "sh"]
+    inside = needs(*as_nobody(), "--map-group=0", "--mount", "--keep-caps", *without_proc)
+    command = [INSTEP, "coordinator", "--listen", cluster.free_address(), "--dir", cluster.dir]
+    coordinator = cluster.spawn("coordinator", [*inside, *command])
+    wait_until(lambda: "listening" in coordinator.output() or not coordinator.running, "the coordinator to start")
+    assert not coordinator.running and "INSTEP_TOKEN" in coordinator.output()
+
+
+@pytest.mark.parametrize("inside", ["agent", "worker"])
+@pytest.mark.parametrize("user", [0, NOBODY])
+def test_a_worker_attaches_from_another_namespace_of_process_ids(cluster, user, inside):
+    """As from another container of a pod, which often runs as the real "nobody"."""
+    # The right to read any file stays, since the tests may lie in root's home.
+    rights = ["--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+    as_user = needs("setpriv", f"--reuid={user}", *rights)
+    prefixes = {"agent": as_user, "worker": as_user}
+    prefixes[inside] = needs("unshare", "--pid", "--kill-child", "--mount-proc", *as_user)
+    name = f"@{cluster.free_address()}"
+    run = [INSTEP, "run", "--workers", "1", "--dir", cluster.dir / "job", "--attach", name]
+    cluster.spawn("host", [*prefixes["agent"], *run])
+    worker = cluster.spawn("worker", [*prefixes["worker"], *command_for(train_alone)], {"INSTEP_AGENT": name})
+    assert worker.wait() == 0

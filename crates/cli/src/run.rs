@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use instep_agent::{Options, Outcome, RestartPolicy, Source};
-use instep_net::SecurityArgs;
+use instep_net::{Security, SecurityArgs};
 
 use crate::address::host_and_port;
 use crate::coordinate::{self, JobArgs, Purpose};
@@ -61,7 +61,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let security = args.security.load()?;
+    let security = match args.security.load() {
+        Err(instep_net::Error::AmbiguousUser) if args.ephemeral => Security::private()?,
+        loaded => loaded?,
+    };
     let temporary = args.dir.is_none().then(instep_worker::private_directory).transpose()?;
     let dir = args.dir.or(temporary.as_ref().map(|dir| dir.path().into())).unwrap_or_default();
     let coordinators = if args.join.is_empty() {
@@ -83,8 +86,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "this host reaches the coordinators by IPv6, but --listen 0.0.0.0 serves only IPv4\n\
          hint: give --listen [::]:{port}, or an IPv4 address in --advertise"
     );
-    let default = if args.advertise.is_some() { interface_for(&advertise) } else { &advertise };
-    let listen = format!("{}:{port}", host.unwrap_or(default));
+    let default = || if args.advertise.is_some() { interface_for(&advertise, &coordinators) } else { &advertise };
+    let listen = format!("{}:{port}", host.unwrap_or_else(default));
 
     let source = match args.attach {
         Some(socket) => Source::Attach { socket, ephemeral: args.ephemeral },
@@ -117,11 +120,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 /// Where to listen for an advertised host, which need not be one of this machine's own addresses.
-fn interface_for(advertised: &str) -> &str {
+fn interface_for<'a>(advertised: &'a str, coordinators: &[String]) -> &'a str {
     let ip = advertised.trim_matches(['[', ']']).parse::<IpAddr>();
-    let has_only_ipv6 = || {
-        let found = format!("{advertised}:0").to_socket_addrs();
-        found.is_ok_and(|mut addresses| addresses.all(|address| address.is_ipv6()))
+    let has_only_ipv6 = || match format!("{advertised}:0").to_socket_addrs() {
+        Ok(mut addresses) => addresses.all(|address| address.is_ipv6()),
+        // A name may be entered only after its host has started.
+        Err(_) => route_to(coordinators).starts_with('['),
     };
     if advertised == "localhost" || ip.is_ok_and(|ip| ip.is_loopback()) {
         advertised

@@ -20,8 +20,10 @@ struct Socket {
 pub(crate) fn is_own_user_ambiguous() -> bool {
     const NOBODY: u32 = 65534;
     let leaves_users_out = |map: String| !map.split_whitespace().eq(["0", "0", "4294967295"]);
+    // A kernel without user namespaces has no such file. Without /proc there is no telling.
+    let has_no_proc = |_| !std::path::Path::new("/proc/self").exists();
     rustix::process::geteuid().as_raw() == NOBODY
-        && std::fs::read_to_string("/proc/self/uid_map").is_ok_and(leaves_users_out)
+        && std::fs::read_to_string("/proc/self/uid_map").map_or_else(has_no_proc, leaves_users_out)
 }
 
 /// Fails unless a process of our own user has the other end of this loopback connection open.

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::{fmt, fs};
 
 use ring::hmac;
+use ring::rand::SystemRandom;
 
 use crate::tls::Tls;
 use crate::{Error, same_user};
@@ -67,6 +68,12 @@ impl Security {
             None if tls => Err(Error::TlsWithoutToken),
             token => Ok(Self { key: token.map(key_of), tls: tls.then(Tls::new).transpose()? }),
         }
+    }
+
+    /// With a random token that only this process knows, for a job that nobody else has to reach.
+    pub fn private() -> Result<Self, Error> {
+        let key = hmac::Key::generate(hmac::HMAC_SHA256, &SystemRandom::new());
+        Ok(Self { key: Some(key.map_err(|_| std::io::Error::other("the system gives no random numbers"))?), tls: None })
     }
 
     pub fn has_token(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSliceMut, Write};
 use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -32,7 +33,22 @@ pub fn is_own_user(user: u32, process: Option<Pid>) -> bool {
     // In a user namespace, every user that is not mapped has this number. The right to send signals goes by the real ones.
     const NOBODY: u32 = 65534;
     let may_signal = || process.is_some_and(|pid| rustix::process::test_kill_process(pid).is_ok());
-    user == rustix::process::geteuid().as_raw() && (user != NOBODY || may_signal())
+    let maps_every_user = || {
+        let map = std::fs::read_to_string("/proc/self/uid_map");
+        map.is_ok_and(|map| map.split_whitespace().eq(["0", "0", "4294967295"]))
+    };
+    user == rustix::process::geteuid().as_raw() && (user != NOBODY || may_signal() || maps_every_user())
+}
+
+/// The process id is 0 for a peer in another namespace of process ids, which the type in rustix can't hold.
+fn peer_credentials(socket: &UnixStream) -> io::Result<libc::ucred> {
+    let mut peer = libc::ucred { pid: 0, uid: u32::MAX, gid: u32::MAX };
+    let mut len = size_of::<libc::ucred>() as libc::socklen_t;
+    // SAFETY: the kernel writes at most `len` bytes to `peer`, which is that long, and any bytes are a valid `ucred`.
+    let result = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &raw mut len)
+    };
+    if result == 0 { Ok(peer) } else { Err(io::Error::last_os_error()) }
 }
 
 pub fn socket_address(name: &str) -> io::Result<SocketAddr> {
@@ -125,8 +141,8 @@ impl Link {
     }
 
     pub fn open(socket: UnixStream, die_with_agent: bool) -> Result<Self, Error> {
-        let agent = rustix::net::sockopt::socket_peercred(&socket).map_err(gone)?;
-        if !is_own_user(agent.uid.as_raw(), Some(agent.pid)) {
+        let agent = peer_credentials(&socket).map_err(gone)?;
+        if !is_own_user(agent.uid, Pid::from_raw(agent.pid)) {
             return Err(Error::System("the agent's socket belongs to another user".into()));
         }
         let (mut bytes, mut space) = ([0; 256], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))]);

@@ -110,7 +110,7 @@ fn destination(out: &Path) -> anyhow::Result<PathBuf> {
 /// The newest snapshot that can be read whole.
 async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> {
     let store = args.store.as_deref().map(Store::open).transpose()?;
-    let client = Client::new(args.security.load()?);
+    let client = Client::new(if args.join.is_empty() { Default::default() } else { args.security.load()? });
     let (mut tried, mut first_missing) = (Vec::new(), None);
     for _ in 0..TRIES {
         let found = if args.join.is_empty() {
