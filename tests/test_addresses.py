@@ -4,13 +4,15 @@ import contextlib
 import shutil
 import socket
 import subprocess
+import threading
 import time
 
 import pytest
 
 from chronicle import step_on, train
-from harness import wait_until
+from harness import INSTEP, wait_until
 from harness.obstacles import Valve
+from harness.tap import split
 
 TOKEN = "correct horse battery staple"
 
@@ -27,7 +29,7 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
     if (suffix) {
         sleep(atoi(getenv("LOOKUP_SECONDS")));
         if (access(getenv("OUTAGE_FILE"), F_OK) == 0) return EAI_AGAIN;
-        name = strndupa(name, suffix - name);
+        name = strncmp(name, "ipv6.", 5) ? strndupa(name, suffix - name) : "::1";
     }
     return ((typeof(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, found);
 }
@@ -35,7 +37,10 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
 
 
 def resolver(cluster, lookup_seconds: int) -> dict[str, str]:
-    """An environment in which the name `ADDRESS.example` stands for that address, until the flag `outage` is set."""
+    """An environment in which the name `ADDRESS.example` stands for that address, until the flag `outage` is set.
+
+    The name `ipv6.example` stands for `::1`.
+    """
     if shutil.which("cc") is None:
         pytest.skip("the resolver is a library that needs a C compiler")
     library, outage = cluster.dir / "resolver.so", cluster.dir / "outage.flag"
@@ -57,6 +62,17 @@ def ipv6_address(cluster) -> str:
 def test_hosts_reach_each_other_over_ipv6(cluster, ipv6_address, flags):
     cluster.coordinator(listen=ipv6_address, min_workers=2)
     cluster.finish(*[cluster.host(train, args={"until": 3}, **{"listen": None} | flags) for _ in range(2)], timeout=60)
+
+
+def test_a_host_on_ipv6_may_advertise_a_name_that_is_not_known_yet(cluster, ipv6_address):
+    """A pod's name is entered only once the pod is ready."""
+    env = resolver(cluster, 0)
+    cluster.coordinator(listen=ipv6_address, min_workers=2)
+    cluster.flag("outage")
+    hosts = [cluster.host(train, args={"until": 3}, env=env, listen=None, advertise="ipv6.example") for _ in range(2)]
+    cluster.wait_events("started", 2)
+    (cluster.dir / "outage.flag").unlink()
+    cluster.finish(*hosts, timeout=60)
 
 
 def test_a_host_does_not_advertise_ipv6_while_it_listens_on_ipv4(cluster, ipv6_address):
@@ -95,6 +111,42 @@ def test_hosts_find_each_other_and_their_coordinator_again_while_no_name_can_be_
     step_on(cluster, 20)
 
 
+@pytest.mark.parametrize("who", ["host", "command"])
+def test_the_last_address_of_a_deleted_name_does_not_lead_into_another_job(cluster, who):
+    """When a container stops, its name goes, and the next container gets its address."""
+    address, env = cluster.free_address(), resolver(cluster, 0)
+    name = address.replace(":", ".example:")
+    with socket.create_server(split(address)) as first_owner:
+        first_owner.settimeout(60)
+        if who == "host":
+            process = cluster.host(train, env=env, join=name)
+        else:
+            process = cluster.spawn("init", [INSTEP, "init", "--join", name, "--timeout", "600"], env)
+        first_owner.accept()[0].close()
+        cluster.flag("outage")
+        # Each dial begins a lookup, and one may have been under way.
+        for _ in range(3):
+            first_owner.accept()[0].close()
+    cluster.coordinator(listen=address, init=who == "host")
+    status = cluster.wait_status(lambda it: it["leader"], "the other coordinator")
+    # Each tries again several times a second.
+    time.sleep(3)
+    assert process.running and cluster.status()["job"] == status["job"] and not cluster.status()["hosts"]
+
+
+@pytest.mark.xfail(reason="see journal/bugs/newcomer-and-slow-lookups.md")
+def test_a_newcomer_whose_name_is_slow_to_look_up_costs_no_removal(cluster):
+    cluster.env["INSTEP_TOKEN"] = TOKEN
+    env, coordinator = resolver(cluster, 5), cluster.coordinator(store=cluster.store())
+    for _ in range(2):
+        cluster.host(train, env=env)
+    step_on(cluster, members=2)
+    before, address = cluster.status()["epoch"], f"{coordinator.address.rpartition('.')[0]}.4"
+    cluster.host(train, env=env, listen=address, advertise=f"{address}.example")
+    step_on(cluster, members=3)
+    assert [epoch["members"] for epoch in cluster.status()["epochs"] if epoch["epoch"] > before] == [3]
+
+
 class CrowdedLine(Valve):
     """The first message that comes back on each connection takes 4 s, as when a leader welcomes a whole fleet."""
 
@@ -117,3 +169,29 @@ def test_a_message_that_is_still_arriving_is_no_silence(cluster):
         step_on(cluster)
         result = cluster.command("status", "--join", address)
         assert result.returncode == 0, result.stderr
+
+
+class ChokedConnection(Valve):
+    """Once `choked` is set, what comes back on the connections of that moment arrives at four bytes a second."""
+
+    def __init__(self, listen: str, to: str):
+        self.choked = threading.Event()
+        super().__init__(listen, to)
+
+    def _pump(self, source: socket.socket, sink: socket.socket) -> None:
+        if self.choked.is_set() or source.getpeername() != self._to:
+            return super()._pump(source, sink)
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 if self.choked.is_set() else 1 << 16):
+                sink.sendall(data)
+                time.sleep(0.25 if self.choked.is_set() else 0)
+
+
+def test_a_host_replaces_a_connection_that_only_trickles(cluster):
+    coordinator, address = cluster.coordinator(), cluster.free_address()
+    with contextlib.closing(ChokedConnection(address, coordinator.address)) as line:
+        cluster.host(train, join=address)
+        step_on(cluster)
+        line.choked.set()
+        step_on(cluster, 50)

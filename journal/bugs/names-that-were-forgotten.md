@@ -13,5 +13,9 @@ forgotten after ten minutes without a dial, which is usual for a connection that
 **Test.** `a_name_that_has_not_been_used_for_long_is_still_known` in that file, and `test_hosts_find_each_other_and_their_coordinator_again_while_no_name_can_be_looked_up` in
 `tests/test_addresses.py`. Both fail without the fix. The run of eleven minutes was repeated with it, and nobody was removed.
 
-**Cost.** About 10 MB on a host that has met that many names. A name that has been deleted is still dialled at its last address, where the handshake shows who is there.
-A newcomer has no addresses to fall back on. While lookups take 5 s, its first step can cost the job 3 to 4 s, and it may be removed once before it stays. Hosts that advertise addresses, as they do by default, look no peer up.
+**Cost.** About 10 MB on a host that has met that many names. A name that has been deleted is still dialled at its last address, but only a host that finds its own job there stays.
+[A newcomer](newcomer-and-slow-lookups.md) has no addresses to fall back on.
+
+**Review.** An independent review let a name's lookups fail and gave its last address to another job's coordinator, as happens when containers stop and start. The handshake proves only the token, so a new host joined
+that job, and a waiting `instep init` created it. While a name's last lookup has failed, a host now accepts only a coordinator that has the host's job, and a command accepts none.
+`test_the_last_address_of_a_deleted_name_does_not_lead_into_another_job` fails without that.

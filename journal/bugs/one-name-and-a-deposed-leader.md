@@ -19,3 +19,5 @@ With 512 hosts that is 100 handshakes a second for each standby. A silent addres
 
 **Further runs.** Five hosts had one name for three coordinators, each in a network namespace, with a store and without. The leader was cut off from etcd, from the hosts, in one direction and from everything, and was paused
 and killed. Steps stood still for at most 5.6 s where it was cut off from etcd and still reached its hosts, and for at most 3 s otherwise.
+
+**Review.** An independent review read the fix with literal addresses, names of both families and deleted names in mind, and ran its tests on a crowded machine. It found only that [a deleted name](names-that-were-forgotten.md) could lead to another job.

@@ -14,3 +14,5 @@
 **Cost.** A connection that dies in silence before its first answer is replaced after 20 s. Calls go to the other members meanwhile.
 
 **A first attempt** allowed 8 s. With lookups of 10 s, as for two dead name servers, `instep init` then still failed for a minute. The test has both cases.
+
+**Review.** An independent review read the fix and ran its test on a crowded machine, and found no fault.

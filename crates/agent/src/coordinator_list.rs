@@ -53,6 +53,10 @@ impl CoordinatorList {
         Self { entries: addresses.iter().map(entry).collect(), job, newest_term: Term(0), last_entry: Instant::now() }
     }
 
+    pub fn job(&self) -> Option<JobId> {
+        self.job
+    }
+
     pub fn has_several(&self) -> bool {
         self.entries.len() > 1
     }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use instep_net::{Frame, Outbox, Reader, Security, Writer};
+use instep_net::{Frame, Outbox, ProgressCheck, Reader, Security, Writer};
 use instep_protocol::JobId;
 use instep_protocol::host::Link;
 use instep_protocol::message::{Greeting, Identity, ToHost, ToLeader};
@@ -124,7 +124,17 @@ impl Dialler {
 
     async fn connect(&self) -> Result<Connection, instep_net::Error> {
         let identifies = lock(&self.list).has_several() || self.address.parse::<SocketAddr>().is_err();
-        Connection::open(&self.address, &self.security, identifies).await
+        let outcome = Connection::open(&self.address, &self.security, identifies).await;
+        self.check_address(outcome.as_ref().ok().and_then(|connection| connection.identity.as_ref()))?;
+        outcome
+    }
+
+    /// While a name can't be looked up, its last address may be another job's. Only our own job is then believed.
+    fn check_address(&self, identity: Option<&Identity>) -> Result<(), instep_net::Error> {
+        if identity.and_then(|identity| identity.job).is_some_and(|job| lock(&self.list).job() == Some(job)) {
+            return Ok(());
+        }
+        Ok(instep_net::check_last_lookup(&self.address)?)
     }
 
     /// A name may stand for several coordinators, or pass from one to another, and a dial takes the first that answers.
@@ -143,6 +153,7 @@ impl Dialler {
             addresses.retain(|address| Some(*address) != linked);
             if let Some((identity, connection)) = self.newest_leader(addresses, instance).await
                 && Some(identity.term) > lock(&self.list).linked_term()
+                && self.check_address(Some(&identity)).is_ok()
                 && self.judge(Some(&identity)).await == Verdict::Greet
             {
                 return connection;
@@ -201,7 +212,7 @@ impl Dialler {
         tokio::pin!(writing, redial, leader);
         let mut pings = tokio::time::interval_at(Instant::now() + PING_EVERY, PING_EVERY);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut quiet, mut received_bytes, mut term) = (0, reader.received_bytes(), None);
+        let (mut quiet, mut progress, mut term) = (0, ProgressCheck::new(&reader), None);
         loop {
             tokio::select! {
                 biased;
@@ -223,15 +234,14 @@ impl Dialler {
                     }
                     lock(&self.list).set_term(link, term);
                     desk.post(Event::Heard(link, message));
-                    received_bytes = reader.received_bytes();
+                    progress.handle_message(&reader);
                     if std::mem::take(&mut quiet) >= QUIET_PINGS {
                         lock(&self.list).set_instance(link, instance);
                     }
                 }
                 _ = pings.tick() => {
                     // A new connection would begin a large message again, on a line that is slow already.
-                    let is_arriving = std::mem::replace(&mut received_bytes, reader.received_bytes()) < received_bytes;
-                    if is_arriving && std::mem::take(&mut quiet) >= QUIET_PINGS {
+                    if progress.is_arriving(&reader) && std::mem::take(&mut quiet) >= QUIET_PINGS {
                         lock(&self.list).set_instance(link, instance);
                     }
                     quiet += 1;

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use instep_net::{Frame, Reader, Security, Writer};
+use instep_net::{Frame, ProgressCheck, Reader, Security, Writer};
 use instep_protocol::message::{Answer, Command, Greeting, Identity};
 use instep_protocol::{JobId, Term};
 use tokio::task::JoinSet;
@@ -134,7 +134,7 @@ impl Client {
         if let [only] = addresses
             && addresses_of(only, &self.security).await.len() == 1
         {
-            match timeout(ONE_ANSWER, instep_net::dial(only, &self.security)).await {
+            match timeout(ONE_ANSWER, dial(only, only, &self.security)).await {
                 Ok(Ok(connection)) => return Ok(Some((only.clone(), connection))),
                 outcome => troubles.note(only, outcome.ok().and_then(Result::err)),
             }
@@ -224,14 +224,25 @@ async fn addresses_of(name: &str, security: &Security) -> Vec<String> {
 }
 
 async fn hear(name: String, address: String, security: Security) -> News {
-    match timeout(ONE_ANSWER, identify(&address, &security)).await {
+    match timeout(ONE_ANSWER, identify(&name, &address, &security)).await {
         Ok(Ok((identity, connection))) => News::Answered(Box::new(Candidate { name, address, identity, connection })),
         outcome => News::Failed(name, outcome.ok().and_then(Result::err)),
     }
 }
 
-async fn identify(address: &str, security: &Security) -> Result<(Identity, (Reader, Writer)), instep_net::Error> {
-    let (mut reader, mut writer) = instep_net::dial(address, security).await?;
+/// Dials one address of a name. While the name can't be looked up, whoever is at its last address is not believed.
+async fn dial(name: &str, address: &str, security: &Security) -> Result<(Reader, Writer), instep_net::Error> {
+    let outcome = instep_net::dial(address, security).await;
+    instep_net::check_last_lookup(name)?;
+    outcome
+}
+
+async fn identify(
+    name: &str,
+    address: &str,
+    security: &Security,
+) -> Result<(Identity, (Reader, Writer)), instep_net::Error> {
+    let (mut reader, mut writer) = dial(name, address, security).await?;
     writer.send(Frame::of(&Greeting::Identify)).await?;
     Ok((reader.recv().await?.0, (reader, writer)))
 }
@@ -244,11 +255,11 @@ async fn put(
     let question = writer.send(Frame::of(&Greeting::Operator(command.clone())));
     let Ok(sent) = timeout(ONE_ANSWER, question).await else { return Ok(None) };
     sent?;
+    let mut progress = ProgressCheck::new(&reader);
     loop {
-        let received = reader.received_bytes();
         match timeout(ONE_ANSWER, reader.recv()).await {
             Ok(answer) => return Ok(Some(answer?.0)),
-            Err(_) if reader.received_bytes() == received => return Ok(None),
+            Err(_) if !progress.is_arriving(&reader) => return Ok(None),
             Err(_) => {}
         }
     }

@@ -30,6 +30,8 @@ struct State {
     is_running: bool,
     /// The result of the last lookup that has succeeded, or else of the last that has ended.
     last: Option<Result<Vec<SocketAddr>, String>>,
+    /// Why the last lookup that has ended failed, if it did.
+    failure: Option<String>,
 }
 
 /// The addresses of `HOST:PORT`. Every call begins a new lookup, unless one is running.
@@ -40,6 +42,13 @@ pub async fn look_up(name: &str) -> io::Result<Vec<SocketAddr>> {
     }
 }
 
+/// Fails if the name's last lookup did. It may then have been deleted, and its last addresses given to others.
+pub fn check_last_lookup(name: &str) -> io::Result<()> {
+    let names = NAMES.lock().unwrap_or_else(PoisonError::into_inner);
+    let failure = names.get(name).and_then(|name| name.state.borrow().failure.clone());
+    failure.map_or(Ok(()), |why| Err(io::Error::other(why)))
+}
+
 async fn look_up_with(name: &str, resolver: fn(&str) -> io::Result<Vec<SocketAddr>>) -> io::Result<Vec<SocketAddr>> {
     let state = state_of(name);
     if state.send_if_modified(|state| !std::mem::replace(&mut state.is_running, true)) {
@@ -48,6 +57,7 @@ async fn look_up_with(name: &str, resolver: fn(&str) -> io::Result<Vec<SocketAdd
             let found = resolver(&name).map_err(|error| error.to_string());
             shared.send_modify(|state| {
                 state.is_running = false;
+                state.failure = found.as_ref().err().cloned();
                 if found.is_ok() || !matches!(state.last, Some(Ok(_))) {
                     state.last = Some(found);
                 }

@@ -48,7 +48,7 @@ impl Reader {
     }
 
     /// How many bytes have been read so far, which tells a message that is slow to arrive from silence.
-    pub fn received_bytes(&self) -> u64 {
+    pub(crate) fn received_bytes(&self) -> u64 {
         self.received
     }
 
