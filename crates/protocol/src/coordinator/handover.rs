@@ -7,7 +7,7 @@
 //! quorum, and need an operator where this leader needs only new hosts. Hosts are linked to every coordinator, so a
 //! standby can see that they are only cut off from the leader, and then takes the office by itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::durability::Protection;
@@ -67,7 +67,9 @@ impl Handover {
     }
 }
 
-/// Whether the hosts that this standby hears could commit steps under it, and those of them that hear the leader can't.
+/// Whether the hosts that this standby hears could commit steps under it, and those that hear the leader can't.
+///
+/// A member that the standby doesn't hear counts for the leader, which would remove it if it were silent.
 fn is_better_placed(cx: &Context) -> bool {
     let record = &cx.record;
     if record.job.is_none() || record.recovering || record.is_over() || record.has_ended() {
@@ -77,21 +79,22 @@ fn is_better_placed(cx: &Context) -> bool {
         .fleet
         .iter()
         .filter(|peer| cx.since(peer.heard) < REACHABLE && peer.hello.job.is_none_or(|job| record.job == Some(job)));
-    let hosts = Vec::from_iter(recent.filter_map(|peer| Some((peer.info().id.disk, peer.reachable?))));
+    let hosts = BTreeMap::from_iter(recent.filter_map(|peer| Some((peer.info().id.disk, peer.reachable?))));
     let has_store = record.commit.store.is_some();
     // Without a store, one host alone commits nothing: see `lone_disk`.
     let least_hosts = if has_store { 1 } else { cx.config.copies.min(2) as usize };
-    let suffice = |counts: fn(&Reachable) -> bool| {
-        let counted = hosts.iter().map(|(_, host)| host).filter(|host| counts(host));
-        let workers: usize = counted.clone().map(|host| host.workers as usize).sum();
-        counted.count() >= least_hosts && workers >= record.min_members()
-    };
-    suffice(|_| true) && !suffice(|host| host.hears_leader) && (has_store || has_quorum(cx, &hosts))
+    let suffice =
+        |workers: Vec<usize>| workers.len() >= least_hosts && workers.iter().sum::<usize>() >= record.min_members();
+    let ours = hosts.values().map(|host| host.workers as usize);
+    let shared = hosts.values().filter(|host| host.hears_leader).map(|host| host.workers as usize);
+    let unheard = record.membership.crews.iter().filter(|crew| !hosts.contains_key(&crew.host.id.disk));
+    let leaders = shared.chain(unheard.map(|crew| crew.members.len()));
+    suffice(ours.collect()) && !suffice(leaders.collect()) && (has_store || has_quorum(cx, &hosts))
 }
 
 /// Whether these hosts would let a new leader begin, by the ledger's newest record.
-fn has_quorum(cx: &Context, hosts: &[(DiskId, Reachable)]) -> bool {
-    let promised: BTreeSet<DiskId> = hosts.iter().map(|(disk, _)| *disk).collect();
+fn has_quorum(cx: &Context, hosts: &BTreeMap<DiskId, Reachable>) -> bool {
+    let promised: BTreeSet<DiskId> = hosts.keys().copied().collect();
     let uninterrupted = hosts.iter().filter(|(_, host)| host.has_followed).map(|(disk, _)| *disk).collect();
     let heard = Heard { synced: promised.clone(), promised, uninterrupted, is_ledger_behind: false };
     cx.record.commit.quorums.sets().all(|set| quorum::shortfall(set, cx.config.copies, &heard) == 0)

@@ -129,3 +129,18 @@ fn a_host_that_only_a_standby_hears_causes_no_takeover_while_the_leader_has_enou
         },
     );
 }
+
+#[test]
+fn coordinators_that_each_hear_enough_hosts_do_not_take_turns_during_long_steps() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        let setup = Setup { coordinators: 2, hosts: 4, min_workers: 2, store: true, finish, ..Setup::default() };
+        Setup { compute: secs(10), steady: true, timings: 2, ..setup }.play(|job| {
+            job.run_steps(2);
+            let (leader, term) = (job.leader().unwrap(), job.ledger().term);
+            job.cut(&[Node::Coordinator(leader)], &[2, 3].map(Node::Host));
+            job.cut(&[Node::Coordinator(1 - leader)], &[0, 1].map(Node::Host));
+            job.expect_throughout(secs(60), "the leader stays", |job| job.ledger().term == term);
+            job.run_steps(1);
+        });
+    }
+}
