@@ -24,3 +24,12 @@ A host that has a notice and hears no coordinator writes the whole state, and st
 **Attempts.** Offering the state without a notice once made `without_a_store_a_cut_just_as_the_third_host_rejoins_does_not_keep_the_healthy_hosts_out` stand still, and was undone. That script passes with the present fix.
 
 **Review.** An independent review of the first row played nine variations in the simulator. It found the other three rows, and [another bug](recover-passes-over-the-reserve.md).
+
+A second review played about 750 scripts with one or two workers on a host, states of 64 MB and 15 GB, loops that borrow the state, and notices to the host or the worker during four kinds of fault. It found these, and each has a script that fails without its fix.
+
+| case | fix |
+| --- | --- |
+| The state had drifted. | See [the drifted reserve](drifted-reserve.md). |
+| Another host had kept a reserve from long ago, so a starting leader asked for no newer one, and `instep recover` gave up all steps since. | It asks unless a saved reserve is as new. |
+| A member that had a notice of its own left its loop, and its host saved nothing. | A worker that waits for its release is copied from too. |
+| The disk hung after the last slice, and the host never exited. | It waits 8 s for the description to be written. |

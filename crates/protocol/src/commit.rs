@@ -193,6 +193,13 @@ impl CommitRecord {
         steps.get(usize::try_from(step.0.checked_sub(steps.first()?.step.0)?).ok()?)
     }
 
+    /// The members' hash of the state after `step`, which `attempt` has agreed, if this record has it.
+    pub fn hash_after(&self, step: Step, attempt: AttemptId) -> Option<u64> {
+        let proved = self.snapshot.as_ref().filter(|it| it.step == step).map(|it| it.state_hash);
+        let saved = self.result_hash.filter(|it| it.attempt == attempt).map(|it| it.hash);
+        self.logged(step.next()).map(|next| next.state_hash).or(proved).or(saved)
+    }
+
     /// Whether replaying the log takes the state after `step` to the newest.
     pub fn replays_from(&self, step: Step) -> bool {
         step == self.step || self.logged(step.next()).is_some()

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::commit::{CommitRecord, CommitUpdate};
+use crate::commit::{CommitRecord, CommitUpdate, ResultHash};
 use crate::cursor::{Cursor, Deal, Pace};
 use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
@@ -183,6 +183,9 @@ pub struct Record {
     pub history: VecDeque<EpochNote>,
     /// For each host that was removed, the last attempt that was agreed before.
     pub farewells: VecDeque<(HostId, AttemptId)>,
+    /// Without a store, the members' hashes of the last two results before each such removal. A host that was cut off may
+    /// offer one of those states as a [`Reserve`] long after the log has lost its hash.
+    pub farewell_hashes: VecDeque<ResultHash>,
     /// The workers that an operator has evicted, newest last. Their hosts may not have heard of it yet.
     pub evicted: VecDeque<WorkerId>,
 
@@ -323,6 +326,19 @@ impl Record {
         self.step(step.next()).map(|next| next.state_hash).or(proved).or(saved.map(|saved| saved.hash))
     }
 
+    /// As [`Self::hash_after`], for a state that `attempt` has led to, which may be from before the log.
+    pub fn hash_of_result(&self, step: Step, attempt: AttemptId) -> Option<u64> {
+        let is_ours = attempt == self.last_agreed || self.step(step).is_some_and(|it| it.attempt == attempt);
+        let kept = || self.farewell_hashes.iter().rfind(|it| it.attempt == attempt).map(|it| it.hash);
+        self.hash_after(step).filter(|_| is_ours).or_else(kept)
+    }
+
+    /// Whether this attempt is so old that [`Self::farewell_hashes`] may have had its hash, and has dropped it.
+    pub fn has_dropped_hash_of(&self, attempt: AttemptId) -> bool {
+        let is_full = self.farewell_hashes.len() >= FAREWELLS;
+        is_full && self.farewell_hashes.front().is_some_and(|oldest| attempt.index < oldest.attempt.index)
+    }
+
     /// The attempt after which a job with a store has ended without a snapshot, if `commit` has that step and doesn't say so.
     /// An export that has only the store would take an older snapshot for the result.
     pub fn unsaved_end(&self, commit: &CommitRecord) -> Option<AttemptId> {
@@ -416,6 +432,11 @@ impl Record {
 
     fn advance(&mut self, step: &Arc<AgreedStep>) {
         self.reserve.take_if(|reserve| step.step <= reserve.snapshot.step);
+        // A host may have saved it before any hash of its step was known.
+        self.reserve.take_if(|it| step.step == it.snapshot.step.next() && step.state_hash != it.snapshot.state_hash);
+        if self.commit.store.is_none() && self.farewells.back().is_some_and(|(_, last)| *last == self.last_agreed) {
+            self.keep_farewell_hashes(step);
+        }
         self.agreed = step.step;
         self.last_agreed = step.attempt;
         self.cursor = step.cursor.clone();
@@ -456,6 +477,15 @@ impl Record {
             }
         }
         self.evicted.drain(..self.evicted.len().saturating_sub(EVICTIONS));
+    }
+
+    /// `next` is the first step after a host's removal. That host may or may not have applied the one before.
+    fn keep_farewell_hashes(&mut self, next: &AgreedStep) {
+        let before = self.step(Step(self.agreed.0.saturating_sub(1))).zip(self.step(self.agreed));
+        let before = before.map(|(before, last)| ResultHash { attempt: before.attempt, hash: last.state_hash });
+        let last = ResultHash { attempt: self.last_agreed, hash: next.state_hash };
+        self.farewell_hashes.extend(before.into_iter().chain([last]));
+        self.farewell_hashes.drain(..self.farewell_hashes.len().saturating_sub(FAREWELLS));
     }
 
     fn change(&mut self, proposal: &Proposal) {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::{CommitRecord, ResultHash};
 use crate::cursor::Cursor;
 use crate::lineage::Lineage;
-use crate::record::Record;
+use crate::record::{Dispute, Record};
 use crate::saved::Manifest;
 use crate::{AttemptId, Generation, Step};
 
@@ -69,10 +69,22 @@ impl Reserve {
         let is_old = record.commit.has_snapshot_after(step);
         let reserve = if is_old { Self::new(record, self.snapshot.clone()) } else { self.clone() };
         let is_agreed = step <= record.commit.step || record.step(step).is_some_and(|it| it.attempt == attempt);
+        let is_agreed = is_agreed && !self.is_refuted_by(record);
         (is_agreed && reserve.in_place_of(&record.commit).is_some()).then_some(reserve)
     }
 
-    /// The same, if the ledger has no reserve that is as new.
+    /// Whether `record` shows that a host which had seen no hash of this step may have saved a drifted state. The members
+    /// have another hash, or they disagreed and have none, or theirs is no longer kept.
+    pub fn is_refuted_by(&self, record: &Record) -> bool {
+        let Manifest { step, attempt, state_hash, .. } = *self.snapshot;
+        match record.hash_of_result(step, attempt) {
+            Some(hash) => hash != state_hash,
+            None if attempt == record.last_agreed => record.dispute != Dispute::None,
+            None => record.has_dropped_hash_of(attempt),
+        }
+    }
+
+    /// As [`Self::for_ledger`], if the ledger has no reserve that is as new.
     pub fn if_news_to(&self, record: &Record) -> Option<Self> {
         self.for_ledger(record)
             .filter(|_| record.reserve.as_ref().is_none_or(|it| it.snapshot.step < self.snapshot.step))
@@ -94,7 +106,7 @@ impl Reserve {
         Arc::make_mut(&mut self.snapshot).owner.generation = generation;
     }
 
-    /// `chosen` with this snapshot in place of its own, if both are of one history.
+    /// `chosen` with this snapshot in place of its own, if both are of one history and `chosen` has no other hash of it.
     ///
     /// | the snapshot's step is | the record then |
     /// | --- | --- |
@@ -116,7 +128,8 @@ impl Reserve {
             }
             None => step > chosen.step && self.earlier.contains(&chosen.position().attempt),
         };
-        if !is_ours || !is_on_history {
+        let has_drifted = chosen.hash_after(step, attempt).is_some_and(|hash| hash != state_hash);
+        if !is_ours || !is_on_history || has_drifted {
             return None;
         }
         let mut record = CommitRecord { snapshot: Some(self.snapshot.clone()), keep_from: step, ..chosen.clone() };
@@ -170,6 +183,20 @@ mod tests {
             Some((record.position().step.0, record.log.len()))
         };
         assert_eq!([reached(6, 0), reached(7, 0), reached(6, 1)], [Some((6, 0)), Some((9, 2)), None]);
+    }
+
+    #[test]
+    fn a_reserve_that_can_no_longer_be_compared_is_refuted() {
+        let snapshot = Manifest { step: Step(8), attempt: attempt(8, 0), ..Manifest::default() };
+        let reserve = Reserve::new(&Record::default(), Arc::new(snapshot));
+        let newest = |dispute| Record { agreed: Step(8), last_agreed: attempt(8, 0), dispute, ..Record::default() };
+        assert!(reserve.is_refuted_by(&newest(Dispute::Open)) && !reserve.is_refuted_by(&newest(Dispute::None)));
+
+        let after_removals = |count: u64| {
+            let hashes = (9..9 + count).map(|step| ResultHash { attempt: attempt(step, 0), hash: 0 });
+            Record { farewell_hashes: hashes.collect(), ..Record::default() }
+        };
+        assert!(reserve.is_refuted_by(&after_removals(2048)) && !reserve.is_refuted_by(&after_removals(2047)));
     }
 
     #[test]

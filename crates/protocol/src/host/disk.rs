@@ -10,7 +10,7 @@ use crate::transfer::{Activity, Flow};
 /// A disk counts as hung when a write has waited this long without a byte moving. A slow disk is not hung.
 const HUNG: Duration = ms(5_000);
 /// It also does when a commit record has taken this long, whatever else moves. The job waits for a disk until then.
-const RECORD_STUCK: Duration = ms(8_000);
+pub const RECORD_STUCK: Duration = ms(8_000);
 /// With a store the disk is only a cache. Writes are then skipped beyond this backlog, which they would pin in memory.
 const MOST_CACHE_BACKLOG: u64 = 2 << 30;
 

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use twox_hash::XxHash3_64;
 
+use super::disk::RECORD_STUCK;
 use super::saving::Saving;
 use super::workers::Worker;
 use super::{Action, DiskContents, Host, LEADER_SILENT, Source, Write, WriteId, disk_snapshots};
@@ -23,7 +24,7 @@ use crate::message::{Order, ReserveStatus, Sink};
 use crate::record::Dispute;
 use crate::reserve::{KeptReserve, Reserve};
 use crate::saved::{Manifest, slice_count};
-use crate::{AttemptId, Serial, Step, encode};
+use crate::{AttemptId, Serial, Step, Time, encode};
 
 /// How far the host has got since it last followed a leader.
 #[derive(Clone, Debug, Default)]
@@ -32,8 +33,8 @@ pub enum OwnReserve {
     None,
     /// The manifest lacks what the slices will show.
     Saving(Box<Manifest>, Proof),
-    /// Its description is on its way to the disk.
-    Keeping,
+    /// Its description has been on its way to the disk since then.
+    Keeping(Time),
     Saved,
     /// A second try would write the same bytes.
     Failed,
@@ -88,13 +89,16 @@ impl Host {
 
     /// Whether the host would lose a reserve by exiting now.
     pub(super) fn is_writing_reserve(&self) -> bool {
-        matches!(self.own_reserve, OwnReserve::Saving(..) | OwnReserve::Keeping)
-            && !self.cx.disk.is_failing(self.cx.now)
+        match self.own_reserve {
+            OwnReserve::Saving(..) => !self.cx.disk.is_failing(self.cx.now),
+            OwnReserve::Keeping(since) => self.cx.since(since) <= RECORD_STUCK,
+            OwnReserve::None | OwnReserve::Saved | OwnReserve::Failed => false,
+        }
     }
 
     /// Answers [`Action::KeepReserve`].
     pub fn handle_reserve_kept(&mut self) {
-        if matches!(self.own_reserve, OwnReserve::Keeping) {
+        if matches!(self.own_reserve, OwnReserve::Keeping(_)) {
             self.own_reserve = OwnReserve::Saved;
         }
     }
@@ -123,7 +127,7 @@ impl Host {
 
     fn reserve_proof(&self, serial: Serial, worker: &Worker) -> Option<Proof> {
         let record = &self.cx.record;
-        let attempt = self.attempt.as_ref().filter(|attempt| worker.has_opened(attempt.id));
+        let attempt = self.attempt.as_ref().filter(|attempt| worker.has_opened(attempt.id) && !worker.is_done());
         if attempt.is_some_and(|attempt| attempt.busy().contains(&serial)) {
             return None;
         }
@@ -201,7 +205,7 @@ impl Host {
                 let kept = KeptReserve { reserve, lineage: self.cx.record.commit.lineage.clone() };
                 self.cx.out.push_back(Action::KeepReserve(Box::new(kept.clone())));
                 self.cx.kept_reserve = Some(kept);
-                OwnReserve::Keeping
+                OwnReserve::Keeping(self.cx.now)
             }
             None => {
                 disk_snapshots::discard(&mut self.cx, self.witness.synced_snapshot(), &[begun.id]);

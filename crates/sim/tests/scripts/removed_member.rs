@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
+use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::saved::slice_count;
 use instep_sim::script::{Node, Ongoing, Script, Setup, ms, secs};
 
 const FINISHES: [Finish; 2] = [Finish::Commit, Finish::Advance];
@@ -199,4 +201,97 @@ fn a_reserve_that_was_saved_during_a_pause_of_the_leader_does_not_hold_the_job_u
             job.settle();
         });
     }
+}
+
+/// The worker of host 0 drifts in a step, and the host is cut off before it hears of the others' hash of that step.
+fn isolate_after_a_drift(job: &mut Script) -> Ongoing {
+    job.run_steps(6);
+    let last_sound = job.applied_on(0)[0];
+    job.make_drift(0, 0);
+    job.run_until("the worker has drifted", |job| job.applied_on(0)[0] > last_sound);
+    let cut = job.isolate_host(0);
+    job.run_until_members(5);
+    cut
+}
+
+#[test]
+fn a_state_that_drifted_just_before_the_cut_is_not_recovered() {
+    for (finish, snapshots) in FINISHES.into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
+        for has_notice in [true, false] {
+            Setup { timings: 1, compute: secs(1), ..six_hosts(finish) }.play(|job| {
+                let cut = isolate_after_a_drift(job);
+                await_newer_snapshots(job, snapshots);
+                lose_the_others(job);
+                if has_notice {
+                    job.give_notice(0);
+                    job.run_until("it has saved its state", |job| job.disk(0).reserve.is_some());
+                    job.power_off_host(0);
+                } else {
+                    job.reset_links(0);
+                }
+                job.end(cut);
+                job.run_for(secs(25));
+                // The oracle objects if the job goes on from that state.
+                expect_recovery_from(job, 0);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_reserve_from_long_ago_does_not_keep_a_newer_state_from_being_saved() {
+    for finish in FINISHES {
+        Setup { timings: 1, compute: secs(1), ..six_hosts(finish) }.play(|job| {
+            job.run_steps(6);
+            let cut = job.isolate_host(1);
+            job.give_notice(1);
+            job.run_until("host 1 has saved its state", |job| job.disk(1).reserve.is_some());
+            job.power_off_host(1);
+            job.end(cut);
+            await_newer_snapshots(job, 2);
+            job.run_steps(3);
+            (2..6).for_each(|host| job.lose_disk(host));
+            job.kill_coordinator(0);
+            let step = job.applied_on(0)[0].0;
+            job.start_host(1);
+            job.start_coordinator(0);
+            job.run_for(secs(25));
+            expect_recovery_from(job, step);
+        });
+    }
+}
+
+#[test]
+fn a_member_that_leaves_its_loop_on_a_notice_of_its_own_saves_its_state_too() {
+    for (finish, moment) in FINISHES.into_iter().flat_map(|it| [0, 17, 31].map(|moment| (it, ms(moment)))) {
+        for borrows in [false, true] {
+            Setup { timings: 1, borrows, ..six_hosts(finish) }.play(|job| {
+                job.run_steps(30);
+                job.run_for(moment);
+                job.kill_coordinator(0);
+                let step = lose_the_others(job);
+                job.give_worker_notice(0, 0);
+                job.run_for(secs(25));
+                job.power_off_host(0);
+                job.start_coordinator(0);
+                expect_recovery_from(job, step);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_after_the_reserves_last_slice_does_not_keep_its_host() {
+    six_hosts(Finish::Commit).play(|job| {
+        job.run_steps(30);
+        cut_from_peers(job);
+        job.run_until_members(5);
+        job.isolate_host(0);
+        job.give_notice(0);
+        let is_of_reserve = |key: &&PieceKey| key.kind == PieceKind::Slice && key.step.0 >= 30;
+        let slices = slice_count(64 << 20, 1) as usize;
+        job.run_until("the slices are saved", |job| job.disk(0).pieces.keys().filter(is_of_reserve).count() == slices);
+        job.stall_disk(0);
+        job.expect_within(secs(20), "the host has left", |job| !job.is_running(0));
+    });
 }

@@ -43,8 +43,7 @@ impl Recovery {
         if let Some((host, _)) = saving {
             return self.ask(cx, vec![host]);
         }
-        let has_saved = self.reserve_statuses(cx).any(|(_, status)| matches!(status, ReserveStatus::Saved(_)));
-        if has_saved || cx.record.commit.needed_replicas().all(|replicas| self.has_a_copy(cx, replicas)) {
+        if cx.record.commit.needed_replicas().all(|replicas| self.has_a_copy(cx, replicas)) {
             return;
         }
         let able = self.reserve_statuses(cx).filter_map(|(host, status)| match status {
@@ -54,7 +53,13 @@ impl Recovery {
         let is_ours = |(step, Reverse(host)): &(Step, Reverse<HostId>)| {
             *step <= cx.record.agreed && self.is_on_history(cx, &self.answers[host], &cx.record.commit, Some(*step))
         };
-        let best = able.filter(is_ours).max().filter(|(step, _)| Some(*step) > self.reserved_step(cx));
+        // A host may have kept a reserve from long ago, which must not stand in the way of a newer state.
+        let saved = self.reserve_statuses(cx).filter_map(|(_, status)| match status {
+            ReserveStatus::Saved(reserve) if !reserve.is_refuted_by(&cx.record) => Some(reserve.snapshot.step),
+            _ => None,
+        });
+        let newest_saved = saved.max().max(self.reserved_step(cx));
+        let best = able.filter(is_ours).max().filter(|(step, _)| Some(*step) > newest_saved);
         if let Some((_, Reverse(host))) = best {
             let id = Manifest::new_id(cx.record.commit.id.generation, cx.random());
             cx.send(host, ToHost::SaveReserve(id));

@@ -40,7 +40,7 @@ impl Worker {
         self.is_done() && self.reached < step
     }
 
-    pub(super) fn is_done(&self) -> bool {
+    pub(in crate::host) fn is_done(&self) -> bool {
         matches!(self.rest, Some(Rest::Ended | Rest::Left))
     }
 

@@ -202,7 +202,9 @@ impl Worker {
 
     /// The last step in its state, if it has handled all that it was sent, and is there to copy that state.
     pub(super) fn steady_step(&self, cx: &Context) -> Option<Step> {
-        let is_there = (self.present || self.waits_at(cx).is_some()) && self.silence(cx.now).is_none();
+        // A member that has left its loop on a notice of its own waits for its release.
+        let has_left = self.going && self.rest == Some(Rest::Left) && !self.released;
+        let is_there = (self.present || has_left || self.waits_at(cx).is_some()) && self.silence(cx.now).is_none();
         self.sent.filter(|sent| *sent == self.reached && is_there)
     }
 

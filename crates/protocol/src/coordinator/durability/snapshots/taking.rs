@@ -119,7 +119,7 @@ impl Taking {
         };
         let mut taking = Self {
             manifest,
-            remembered_hash: old_state.and_then(|it| it.hash),
+            remembered_hash: old_state.and_then(|it| it.hash.or(cx.record.hash_of_result(it.step, it.attempt))),
             saved: None,
             unsent: orders.keys().copied().collect(),
             orders,
