@@ -132,4 +132,4 @@ Now the last member of a step loads the state again if everyone else who reporte
 hash disputes nothing, since a faulty replay must not cost the job its only copy in memory. The first form also counted a member that had been removed for its
 drift, and an existing script showed the needless reload. So a finding of who has drifted now settles the dispute.
 
-If the other dies before its host has reported, which takes half a second, the leader has seen nothing, and that is the limit of a lone member.
+If the other dies before its host has reported, which takes half a second, the leader has seen nothing. [The survivor now replays that step too](bugs/drift-that-nobody-else-has-hashed.md).

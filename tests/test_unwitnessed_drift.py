@@ -28,10 +28,7 @@ def count(drifts):
     log("ended", outcome=job.outcome, count=float(state["count"][0]))
 
 
-UNCHECKED = pytest.mark.xfail(reason="see journal/bugs/drift-that-nobody-else-has-hashed.md")
-
-
-@pytest.mark.parametrize("drifts", [False, pytest.param(True, marks=UNCHECKED)])
+@pytest.mark.parametrize("drifts", [False, True])
 def test_a_survivor_does_not_finish_with_a_result_that_nobody_else_has_hashed(cluster, drifts):
     cluster.coordinator(store=cluster.store(), min_workers=3, patience=600)
     host = cluster.host(count, 3, {"drifts": drifts})

@@ -13,12 +13,12 @@ veterans remain first and no hash is saved, hosts reload every worker that compu
 member meanwhile, for up to 300 s, since a spare with another program would otherwise take its place.
 
 Under `--max-workers 1`, a spare that has passed the hash before a step hashes its result too. The member's hash waits for one such report, for at most three steps'
-time or a second. A spare disputes it only if the saved data can rebuild the state. Nobody reloads without a dispute, since that may destroy the only copy.
+time or a second. A spare disputes it only if the saved data can rebuild the state. A needless reload may destroy the only copy.
 
 The first form kept the dispute until the next step was agreed. A script and a seed then showed a member that the majority had found right, and that reloaded when
 another left. So the entry that removes those who were wrong also settles the dispute.
 
-A step that nobody else has hashed stays unchecked, like every step of a lone worker.
+A result that only one of several members has hashed is now [treated as disputed too](drift-that-nobody-else-has-hashed.md).
 
 **Test.** `crates/sim/tests/scripts/result_hashes.rs`: `a_disputed_member_loads_the_state_again_if_the_other_dies_at_once`, `a_dispute_outlives_the_leader`,
 `a_dispute_about_one_share_is_not_forgotten_when_the_others_die` and `the_only_member_stays_one_while_it_replays_a_step_that_a_spare_disputes`, which fail

@@ -1,17 +1,27 @@
 # A survivor's drift becomes the job's state if the others die before they apply that step
 
-**Status:** open. It gives a wrong model. It takes a faulty `apply` and the loss of all other members in the same step.
+**Status:** partly fixed. It is left only where the saved data can't rebuild the state, so that the survivor may have the only copy.
 
 **How it showed.** The job `large_drift` of the check of the promises, on `e7223cc` with seed 20270111. One member of three flipped a bit in step 361. The other two were killed
 0.1 s later, and on a busy machine had not yet applied that step. The survivor went on alone, its state went into the snapshots, and the others loaded it when they returned.
-Workers ended as `"finished"` with it, and `instep export` wrote it. That breaks B5, B17, D1, D16, D18, D21 and D52. The test below fails on `be907a1` too, so no later fix has caused it.
+Workers ended as `"finished"` with it, and `instep export` wrote it. That breaks B5, B17, D1, D16, D18, D21 and D52. It happens on `be907a1` too.
 
-**Cause.** The fix of [702](702-lone-member-is-believed.md) makes a lone survivor replay a step only after a dispute, which takes a second hash of that step's result. Here there is none,
-so the survivor's hash is saved. docs/promises.md says that such a result stays unchecked, but D16 has no such exception.
+**Cause.** The fix of [702](702-lone-member-is-believed.md) made a lone survivor replay a step only after a dispute, which takes a second hash of that step's result. Here there was none.
 
-**Fix.** None has been tried. A step that had several members, and whose result only one has hashed, could be treated as disputed, so that the survivor replays it.
-That costs a restore whenever a job shrinks to one member in the middle of a step. It must not drop the only copy of the state, as scenario 42 shows.
+**Fix.** If a step had several members, one hash from a worker that computed it settles nothing: it is not saved, and no step or snapshot rests on it. A second hash, also a joiner's, ends that.
+If the next step or a snapshot would otherwise go ahead, the result is treated as disputed, and the survivor replays it. Waiting until then lets the next step find a change by the loop, which a reload would drop.
 
-**Test.** The case with a drift in `tests/test_unwitnessed_drift.py` is expected to fail. The same case without the drift passes.
+The survivor's host first reads the snapshot and the whole log, since damage that nobody has noticed would make the reload destroy the only copy (scenario 42). The survivor is believed, with a warning, if a
+piece is lost or has no reachable copy, or if no byte arrives for 30 s while the store answers. An outage of the store is waited out.
 
-**Cost.** None.
+A removed member used to drop its state in any dispute that left one veteran. That made a member reload after a mere pause. It is now judged by the veteran's replay, as spares are.
+
+**What is left.** Without a store, a survivor's disk often lacks a piece. Take two jobs whose other hosts have vanished. In one the survivor is sound and they never return, so it must be believed, or every step
+is lost; scenario 42 demands that this job goes on by itself. In the other it has drifted and they return later. Until then the two look the same, so no rule serves both. The same holds for damaged data in a store.
+
+**Test.** `tests/test_unwitnessed_drift.py`, and `crates/sim/tests/scripts/unconfirmed_results.rs` for two to eight members, pauses, takeovers, joiners, the last step, `break` and unreadable data.
+Its script with hosts that are away is expected to fail.
+
+**Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise up to half a second, one more read of the log, one restore, and the next step's
+computation. A survivor that has left by `break` can't replay, so that step gets no snapshot. A program whose log can't be replayed now stops at this point, where its survivor used to go on.
+There are two new messages, and a retry has a new cause.

@@ -298,6 +298,17 @@ impl Audit {
         rest.consensus().filter(|consensus| consensus.votes >= 2).map(|consensus| consensus.hash)
     }
 
+    /// The worker whose hash these would make the job's, if no other has the same.
+    pub fn sole_voter(&self, record: &Record) -> Option<WorkerId> {
+        let outvoted = match self.judge_against(record, None) {
+            Finding::Agreed(_) => Vec::new(),
+            Finding::Drifted(workers) => workers,
+            Finding::Disputed | Finding::Changed(_) | Finding::Tied(_) => return None,
+        };
+        let mut voters = self.by_worker.keys().filter(|worker| !outvoted.contains(worker));
+        voters.next().copied().filter(|_| voters.next().is_none())
+    }
+
     pub fn get(&self, worker: WorkerId) -> Option<&Hashes> {
         self.by_worker.get(&worker)
     }

@@ -212,6 +212,8 @@ pub enum ToLeader {
     },
     /// What the host has kept of [`ToHost::Trace`], in answer to a welcome by a new leader.
     Traces(crate::trace::Traces),
+    /// The host has read all that [`ToHost::TrialRead`] asks for.
+    TrialReadDone(AttemptId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -692,6 +694,8 @@ pub enum ToHost {
     SnapshotFailed {
         is_unproved: bool,
     },
+    /// Read all that a worker would need to rebuild this attempt's result.
+    TrialRead(AttemptId),
     /// These workers must go for good.
     Evict(Vec<Serial>),
     /// Offer no candidates until this peer answers or is no longer a member.

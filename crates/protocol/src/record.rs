@@ -109,6 +109,8 @@ pub enum Cause {
     Settlement,
     /// A link between two members failed, so every host dials its peers anew.
     BrokenLink(String),
+    /// Only one of the last step's members has hashed its result, which is treated as disputed.
+    Unconfirmed,
 }
 
 /// Whether workers have disagreed about the result of the last agreed step.
@@ -127,6 +129,9 @@ impl fmt::Display for Cause {
             Self::Mismatch(mismatch) => mismatch.fmt(f),
             Self::Audit => f.write_str("replicas disagree about the state"),
             Self::Dispute => f.write_str("workers disagree about the last step's result"),
+            Self::Unconfirmed => {
+                f.write_str("only one member has hashed the last step's result, so it replays that step")
+            }
             Self::Settlement => f.write_str("the members with a wrong result are removed"),
             Self::Trouble(why) | Self::Abort(why) | Self::BrokenLink(why) => f.write_str(why),
         }
@@ -463,7 +468,7 @@ impl Record {
         self.deserted &= !(self.can_step() && proposal.is_some_and(|proposal| !proposal.join.is_empty()));
         self.attempt = self.head;
         match cause {
-            Some(Cause::Dispute) => self.dispute = Dispute::Open,
+            Some(Cause::Dispute | Cause::Unconfirmed) => self.dispute = Dispute::Open,
             Some(Cause::Settlement) => self.dispute = Dispute::Settled,
             _ => {}
         }

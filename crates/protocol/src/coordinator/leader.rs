@@ -55,7 +55,7 @@ pub struct Leader {
     /// Since when some member has been waiting for a round or for the others.
     blocked_since: Option<Time>,
     inquest: Inquest,
-    result_hashes: ResultHashes,
+    pub result_hashes: ResultHashes,
     changed_state: ChangedState,
     /// What [`crate::record::Record::must_replay`] said after the last entry.
     must_replay: bool,
@@ -173,6 +173,7 @@ impl Leader {
             }
             ToLeader::Ping | ToLeader::Reachable(_) => {}
             ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
+            ToLeader::TrialReadDone(attempt) => self.result_hashes.handle_trial_read_done(host, attempt),
             ToLeader::Hashed { attempt, audit, replays, sum } => {
                 self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum)
             }
@@ -234,10 +235,11 @@ impl Leader {
             }
         }
         self.durability.handle_tick(cx, &mut self.snapshots);
+        self.result_hashes.handle_tick(cx, &self.failed_downloads);
         let is_in_doubt = self.result_hashes.is_dispute_due(cx, true) || self.result_hashes.awaits_spare(cx);
         if !(is_in_doubt && self.is_saving_newest(cx)) {
             let hash = self.newest_result_hash(cx);
-            self.snapshots.handle_tick(cx, hash, &self.result_hashes, self.durability.is_held_back);
+            self.snapshots.handle_tick(cx, hash, &mut self.result_hashes, self.durability.is_held_back);
         }
         if cx.record.commit.snapshot.is_none() {
             self.snapshots.found(cx);
@@ -279,8 +281,10 @@ impl Leader {
 
     /// The members' hash of the newest step's result, from their reports or from the open attempt.
     fn newest_result_hash(&mut self, cx: &Context) -> Option<u64> {
-        let agreed = match self.negotiation.as_ref().and_then(|negotiation| negotiation.finding.as_ref()) {
-            Some(Finding::Agreed(hash)) => Some(*hash),
+        let agreed = match &self.negotiation {
+            Some(Negotiation { finding: Some(Finding::Agreed(hash)), audit, .. }) => {
+                self.result_hashes.sole_voter(cx, audit).is_none().then_some(*hash)
+            }
             _ => None,
         };
         self.result_hashes.known(cx).or(agreed)
@@ -385,6 +389,9 @@ impl Leader {
         if !tick {
             return None;
         }
+        if self.result_hashes.is_replay_due(cx) {
+            return Some(Body::Retry { cause: Cause::Unconfirmed, proposal: None });
+        }
         if let Some(reserve) = cx.fleet.awake(cx.now).find_map(|(_, it)| it.reserve.as_ref()?.if_news_to(&cx.record)) {
             return Some(Body::Reserve(reserve));
         }
@@ -418,6 +425,11 @@ impl Leader {
         let retry = |cause| Some(Body::Retry { cause, proposal: None });
         match &negotiation.finding {
             Some(Finding::Disputed) => return retry(Cause::Audit),
+            Some(Finding::Agreed(_) | Finding::Drifted(_))
+                if self.result_hashes.poll_unconfirmed(cx, &negotiation.audit) =>
+            {
+                return None;
+            }
             Some(Finding::Drifted(workers))
                 if cx.record.dispute == Dispute::Open
                     && let Some(hash) = negotiation.audit.confirmed_without(workers) =>
@@ -529,6 +541,9 @@ impl Leader {
                     return None;
                 }
             }
+        }
+        if self.last_snapshot.is_waived() && self.result_hashes.poll_unconfirmed_reports(cx) {
+            return None;
         }
         if !cx.record.finished && finish::is_finished_by(&cx.record, rests.iter().map(|(_, rest)| *rest)) {
             return Some(Body::Finish);

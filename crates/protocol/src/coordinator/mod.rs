@@ -37,6 +37,7 @@ mod result_hash;
 mod store_calls;
 mod store_scan;
 mod troubles;
+mod unconfirmed_result;
 mod uncut;
 
 use std::time::Duration;

@@ -6,7 +6,8 @@
 //! | cover every block | the members are told, and let their loops have the state |
 //! | agree, two on each block | the hash is known |
 //! | of two members differ | a dispute goes into the ledger: see [`Record::must_replay`] |
-//! | of the only veteran | it is known, unless there is a dispute |
+//! | of the only veteran, of a step with several members | see [`super::unconfirmed_result`] |
+//! | of the step's only member | it is known, unless there is a dispute |
 //! | the same under `--max-workers 1`, while a spare follows | it waits a while for that spare's hash |
 //! | of that member and of every spare differ | a dispute, if the saved data can rebuild the state |
 
@@ -16,15 +17,19 @@ use std::time::Duration;
 use super::Context;
 use super::durability::Protection;
 use super::liveness::Liveness;
+use super::moving::FailedDownloads;
+use super::unconfirmed_result::{TrialRead, had_several_members, is_beyond_rebuilding};
 use crate::audit::{Audit, Coverage, Finding};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::message::ToHost;
 use crate::record::{Cause, Dispute, Record};
-use crate::{AttemptId, Time};
+use crate::{AttemptId, HostId, Time, WorkerId};
 
 /// How long the hash waits for the next step, which would save it without a commit record of its own.
 const SAVE_AFTER: Duration = ms(500);
+/// A member that leaves with a step may report its hash this much later than the one that stays.
+const SECOND_HASH_ARRIVES: Duration = ms(500);
 
 /// The hashes that workers have reported of one agreed attempt's result.
 #[derive(Clone, Debug, Default)]
@@ -47,6 +52,10 @@ pub struct ResultHashes {
     is_dispute_due: bool,
     /// The hosts have been sent the confirmed hash.
     is_announced: bool,
+    /// It runs while something waits for a second hash.
+    trial_read: Option<TrialRead>,
+    /// The saved data can't rebuild the result, so one member's hash has to do.
+    is_one_hash_enough: bool,
 }
 
 impl ResultHashes {
@@ -61,9 +70,7 @@ impl ResultHashes {
         if attempt != cx.record.last_agreed {
             return;
         }
-        if attempt != self.attempt {
-            *self = Self { attempt, ..Self::default() };
-        }
+        self.follow(&cx.record);
         if self.audit.is_empty() {
             self.since = cx.now;
         }
@@ -95,10 +102,95 @@ impl ResultHashes {
 
     /// The members' whole hashes in the open attempt have shown which result is right.
     pub fn handle_settled(&mut self, record: &Record, hash: u64) {
+        self.follow(record);
+        self.confirmed = Some(hash);
+    }
+
+    fn follow(&mut self, record: &Record) {
         if self.attempt != record.last_agreed {
             *self = Self { attempt: record.last_agreed, ..Self::default() };
         }
-        self.confirmed = Some(hash);
+    }
+
+    /// Whether the hash of a worker that computed the newest step would not be enough by itself.
+    fn needs_second_hash(&self, record: &Record) -> bool {
+        let is_open = self.is_wanted(record) && self.confirmed.is_none() && record.dispute == Dispute::None;
+        let is_replayed_alike = || self.audit.sum().is_some_and(|sum| self.replays.contains(&sum));
+        // Loading the state again would drop a loop's change in silence.
+        is_open
+            && !self.is_one_hash_enough
+            && !record.has_changed_state()
+            && had_several_members(record)
+            && !is_replayed_alike()
+    }
+
+    /// The worker on whose word alone `audit` would settle the newest result, if that is not enough.
+    pub fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {
+        let record = &cx.record;
+        if audit.len() >= 2 && record.veteran_count() >= 2 {
+            return None;
+        }
+        self.follow(record);
+        if self.known(cx).is_some() || !self.needs_second_hash(record) {
+            return None;
+        }
+        let worker = audit.sole_voter(record)?;
+        let is_veteran = record.membership.contains(worker) && !record.newcomers.contains(&worker);
+        let has_computed = is_veteran || self.audit.get(worker).is_some();
+        let mut all = self.audit.clone();
+        all.add(worker, *audit.get(worker)?);
+        (has_computed && all.confirmed_without(&[]).is_none()).then_some(worker)
+    }
+
+    /// Whether nothing may rest on `audit` yet, since it has a [sole voter](Self::sole_voter). If so, this begins the trial read.
+    pub fn poll_unconfirmed(&mut self, cx: &Context, audit: &Audit) -> bool {
+        let Some(worker) = self.sole_voter(cx, audit) else { return false };
+        if self.trial_read.as_ref().is_none_or(|read| read.worker != worker) {
+            self.trial_read = Some(TrialRead::new(cx.now, worker));
+        }
+        true
+    }
+
+    /// The same for the members' own reports, when no step and no snapshot will compare them.
+    pub fn poll_unconfirmed_reports(&mut self, cx: &Context) -> bool {
+        self.attempt == cx.record.last_agreed && self.poll_unconfirmed(cx, &self.audit.of_veterans(&cx.record))
+    }
+
+    pub fn handle_trial_read_done(&mut self, host: HostId, attempt: AttemptId) {
+        if let Some(read) = self.trial_read.as_mut().filter(|read| read.worker.host == host && attempt == self.attempt)
+        {
+            read.has_succeeded = true;
+        }
+    }
+
+    /// The worker whose host is reading the saved data.
+    pub fn awaited_reader(&self, record: &Record) -> Option<WorkerId> {
+        self.trial_read.as_ref().filter(|_| self.needs_second_hash(record)).map(|read| read.worker)
+    }
+
+    /// Drives the trial read, and believes a single hash once it is clear that no replay is possible.
+    pub fn handle_tick(&mut self, cx: &mut Context, downloads: &FailedDownloads) {
+        let is_alone = self.trial_read.is_some() || (cx.record.veteran_count() == 1 && !self.audit.is_empty());
+        if !is_alone || self.known(cx).is_some() || !self.needs_second_hash(&cx.record) {
+            self.trial_read = None;
+            return;
+        }
+        self.trial_read.take_if(|read| !is_alive(cx, read.worker));
+        let has_stalled = self.trial_read.as_mut().is_some_and(|read| read.has_stalled(cx, downloads));
+        if has_stalled || is_beyond_rebuilding(cx, downloads) {
+            (self.is_one_hash_enough, self.trial_read, self.added_in) = (true, None, None);
+            cx.note(format!(
+                "warning: only one member has hashed the result of step {}, and the saved data can't be read to check it",
+                cx.record.agreed
+            ));
+        }
+        self.trial_read.iter_mut().for_each(|read| read.ask(cx));
+    }
+
+    /// Whether the only worker that has hashed the result is to replay the step. This must follow [`Self::handle_tick`].
+    pub fn is_replay_due(&self, cx: &Context) -> bool {
+        let has_read = self.trial_read.as_ref().is_some_and(|read| read.has_succeeded);
+        has_read && cx.since(self.since) >= SECOND_HASH_ARRIVES && self.needs_second_hash(&cx.record)
     }
 
     fn is_wanted(&self, record: &Record) -> bool {
@@ -115,6 +207,8 @@ impl ResultHashes {
             record.dispute == Dispute::None && (self.audit.is_contradictory() || self.do_spares_object(cx));
         if self.is_dispute_due {
             self.confirmed = None;
+        } else if record.veteran_count() < 2 && self.needs_second_hash(record) {
+            self.confirmed = self.audit.confirmed_without(&[]);
         } else if self.confirmed.is_none() {
             // One that was removed may have drifted. The next step would not ask it either.
             self.confirmed = self.audit.confirmed(record).or_else(|| self.audit.of_veterans(record).confirmed(record));
@@ -189,4 +283,9 @@ impl ResultHashes {
         (is_uncommitted || follows_snapshot || is_in_snapshot || is_awaited || is_late)
             .then_some(ResultHash { attempt: self.attempt, hash })
     }
+}
+
+fn is_alive(cx: &Context, worker: WorkerId) -> bool {
+    let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+    cx.fleet.is_heard(cx.now, worker.host) && roster.is_some_and(|roster| roster.alive.contains(&worker.serial))
 }

@@ -24,6 +24,7 @@ mod segments;
 mod state_checks;
 mod supply;
 mod tally;
+mod trial_read;
 mod witness;
 mod workers;
 
@@ -42,6 +43,7 @@ use self::own_reserve::OwnReserve;
 use self::result_hashes::ResultHashes;
 use self::saving::Saving;
 use self::supply::Supply;
+use self::trial_read::TrialRead;
 use self::witness::Witness;
 use self::workers::Worker;
 use crate::catalogue::Catalogue;
@@ -102,6 +104,7 @@ pub struct Host {
     first_try: workers::first_try::FirstTry,
     leaving: bool,
     supply: Supply,
+    trial_read: TrialRead,
     result_hashes: ResultHashes,
     saving: Option<Saving>,
     own_reserve: OwnReserve,
@@ -161,6 +164,7 @@ impl Host {
             first_try: Default::default(),
             leaving: false,
             supply: Supply::default(),
+            trial_read: TrialRead::default(),
             result_hashes: ResultHashes::default(),
             saving: None,
             own_reserve: OwnReserve::None,
@@ -380,6 +384,7 @@ impl Host {
                     self.cx.tell(*serial, ToWorker::ResultCovered(attempt));
                 }
             }
+            ToHost::TrialRead(attempt) => self.trial_read.handle_request(self.cx.now, attempt),
             ToHost::SnapshotFailed { is_unproved } => {
                 self.pass_on(&ToWorker::SnapshotFailed { is_unproved }, Worker::waits_for_commit)
             }

@@ -46,6 +46,7 @@ mod stragglers;
 mod stuck_disk;
 mod takeovers;
 mod transfers;
+mod unconfirmed_results;
 mod users_loop;
 mod without_hosts;
 mod witnesses;

@@ -76,6 +76,11 @@ impl Proof {
         self.awaited.iter().copied()
     }
 
+    /// The workers' hashes, once no more are awaited.
+    pub fn answers(&self) -> Option<&Audit> {
+        self.awaited.is_empty().then_some(&self.audit)
+    }
+
     /// Takes a worker's answer, which is `None` if it has none to give. Returns whether that was awaited.
     pub fn handle_answer(&mut self, worker: WorkerId, hashes: Option<Hashes>, may_be_borrowed: bool) -> bool {
         let was_awaited = self.awaited.remove(&worker);

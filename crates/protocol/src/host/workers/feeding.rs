@@ -10,7 +10,6 @@ use crate::host::{Action, Context, Host};
 use crate::local::{Crews, Ending, ToWorker};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
-use crate::record::Record;
 use crate::reserve::AppliedStep;
 use crate::saved::{AgreedStep, Manifest};
 use crate::{Serial, Step, WorkerId};
@@ -44,12 +43,19 @@ impl Worker {
         false
     }
 
-    /// Whether its state is one side of a dispute that only a new replay can decide. A spare's is judged by the member's
-    /// replay, unless that member has gone.
-    fn must_replay(&self, record: &Record) -> bool {
-        let disputed = Some(record.last_agreed);
-        record.must_replay()
-            && (self.computed == disputed || (self.reported == disputed && record.veteran_count() == 0))
+    /// Whether its state is one side of a dispute that only a new replay can decide. Any other than the last veteran's is
+    /// judged by that member's replay, unless the member has gone or a snapshot may be taken without it.
+    fn must_replay(&self, cx: &Context, serial: Serial) -> bool {
+        let (record, id) = (&cx.record, WorkerId { host: cx.id(), serial });
+        if !record.must_replay() {
+            return false;
+        }
+        let has_computed = self.computed == Some(record.last_agreed);
+        if record.veteran_count() == 0 {
+            return has_computed || self.reported == Some(record.last_agreed);
+        }
+        let is_veteran = record.membership.contains(id) && !record.newcomers.contains(&id);
+        has_computed && (is_veteran || self.waits_at(cx).is_some())
     }
 
     /// Whether it is to hash its state at the newest step, whatever that costs.
@@ -110,7 +116,7 @@ impl Host {
                 worker.end(cx, serial, Ending::Preempted);
             }
         }
-        if worker.opened.is_none() && worker.must_replay(&cx.record) {
+        if worker.opened.is_none() && worker.must_replay(cx, serial) {
             // It stays a member, or a spare with another program could take its place and be believed.
             worker.handle_tie(cx.record.agreed, result_hashes.whole_hash_of(cx, serial));
             cx.tell(serial, ToWorker::Drifted);

@@ -460,6 +460,7 @@ impl Host {
         }
         self.result_hashes.report(&mut self.cx);
         self.workers = workers;
+        self.trial_read.advance(&mut self.cx, &mut self.supply);
         self.supply.end_pass(&mut self.cx, self.starting > 0);
         self.saving.iter_mut().for_each(|saving| saving.check(&mut self.cx, &self.workers, &self.crew.0));
         let roster = self.roster();

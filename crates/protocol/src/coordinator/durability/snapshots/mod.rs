@@ -304,7 +304,7 @@ impl Snapshots {
         &mut self,
         cx: &mut Context,
         newest_hash: Option<u64>,
-        reported: &ResultHashes,
+        reported: &mut ResultHashes,
         is_held_back: bool,
     ) {
         let Some(taking) = self.taking.as_mut().filter(|_| cx.now >= self.next_review) else { return };
@@ -314,7 +314,7 @@ impl Snapshots {
         let patience = patience * (1 << self.unanswered.min(6));
         let unconfirmed = if newest_hash.is_none() { reported.unconfirmed(&cx.record) } else { None };
         let newest = NewestResult { hash: newest_hash, unconfirmed, comparison: Comparison::of(cx), is_held_back };
-        let outcome = taking.advance(cx, newest, patience);
+        let outcome = taking.advance(cx, newest, reported, patience);
         self.was_unprovable = outcome == Err(Failure::MayBeBorrowed);
         // Only workers that load the state again can follow a finding, and theirs may be the job's last copies.
         let is_second_chance_due = matches!(&outcome, Err(Failure::Drifted(finding))

@@ -13,6 +13,7 @@ use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
 use crate::coordinator::fleet::StoreAccess;
+use crate::coordinator::result_hash::ResultHashes;
 use crate::coordinator::{Context, StoreRequest};
 use crate::message::{Order, Sink, SnapshotReport, ToHost};
 use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
@@ -220,13 +221,19 @@ impl Taking {
     }
 
     /// Acts on all that has been reported. Workers that are awaited are given `patience` to answer.
-    pub fn advance(&mut self, cx: &mut Context, newest: NewestResult, patience: Duration) -> Result<(), Failure> {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        newest: NewestResult,
+        reported: &mut ResultHashes,
+        patience: Duration,
+    ) -> Result<(), Failure> {
         self.send_orders(cx);
         let silent = self.silent_hosts(cx);
         for worker in Vec::from_iter(self.proof.awaited().filter(|worker| silent.contains(&worker.host))) {
             self.proof.handle_answer(worker, None, false);
         }
-        let state_hash = self.proved_hash(cx, newest)?;
+        let state_hash = self.proved_hash(cx, newest, reported)?;
         // A saved snapshot needs nothing more from its writers. Its further copies are made from their disks.
         self.saved.take_if(|_| state_hash.is_none());
         if self.saved.is_some() {
@@ -263,11 +270,26 @@ impl Taking {
     }
 
     /// The hash of the copied state, once that is proved to be the step's result.
-    fn proved_hash(&mut self, cx: &mut Context, newest: NewestResult) -> Result<Option<u64>, Failure> {
+    fn proved_hash(
+        &mut self,
+        cx: &mut Context,
+        newest: NewestResult,
+        reported: &mut ResultHashes,
+    ) -> Result<Option<u64>, Failure> {
         let (record, step) = (&cx.record, self.manifest.step);
         // A job that has no state yet may still have a hash of one that was given up.
         let saved = record.hash_after(step).filter(|_| record.commit.snapshot.is_some());
         let known = saved.or(self.remembered_hash).or(newest.hash.filter(|_| step == record.agreed));
+        if let Some(audit) = self.proof.answers().filter(|_| known.is_none() && step == record.agreed)
+            && reported.sole_voter(cx, audit).is_some()
+        {
+            // A step that is coming must first show whether the loop has changed the state, which a replay would undo.
+            let is_step_coming = !newest.is_held_back && newest.comparison == Comparison::Shares;
+            if !is_step_coming && reported.poll_unconfirmed(cx, audit) {
+                self.moved = cx.now;
+            }
+            return Ok(None);
+        }
         let copied = if self.do_sizes_differ { Copied::Differently } else { self.slices.copied() };
         match self.proof.verdict(record, known, copied) {
             Verdict::Proved(hash) => Ok(Some(hash)),

@@ -1,0 +1,261 @@
+//! A result that only one of its step's members has hashed, because the others were lost first.
+
+use instep_protocol::local::Finish;
+use instep_protocol::message::{ToHost, ToLeader};
+use instep_sim::script::{Request, Script, Setup, ms, secs};
+
+const LARGE: u64 = 64 << 20;
+const REPLAYS: &str = "only one member has hashed the last step's result";
+
+fn with_store(hosts: usize) -> Setup {
+    Setup { hosts, store: true, compute: ms(300), steady: true, ..Setup::default() }
+}
+
+fn loads(job: &Script) -> u64 {
+    job.count("snapshots loaded") + job.count("drifts healed")
+}
+
+/// Returns once host 0 has applied step 6, of whose result no other host's hash reaches a leader.
+fn apply_unconfirmed(job: &mut Script, drifts: bool) {
+    apply_with_hashes_of(job, 1, drifts);
+}
+
+/// The same, but the hashes of this many hosts arrive. The others are not heard again.
+fn apply_with_hashes_of(job: &mut Script, hosts: usize, drifts: bool) {
+    job.run_until_committed(5);
+    job.run_for(ms(100));
+    let before = job.ledger().last_agreed;
+    job.hold(move |request| {
+        matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, .. }, .. }
+            if host >= hosts && attempt.index > before.index && attempt.index <= before.index + 3)
+    });
+    if drifts {
+        job.make_drift(0, 0);
+    }
+    job.run_until("step 6 is applied", |job| job.applied_on(0)[0].0 == 6);
+}
+
+fn kill_the_others(job: &mut Script, hosts: usize) {
+    (1..hosts).for_each(|host| job.kill_host(host));
+}
+
+fn expect_healing(job: &mut Script) {
+    job.run_until_committed(9);
+    assert_eq!(job.count("drifts healed"), 1);
+}
+
+#[test]
+fn a_drift_is_healed_although_the_others_die_before_they_report_their_hashes() {
+    for (hosts, state_bytes) in [(2, 1 << 10), (2, 16 << 30), (3, LARGE), (4, LARGE), (8, 1 << 20), (8, 16 << 30)] {
+        for finish in [Finish::Commit, Finish::Advance] {
+            Setup { finish, state_bytes, ..with_store(hosts) }.play(|job| {
+                apply_unconfirmed(job, true);
+                kill_the_others(job, hosts);
+                expect_healing(job);
+            });
+        }
+    }
+}
+
+#[test]
+fn so_it_is_if_they_are_paused() {
+    with_store(3).play(|job| {
+        apply_unconfirmed(job, true);
+        (1..3).for_each(|host| _ = job.pause_host(host));
+        expect_healing(job);
+    });
+}
+
+#[test]
+fn so_it_is_if_the_leader_dies_at_any_moment() {
+    for delay in [0, 200, 400, 600, 800, 1_000] {
+        with_store(3).play(|job| {
+            apply_unconfirmed(job, true);
+            kill_the_others(job, 3);
+            job.run_for(ms(delay));
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            expect_healing(job);
+        });
+    }
+}
+
+#[test]
+fn so_it_is_if_the_survivor_is_removed_too_and_returns() {
+    Setup { late_hosts: 1, ..with_store(2) }.play(|job| {
+        apply_unconfirmed(job, true);
+        kill_the_others(job, 2);
+        let pause = job.pause_worker(0, 0);
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 2 }));
+        job.start_host(2);
+        job.run_for(secs(30));
+        job.end(pause);
+        expect_healing(job);
+        job.release(fetches);
+    });
+}
+
+#[test]
+fn so_it_is_without_a_store_if_the_survivors_disk_has_every_piece() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { store: false, finish, late_hosts: 1, ..with_store(2) }.play(|job| {
+            apply_unconfirmed(job, true);
+            kill_the_others(job, 2);
+            job.run_for(secs(3));
+            job.start_host(2);
+            expect_healing(job);
+        });
+    }
+}
+
+#[test]
+fn a_survivor_does_not_outrank_the_joiners_that_the_job_has_waited_for() {
+    for drifts in [false, true] {
+        Setup { min_workers: 3, ..with_store(3) }.play(|job| {
+            apply_unconfirmed(job, drifts);
+            kill_the_others(job, 3);
+            job.run_for(secs(3));
+            job.start_all();
+            job.run_until_committed(9);
+            assert_eq!((job.count("drifts healed"), job.has_logged(REPLAYS)), (drifts.into(), drifts));
+        });
+    }
+}
+
+#[test]
+fn the_last_snapshot_is_not_of_an_unconfirmed_result() {
+    for (hosts, finish) in [(2, Finish::Commit), (4, Finish::Advance), (8, Finish::Commit)] {
+        Setup { finish, last_step: Some(6), state_bytes: LARGE, ..with_store(hosts) }.play(|job| {
+            job.hold(|it| matches!(it, Request::ToHost { host: 1.., message: ToHost::Order(order), .. } if order.step.0 == 6));
+            apply_unconfirmed(job, true);
+            kill_the_others(job, hosts);
+            job.run_until("the job has finished", |job| job.ledger().finished);
+            assert_eq!((job.count("drifts healed"), job.snapshot()), (1, Some(6)));
+        });
+    }
+}
+
+#[test]
+fn a_sound_survivor_loads_the_state_once() {
+    with_store(2).play(|job| {
+        apply_unconfirmed(job, false);
+        let before = loads(job);
+        kill_the_others(job, 2);
+        job.run_until_committed(12);
+        assert_eq!(loads(job), before + 1);
+    });
+}
+
+#[test]
+fn nobody_replays_if_the_other_member_has_reported_or_leaves_with_a_notice() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        for leave in [Script::kill_host, Script::give_notice] {
+            Setup { finish, ..with_store(2) }.play(|job| {
+                job.run_until_committed(5);
+                job.run_for(ms(100));
+                leave(job, 1);
+                job.run_until_committed(12);
+                assert!(!job.has_logged(REPLAYS));
+            });
+        }
+    }
+}
+
+#[test]
+fn nobody_replays_while_two_members_are_left() {
+    for hosts in [3, 4, 8] {
+        Setup { state_bytes: LARGE, ..with_store(hosts) }.play(|job| {
+            apply_with_hashes_of(job, 2, false);
+            (2..hosts).for_each(|host| job.kill_host(host));
+            job.run_until_committed(12);
+            assert!(!job.has_logged(REPLAYS));
+        });
+    }
+}
+
+#[test]
+fn a_survivor_keeps_its_state_until_its_host_has_read_the_saved_data() {
+    with_store(2).play(|job| {
+        apply_unconfirmed(job, true);
+        let (before, fetches) = (loads(job), job.hold(|request| matches!(request, Request::Fetch { host: 0 })));
+        kill_the_others(job, 2);
+        job.run_until_waiting_for("to read the saved data");
+        job.expect_throughout(secs(10), "it waits", |job| loads(job) == before && job.committed() == 6);
+        job.release(fetches);
+        expect_healing(job);
+    });
+}
+
+#[test]
+fn an_outage_of_the_store_is_no_reason_to_believe_it() {
+    with_store(2).play(|job| {
+        apply_unconfirmed(job, true);
+        let outage = job.stop_store();
+        kill_the_others(job, 2);
+        job.run_for(secs(90));
+        job.end(outage);
+        expect_healing(job);
+    });
+}
+
+#[test]
+fn a_survivor_keeps_the_only_copy_if_any_piece_is_lost_or_unreadable() {
+    for (piece, is_lost) in [(0, true), (0, false), (3, true), (3, false)] {
+        with_store(3).play(|job| {
+            apply_unconfirmed(job, false);
+            let object = job.ledger().commit.needed().nth(piece).expect("there is a log").object;
+            let before = loads(job);
+            kill_the_others(job, 3);
+            job.damage_disk(0, |disk| disk.pieces.clear());
+            if is_lost {
+                job.damage_store(|store| drop(store.objects.remove(&object)));
+            } else {
+                job.make_unreadable(object);
+            }
+            job.run_until_committed(12);
+            assert_eq!(loads(job), before);
+        });
+    }
+}
+
+#[test]
+fn a_member_that_was_cut_off_keeps_its_state_while_the_survivor_replays() {
+    with_store(2).play(|job| {
+        job.run_until("step 6 is applied", |job| job.applied_on(1)[0].0 == 6);
+        let (before, cut) = (loads(job), job.isolate_host(1));
+        job.run_until_committed(8);
+        job.end(cut);
+        job.run_until_members(2);
+        assert!(loads(job) <= before + 1);
+    });
+}
+
+#[test]
+fn a_survivor_that_leaves_by_break_saves_no_drifted_state() {
+    with_store(2).play(|job| {
+        job.run_until_committed(5);
+        job.run_for(ms(50));
+        job.make_leave(0, 0);
+        apply_unconfirmed(job, true);
+        kill_the_others(job, 2);
+        job.run_until("all have left", |job| job.status().members.is_empty());
+        assert_eq!(job.snapshot(), Some(0));
+        job.start_all();
+        job.run_until_committed(9);
+    });
+}
+
+/// An open bug: journal/bugs/drift-that-nobody-else-has-hashed.md.
+#[test]
+#[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
+fn a_drift_is_healed_although_part_of_the_log_is_only_on_hosts_that_are_away() {
+    Setup { store: false, timings: 1, ..with_store(6) }.play(|job| {
+        apply_unconfirmed(job, true);
+        kill_the_others(job, 6);
+        job.run_for(secs(10));
+        job.start_host(1);
+        job.run_for(secs(10));
+        job.start_all();
+        expect_healing(job);
+    });
+}
