@@ -304,6 +304,14 @@ impl Oracle {
         self.records.has_undecided_result(had.attempt) && self.wrongly_applied.iter().any(|step| *step <= had.step)
     }
 
+    /// Whether the step had several members, of whom fewer than two were left before a second had confirmed its result. That
+    /// excuses one load of a worker that has computed the step.
+    fn is_unconfirmed(&self, had: Position) -> bool {
+        self.records.has_undecided_result(had.attempt)
+            && self.records.has_unconfirmed_result(had.attempt)
+            && self.attempts[&had.attempt].members.len() > 1
+    }
+
     /// A worker loads a snapshot. `was_sound` says that no fault had changed the state that this replaces.
     pub fn worker_loads(
         &mut self,
@@ -328,6 +336,7 @@ impl Oracle {
             let has_cause = is_unchecked
                 || self.records.is_dropped(had.attempt, had.step)
                 || self.take_tie(worker, had.step)
+                || (took_part && self.is_unconfirmed(had))
                 || (self.is_disputed(had) && (took_part || self.take_unknown_result(worker, had.attempt)));
             demand!(
                 has_cause,

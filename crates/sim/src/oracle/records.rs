@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
 use instep_protocol::lineage::Ballot;
-use instep_protocol::record::{Dispute, Record};
+use instep_protocol::record::{Cause, Dispute, Record};
 use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -69,6 +69,8 @@ pub struct Records {
     unknown_results: FxHashSet<AttemptId>,
     /// Those whose results were disputed while a ledger had nothing but a replay to say who was right.
     undecided_results: FxHashSet<AttemptId>,
+    /// Those of whose results a leader has said that it has only one member's hash.
+    unconfirmed_results: FxHashSet<AttemptId>,
     /// The last step that each term kept from before.
     kept: Vec<(Ballot, Option<Step>)>,
     /// For the hash of each initial state, the term that last saved it.
@@ -129,11 +131,18 @@ impl Records {
             if !has_hash && !has_snapshot && has_nobody_to_ask {
                 self.undecided_results.insert(state.last_agreed);
             }
+            if state.cause == Some(Cause::Unconfirmed) {
+                self.unconfirmed_results.insert(state.last_agreed);
+            }
         }
     }
 
     pub fn has_undecided_result(&self, attempt: AttemptId) -> bool {
         self.undecided_results.contains(&attempt)
+    }
+
+    pub fn has_unconfirmed_result(&self, attempt: AttemptId) -> bool {
+        self.unconfirmed_results.contains(&attempt)
     }
 
     pub fn origin(&self, attempt: AttemptId) -> Origin {
