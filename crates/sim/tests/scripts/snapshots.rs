@@ -377,9 +377,28 @@ fn a_state_that_cannot_be_proved_at_a_break_is_copied_only_once() {
 }
 
 #[test]
-fn a_break_has_a_snapshot_although_the_other_members_were_lost_with_their_hashes() {
+fn a_break_saves_the_only_copy_although_the_other_members_were_lost_with_their_hashes() {
     Setup { hosts: 4, store: true, state_bytes: LARGE, steady: true, ..Setup::default() }.play(|job| {
-        assert_eq!(leave_as_the_others_are_lost(job, Script::make_leave), (true, 1));
+        let lose_the_snapshot_and_leave = |job: &mut Script, host, worker| {
+            let object = job.ledger().commit.needed().next().expect("there is a snapshot").object;
+            job.damage_store(|store| drop(store.objects.remove(&object)));
+            job.damage_disk(0, |disk| disk.pieces.clear());
+            job.make_leave(host, worker);
+        };
+        assert_eq!(leave_as_the_others_are_lost(job, lose_the_snapshot_and_leave), (true, 1));
+    });
+}
+
+#[test]
+fn a_break_leaves_a_result_that_only_one_member_has_hashed_to_the_log() {
+    Setup { hosts: 4, store: true, state_bytes: LARGE, steady: true, ..Setup::default() }.play(|job| {
+        assert_eq!(leave_as_the_others_are_lost(job, Script::make_leave), (false, 1));
+        let last = job.ledger().agreed.0;
+        job.expect_within(secs(1), "an export would know that the snapshot is not the result", |job| {
+            job.ledger().commit.ended_after == Some(job.ledger().last_agreed)
+        });
+        job.start_all();
+        job.run_until_committed(last + 1);
     });
 }
 
