@@ -23,5 +23,8 @@ is lost; scenario 42 demands that this job goes on by itself. In the other it ha
 Its script with hosts that are away is expected to fail.
 
 **Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise up to half a second, one more read of the log, one restore, and the next step's
-computation. A survivor that has left by `break` can't replay, so that step gets no snapshot. A program whose log can't be replayed now stops at this point, where its survivor used to go on.
-There are two new messages, and a retry has a new cause.
+computation. A spare with a large state that `--min-workers` needs just then waits 10 s for a saved hash, and reloads.
+A survivor that has left by `break` can't replay, so that step gets no snapshot. A program whose log can't be replayed now stops at this point, where its survivor used to go on.
+A sound survivor's reload is an exception to the second sentence of D7, without which D16 can't hold. There are two new messages, and a retry has a new cause.
+
+**Attempts that failed.** Comparing that spare with the survivor's unsaved hash ended its wait, but a sound spare was then charged with the survivor's drift. That was undone.

@@ -542,11 +542,9 @@ impl Leader {
                 }
             }
         }
-        if self.last_snapshot.is_waived() && self.result_hashes.poll_unconfirmed_reports(cx) {
-            return None;
-        }
         if !cx.record.finished && finish::is_finished_by(&cx.record, rests.iter().map(|(_, rest)| *rest)) {
-            return Some(Body::Finish);
+            // Without a last snapshot, nothing else has asked for a second hash of the result.
+            return (!self.result_hashes.poll_unconfirmed_reports(cx)).then_some(Body::Finish);
         }
         if finish::is_deserted_by(cx, rests.iter().map(|(_, rest)| *rest)) {
             return Some(Body::Deserted);

@@ -136,6 +136,49 @@ fn the_last_snapshot_is_not_of_an_unconfirmed_result() {
 }
 
 #[test]
+fn nor_is_it_if_the_survivor_was_removed_before_it_ended_its_loop() {
+    Setup { last_step: Some(6), ..with_store(2) }.play(|job| {
+        apply_unconfirmed(job, true);
+        let cut = job.isolate_host(0);
+        kill_the_others(job, 2);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_until("both are removed", |job| job.ledger().membership.is_empty());
+        job.end(cut);
+        job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
+        assert_eq!(job.count("drifts healed"), 1);
+    });
+}
+
+#[test]
+fn a_job_that_can_save_no_last_snapshot_does_not_finish_with_an_unconfirmed_result() {
+    Setup { last_step: Some(6), ..with_store(2) }.play(|job| {
+        job.hold(
+            |it| matches!(it, Request::ToHost { host: 1.., message: ToHost::Order(order), .. } if order.step.0 == 6),
+        );
+        apply_unconfirmed(job, true);
+        job.limit_store(0, false);
+        kill_the_others(job, 2);
+        job.run_for(secs(60));
+        job.end_all_faults();
+        job.run_until("the job has finished", |job| job.ledger().finished);
+        assert_eq!(job.count("drifts healed"), 1);
+    });
+}
+
+#[test]
+fn a_spare_with_a_large_state_that_takes_a_lost_members_place_waits_for_a_hash_only_once() {
+    for (drifts, min_workers) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        Setup { spares: 1, min_workers, state_bytes: 16 << 30, ..with_store(2) }.play(|job| {
+            apply_unconfirmed(job, drifts);
+            kill_the_others(job, 2);
+            job.expect_within(secs(15), "the job goes on", |job| job.committed() >= 9);
+            assert_eq!(job.count("drifts healed"), drifts.into());
+        });
+    }
+}
+
+#[test]
 fn a_sound_survivor_loads_the_state_once() {
     with_store(2).play(|job| {
         apply_unconfirmed(job, false);
