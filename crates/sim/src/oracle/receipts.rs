@@ -295,7 +295,11 @@ impl Oracle {
 
     /// Whether nothing was left to compare the worker's state after this attempt with. That excuses one load.
     fn take_unknown_result(&mut self, worker: WorkerId, attempt: AttemptId) -> bool {
-        self.records.has_unknown_result(attempt) && self.history(worker).unknown_results.insert(attempt)
+        // One member's hash of a step that had several is no evidence against a newcomer.
+        let is_unconfirmed =
+            self.records.was_admitted_without_hash(attempt, worker) && self.attempts[&attempt].members.len() > 1;
+        (self.records.has_unknown_result(attempt) || is_unconfirmed)
+            && self.history(worker).unknown_results.insert(attempt)
     }
 
     /// Whether this result was disputed, and some `apply` had indeed gone wrong by then. That excuses one load of a worker

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::record::{Cause, Dispute, Record};
-use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step};
+use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ledger::LedgerId;
@@ -71,6 +71,8 @@ pub struct Records {
     undecided_results: FxHashSet<AttemptId>,
     /// Those of whose results a leader has said that it has only one member's hash.
     unconfirmed_results: FxHashSet<AttemptId>,
+    /// Those after which a ledger has had this newcomer, only one veteran, and no hash of the result.
+    unhashed_admissions: FxHashSet<(AttemptId, WorkerId)>,
     /// The last step that each term kept from before.
     kept: Vec<(Ballot, Option<Step>)>,
     /// For the hash of each initial state, the term that last saved it.
@@ -131,6 +133,9 @@ impl Records {
             if !has_hash && !has_snapshot && has_nobody_to_ask {
                 self.undecided_results.insert(state.last_agreed);
             }
+            if !has_hash && !has_snapshot && veterans == 1 {
+                self.unhashed_admissions.extend(state.newcomers.iter().map(|worker| (state.last_agreed, *worker)));
+            }
             if state.cause == Some(Cause::Unconfirmed) {
                 self.unconfirmed_results.insert(state.last_agreed);
             }
@@ -143,6 +148,10 @@ impl Records {
 
     pub fn has_unconfirmed_result(&self, attempt: AttemptId) -> bool {
         self.unconfirmed_results.contains(&attempt)
+    }
+
+    pub fn was_admitted_without_hash(&self, attempt: AttemptId, worker: WorkerId) -> bool {
+        self.unhashed_admissions.contains(&(attempt, worker))
     }
 
     pub fn origin(&self, attempt: AttemptId) -> Origin {
