@@ -210,7 +210,7 @@ mod tests {
         assert_eq!([4, 6, 8, 9].map(|last| reached(commit(last, 1))), [None; 4]);
 
         let mut after_a_loss = commit(5, 0);
-        after_a_loss.id.generation = Generation(1);
+        (after_a_loss.id.generation, after_a_loss.last_loss) = (Generation(1), Generation(1));
         assert_eq!(reached(after_a_loss), None);
 
         let mut state = Record { reserve: Some(reserve), ..state };
