@@ -1,5 +1,7 @@
 """A job without a store, of which all hosts but one are lost without warning."""
 
+import shutil
+
 from chronicle import kill, newest_receipt, step_on, stop_and_check, train
 from harness import wait_until
 
@@ -71,6 +73,29 @@ def test_the_last_host_saves_the_state_on_its_notice_although_it_hears_no_coordi
     last.start()
     new = cluster.host(train, 1, ARGS)
     wait_until(lambda: "host has saved a snapshot" in coordinator.output(), "the ledger to name that snapshot")
+    cluster.operate("recover", "--accept-data-loss")
+    assert cluster.status()["committed"] >= confirmed
+    step_on(cluster, members=2)
+    stop_and_check(cluster, last, new)
+
+
+def test_the_last_hosts_snapshot_outlasts_the_ledger(cluster):
+    coordinator = cluster.coordinator(copies=2)
+    last, *others = [cluster.host(train, 1, ARGS) for _ in range(5)]
+    step_on(cluster, members=5)
+    first = newest_receipt(cluster)
+    cluster.wait_status(lambda status: status["snapshot"] > first and status["copies"] == 2, "a snapshot", 90)
+
+    kill(*others)
+    slots = last.dir / "pieces"
+    wait_until(lambda: any(any(slot.read_bytes()) for slot in slots.glob("reserve-*")), "the last host's snapshot")
+    confirmed = newest_receipt(cluster)
+    kill(coordinator, last)
+    shutil.rmtree(coordinator.dir)
+    last.start()
+    coordinator.start()
+    new = cluster.host(train, 1, ARGS)
+    wait_until(lambda: "more of the last" in last.output_since_start(), "the wait for the absent hosts")
     cluster.operate("recover", "--accept-data-loss")
     assert cluster.status()["committed"] >= confirmed
     step_on(cluster, members=2)

@@ -1,7 +1,8 @@
 //! The reserve: a snapshot with one copy, which a job saves while it waits for a second host.
 //!
 //! If the lone host's disk lacks a piece, its workers have the only whole state. A commit record can't name their snapshot,
-//! since that would release the one that the absent hosts have. So only the ledger names it, and it releases nothing.
+//! since that would release the one that the absent hosts have. So the ledger names it, and it releases nothing.
+//! Its host keeps the description on the disk too, since the ledger may be lost or restored.
 //! Should the workers die and the absent hosts never return, `instep recover` goes on from it.
 //!
 //! A worker that was cut off from the others may have a state from before the job's snapshot. If that snapshot is lost, its
@@ -16,7 +17,7 @@ use crate::cursor::Cursor;
 use crate::lineage::Lineage;
 use crate::record::{Dispute, Record};
 use crate::saved::Manifest;
-use crate::{AttemptId, Generation, Step};
+use crate::{AttemptId, DiskId, Generation, Step};
 
 /// The last step in a worker's state, as its host remembers it. The job's log may no longer have that step.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ pub struct Reserve {
     earlier: Vec<AttemptId>,
 }
 
-/// A reserve that a host has saved without a leader, as it keeps it on its disk until a ledger names it.
+/// A reserve as its host keeps it on the disk, for a ledger that doesn't name it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeptReserve {
     pub reserve: Reserve,
@@ -53,24 +54,44 @@ pub struct KeptReserve {
 }
 
 impl KeptReserve {
-    /// Whether its step is on the history of `commit`, and no loss has been accepted since.
+    /// Whether its step is on the history of `commit`, and has not been given up.
     pub fn is_of(&self, commit: &CommitRecord) -> bool {
-        let Manifest { owner, step, .. } = *self.reserve.snapshot;
-        (owner.job, owner.generation) == (commit.job, commit.id.generation)
-            && commit.lineage.shared_with(&self.lineage).includes(Some(step))
+        self.reserve.counts_for(commit)
+            && commit.lineage.shared_with(&self.lineage).includes(Some(self.reserve.snapshot.step))
     }
 }
 
 impl Reserve {
-    /// This reserve of a host as the ledger would name it, unless its step is not agreed there. The caller must know it to
-    /// be on the ledger's history, since the host may not have heard of the snapshot that its own leads to.
+    /// Steps that `commit` lacks may have been given up by an accepted loss, and must not come back. A change of the store
+    /// begins a generation too, and gives nothing up.
+    fn counts_for(&self, commit: &CommitRecord) -> bool {
+        let Manifest { owner, step, .. } = *self.snapshot;
+        let is_since_last_loss = (commit.last_loss..=commit.id.generation).contains(&owner.generation);
+        owner.job == commit.job && (is_since_last_loss || step <= commit.step)
+    }
+
+    /// Whether this disk has every slice.
+    pub fn is_on(&self, disk: DiskId) -> bool {
+        self.snapshot.replicas.iter().all(|hosts| hosts.iter().any(|host| host.disk == disk))
+    }
+
+    /// This reserve of a host as it can take the place of the snapshot of `commit`. The caller must know it to be on that
+    /// record's history, since the host may not have heard of the snapshot that its own leads to.
+    pub fn beside(&self, commit: &CommitRecord) -> Option<Self> {
+        let reserve = Self::before_snapshot_of(commit, &self.snapshot).unwrap_or_else(|| self.clone());
+        reserve.in_place_of(commit).map(|_| reserve)
+    }
+
+    fn before_snapshot_of(commit: &CommitRecord, snapshot: &Arc<Manifest>) -> Option<Self> {
+        let newer = commit.snapshot.as_ref().filter(|it| it.step > snapshot.step)?;
+        Some(Self { snapshot: snapshot.clone(), earlier: vec![newer.attempt] })
+    }
+
+    /// As [`Self::beside`] the ledger's commit record, unless its step is not agreed in that ledger.
     pub fn for_ledger(&self, record: &Record) -> Option<Self> {
         let Manifest { step, attempt, .. } = *self.snapshot;
-        let is_old = record.commit.has_snapshot_after(step);
-        let reserve = if is_old { Self::new(record, self.snapshot.clone()) } else { self.clone() };
         let is_agreed = step <= record.commit.step || record.step(step).is_some_and(|it| it.attempt == attempt);
-        let is_agreed = is_agreed && !self.is_refuted_by(record);
-        (is_agreed && reserve.in_place_of(&record.commit).is_some()).then_some(reserve)
+        self.beside(&record.commit).filter(|_| is_agreed && !self.is_refuted_by(record))
     }
 
     /// Whether `record` shows that a host which had seen no hash of this step may have saved a drifted state. The members
@@ -91,8 +112,8 @@ impl Reserve {
     }
 
     pub fn new(record: &Record, snapshot: Arc<Manifest>) -> Self {
-        if let Some(newer) = record.commit.snapshot.as_ref().filter(|it| it.step > snapshot.step) {
-            return Self { snapshot, earlier: vec![newer.attempt] };
+        if let Some(old) = Self::before_snapshot_of(&record.commit, &snapshot) {
+            return old;
         }
         let position = record.commit.position();
         let steps = record.pending.iter().map(|step| (step.step, step.attempt));
@@ -114,10 +135,8 @@ impl Reserve {
     /// | later, and follows from the last step of `chosen` | ends at that step. The steps between never get receipts |
     /// | before that log, and leads to the snapshot of `chosen` | ends at that step |
     pub fn in_place_of(&self, chosen: &CommitRecord) -> Option<CommitRecord> {
-        let Manifest { owner, step, attempt, state_hash, .. } = *self.snapshot;
-        // Steps that `chosen` lacks may have been given up in an earlier generation, and must not come back.
-        let still_counts = owner.generation == chosen.id.generation || step <= chosen.step;
-        let is_ours = owner.job == chosen.job && still_counts && chosen.snapshot.is_some();
+        let Manifest { step, attempt, state_hash, .. } = *self.snapshot;
+        let is_ours = self.counts_for(chosen) && chosen.snapshot.is_some();
         let is_on_history = match chosen.logged(step) {
             Some(logged) => logged.attempt == attempt,
             None if let Some(last) = chosen.snapshot.as_ref().filter(|last| last.step == step) => {
@@ -209,8 +228,10 @@ mod tests {
         assert_eq!([5, 7, 8, 9].map(|last| reached(commit(last, 0))), [Some(8), Some(8), Some(8), Some(9)]);
         assert_eq!([4, 6, 8, 9].map(|last| reached(commit(last, 1))), [None; 4]);
 
-        let mut after_a_loss = commit(5, 0);
-        (after_a_loss.id.generation, after_a_loss.last_loss) = (Generation(1), Generation(1));
+        let mut after_a_move = commit(5, 0);
+        after_a_move.id.generation = Generation(1);
+        let after_a_loss = CommitRecord { last_loss: Generation(1), ..after_a_move.clone() };
+        assert_eq!(reached(after_a_move), Some(8));
         assert_eq!(reached(after_a_loss), None);
 
         let mut state = Record { reserve: Some(reserve), ..state };

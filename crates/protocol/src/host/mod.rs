@@ -59,6 +59,7 @@ use crate::message::{
 use crate::mismatch::Tenure;
 use crate::piece::ObjectName;
 use crate::record::{Body, Record};
+use crate::reserve::KeptReserve;
 use crate::tensor::Signature;
 use crate::trace::Traces;
 use crate::transfer::{Failure, FailureKind, FetchFailure, Moved};
@@ -108,6 +109,8 @@ pub struct Host {
     result_hashes: ResultHashes,
     saving: Option<Saving>,
     own_reserve: OwnReserve,
+    /// The last of the ledger's reserves whose description was sent to the disk.
+    described_reserve: Option<KeptReserve>,
     copying: Copying,
     earlier_copies: EarlierCopies,
     write_failures: WriteFailures,
@@ -168,6 +171,7 @@ impl Host {
             result_hashes: ResultHashes::default(),
             saving: None,
             own_reserve: OwnReserve::None,
+            described_reserve: None,
             copying: Copying::default(),
             earlier_copies: EarlierCopies::new(&disk.pieces),
             write_failures: WriteFailures::default(),
@@ -541,7 +545,7 @@ impl Host {
     }
 
     fn follow_record(&mut self) {
-        self.forget_needless_reserve();
+        self.follow_reserve();
         if self.cx.record.can_step() {
             self.cx.seen_running_at = Some(self.cx.record.agreed);
         }

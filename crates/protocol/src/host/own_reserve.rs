@@ -3,6 +3,7 @@
 //! Such a leader can order no snapshot, and may hand over to another every few seconds. So it only asks for one. The host
 //! sees it through. A host that hears no coordinator at all saves one unasked, before a worker leaves with its notice.
 //! Either way it keeps the reserve's description on its disk, and tells every leader of it until the ledger names it.
+//! The description of a reserve that a running leader has ordered goes there too, in case the ledger is lost.
 //!
 //! | the hash of the step's result | the worker | the copy must have |
 //! | --- | --- | --- |
@@ -51,8 +52,9 @@ pub enum Proof {
 
 /// The reserve that an earlier process has kept, if its slices are still there and the disk's record has not given it up.
 pub fn kept_on(disk: &DiskContents) -> Option<KeptReserve> {
-    let kept = disk.reserve.as_ref().filter(|kept| disk.record.as_ref().is_some_and(|record| kept.is_of(record)))?;
-    let snapshot = &kept.reserve.snapshot;
+    let record = disk.record.as_ref()?;
+    let kept = disk.reserve.as_ref().filter(|kept| kept.is_of(record))?;
+    let snapshot = Some(&kept.reserve.snapshot).filter(|it| Some(it.id) != record.snapshot_id())?;
     let slices = disk.pieces.iter().filter(|key| **key == Manifest::slice_key(snapshot.step, snapshot.id, key.index));
     (slices.count() == snapshot.hashes.len()).then(|| kept.clone())
 }
@@ -60,10 +62,11 @@ pub fn kept_on(disk: &DiskContents) -> Option<KeptReserve> {
 impl Host {
     pub(super) fn reserve_status(&self) -> ReserveStatus {
         let able = self.reserve_source().filter(|_| matches!(self.own_reserve, OwnReserve::None));
-        match (&self.own_reserve, &self.cx.kept_reserve, able) {
+        let saved = self.cx.kept_reserve.as_ref().map(|kept| &kept.reserve).or_else(|| self.named_reserve());
+        match (&self.own_reserve, saved, able) {
             (OwnReserve::Saving(..), ..) => ReserveStatus::Saving,
-            (_, Some(kept), _) if able.is_none_or(|(_, step, _)| step <= kept.reserve.snapshot.step) => {
-                ReserveStatus::Saved(kept.reserve.clone())
+            (_, Some(saved), _) if able.is_none_or(|(_, step, _)| step <= saved.snapshot.step) => {
+                ReserveStatus::Saved(saved.clone())
             }
             (.., Some((_, step, _))) => ReserveStatus::Able(step),
             (.., None) => ReserveStatus::Unable,
@@ -103,10 +106,31 @@ impl Host {
         }
     }
 
-    /// Lets go of the host's own reserve once the ledger has it, or can have no use for it.
-    pub(super) fn forget_needless_reserve(&mut self) {
+    /// Lets go of the host's own reserve once the ledger has it, or can have no use for it. Has the ledger's described on the disk.
+    pub(super) fn follow_reserve(&mut self) {
         let record = &self.cx.record;
+        // The ledger may have taken an older reserve in place of this disk's while this host was away.
+        let named_step = record.reserve.as_ref().map(|named| named.snapshot.step);
+        if let Some(described) = self.described_reserve.take_if(|it| named_step < Some(it.reserve.snapshot.step))
+            && named_step.is_some()
+        {
+            self.cx.kept_reserve.get_or_insert(described);
+        }
         self.cx.kept_reserve.take_if(|kept| !kept.is_of(&record.commit) || kept.reserve.if_news_to(record).is_none());
+        // The disk has room for one description, and a reserve that is still news to the ledger is the newer.
+        let described = self.described_reserve.as_ref().map(|it| &it.reserve);
+        if let Some(named) = self.named_reserve().filter(|it| self.cx.kept_reserve.is_none() && Some(*it) != described)
+        {
+            let kept = KeptReserve { reserve: named.clone(), lineage: record.commit.lineage.clone() };
+            self.cx.out.push_back(Action::KeepReserve(Box::new(kept.clone())));
+            self.described_reserve = Some(kept);
+        }
+    }
+
+    /// The ledger's reserve, if it is on this disk and none of its steps has been given up.
+    fn named_reserve(&self) -> Option<&Reserve> {
+        let record = &self.cx.record;
+        record.reserve.as_ref().filter(|it| it.is_on(self.cx.id().disk) && it.for_ledger(record).is_some())
     }
 
     /// The worker with the newest state that can be proved.

@@ -7,7 +7,7 @@ use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind, ToHost, ToLeader};
 use instep_protocol::piece::PieceKind;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 /// Six members, of which no disk has every piece.
 fn six_hosts(finish: Finish) -> Setup {
@@ -574,6 +574,139 @@ fn the_step_that_recover_has_kept_outlasts_a_blackout() {
             job.start_all();
             job.run_until_committed(reserve + 5);
             job.settle();
+        });
+    }
+}
+
+/// Without a store, the documents say that the hosts have all that matters.
+#[test]
+fn the_reserve_outlasts_the_ledger_that_named_it() {
+    for (finish, restarts_leader) in [(Finish::Commit, false), (Finish::Commit, true), (Finish::Advance, false)] {
+        Setup { steady: true, ..six_hosts(finish) }.play(|job| {
+            job.run_steps(30);
+            (1..6).for_each(|host| job.lose_disk(host));
+            if restarts_leader {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            job.run_for(secs(25));
+            assert!(job.ledger().reserve.is_some());
+            job.black_out();
+            job.restore_ledger(LedgerBackup::EMPTY);
+            job.start_coordinator(0);
+            expect_recovery(job, 0);
+        });
+    }
+}
+
+/// The coordinator's machine goes with the wave, and its successor has an empty ledger or a backup.
+#[test]
+fn the_last_host_saves_a_reserve_although_the_ledger_is_lost_with_the_wave() {
+    for (finish, has_backup) in [(Finish::Commit, false), (Finish::Commit, true), (Finish::Advance, false)] {
+        Setup { steady: true, ..six_hosts(finish) }.play(|job| {
+            let ledger = if has_backup { job.back_up_ledger() } else { LedgerBackup::EMPTY };
+            job.run_steps(30);
+            (1..6).for_each(|host| job.lose_disk(host));
+            job.kill_coordinator(0);
+            job.restore_ledger(ledger);
+            job.start_coordinator(0);
+            job.run_for(secs(25));
+            expect_recovery(job, 0);
+        });
+    }
+}
+
+/// The host saves its reserve for a leader whose ledger can't name it, and is killed just after `instep recover`.
+#[test]
+fn the_fence_of_a_recovery_takes_over_a_reserve_that_only_its_host_knows_of() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { steady: true, ..six_hosts(finish) }.play(|job| {
+            job.run_steps(30);
+            (1..6).for_each(|host| job.lose_disk(host));
+            job.kill_coordinator(0);
+            job.restore_ledger(LedgerBackup::EMPTY);
+            job.start_coordinator(0);
+            job.run_for(secs(25));
+            job.begin_decision(DecisionKind::Recover, true);
+            job.run_until("the decision is in the ledger", |job| job.ledger().job.is_some());
+            job.interrupt_decision();
+            assert!(job.ledger().reserve.is_some());
+            expect_recovery(job, 0);
+        });
+    }
+}
+
+/// Giving the job a store is a natural answer to a wave. It begins a generation, as an accepted loss does.
+#[test]
+fn a_reserve_of_a_step_that_is_only_agreed_outlasts_a_move_to_a_store() {
+    Setup { steady: true, ..six_hosts(Finish::Advance) }.play(|job| {
+        job.run_steps(30);
+        let log = job.hold(|request| matches!(request, Request::WritePieces { .. }));
+        job.run_until("steps are only agreed", |job| job.ledger().pending.len() > 2);
+        (1..6).for_each(|host| job.lose_disk(host));
+        job.release(log);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_for(secs(25));
+        assert!(job.ledger().reserve.as_ref().is_some_and(|it| it.snapshot.step > job.ledger().commit.step));
+        let store = job.new_store();
+        job.begin_decision(DecisionKind::Store(Some(store.url())), true);
+        job.run_until("the job has the store", |job| job.ledger().commit.store.is_some());
+        let ledger = job.ledger();
+        assert!(ledger.reserve.as_ref().is_some_and(|it| it.in_place_of(&ledger.commit).is_some()));
+    });
+}
+
+/// The restarted worker gets no further than the job's snapshot, and saves that state. Then a new host is the only one.
+/// In some timings it arrives before the leader has given that snapshot up.
+#[test]
+fn an_older_state_does_not_replace_the_reserve_when_its_host_is_restarted_twice() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { steady: true, timings: 12, ..six_hosts(finish) }.play(|job| {
+            job.run_steps(30);
+            (1..6).for_each(|host| job.lose_disk(host));
+            job.run_for(secs(25));
+            let reserved = job.ledger().reserve.as_ref().unwrap().snapshot.step;
+            job.kill_host(0);
+            job.start_host(0);
+            job.run_for(secs(12));
+            job.kill_host(0);
+            job.start_host(1);
+            job.expect_throughout(secs(5), "the ledger names the newest state", |job| {
+                job.ledger().reserve.as_ref().is_some_and(|it| it.snapshot.step >= reserved)
+            });
+            expect_recovery(job, 0);
+        });
+    }
+}
+
+/// A member that was paused wakes with an older state while the reserve's host is away. The ledger names only one reserve.
+#[test]
+fn a_reserve_that_gave_way_to_an_older_one_counts_again_when_its_host_is_back() {
+    for is_restarted in [true, false] {
+        Setup { steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+            job.run_steps(30);
+            let slices = job.hold(|request| matches!(request, Request::WritePieces { is_log: false, .. }));
+            let pause = job.pause_host(1);
+            job.run_until_members(5);
+            job.run_steps(5);
+            (2..6).for_each(|host| job.lose_disk(host));
+            job.release(slices);
+            let reserved = |job: &Script| job.ledger().reserve.as_ref().map(|it| it.snapshot.step);
+            job.run_for(secs(25));
+            let newest = reserved(job).expect("host 0 has saved a reserve");
+            let cut = job.isolate_host(0);
+            job.kill_worker(0, 0);
+            job.end(pause);
+            job.run_until("the older state is the reserve", |job| reserved(job) < Some(newest));
+            job.lose_disk(1);
+            if is_restarted {
+                job.kill_host(0);
+            }
+            job.end(cut);
+            job.start_host(0);
+            job.run_for(secs(10));
+            expect_recovery(job, 0);
         });
     }
 }

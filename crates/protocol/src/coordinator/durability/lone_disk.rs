@@ -23,7 +23,7 @@ use super::copies::{needed_replicas, replica_hosts};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::coordinator::explain::some_of;
-use crate::coordinator::fleet::Peer;
+use crate::coordinator::fleet::{GONE, Peer};
 use crate::coordinator::{Context, Leader};
 use crate::message::ToHost;
 use crate::piece::Replicas;
@@ -74,15 +74,17 @@ fn has_live_member(cx: &Context) -> bool {
 pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>) -> Option<Body> {
     let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
         || cx.record.commit.snapshot_id() == Some(saved.id);
-    let has_newer = |disk: DiskId| {
-        let newer = cx.record.reserve.as_ref().filter(|reserve| reserve.snapshot.step > saved.step);
-        newer.is_some_and(|it| it.snapshot.replicas.iter().all(|hosts| hosts.iter().any(|host| host.disk == disk)))
-    };
+    // A newer reserve gives way only while its disk is away. Its host offers it again when it is back.
+    let is_here = |host: &HostId| cx.fleet.on_disk_of(*host).any(|peer| cx.since(peer.heard) < GONE);
+    let newer = cx.record.reserve.as_ref().filter(|reserve| reserve.snapshot.step > saved.step);
+    let has_newer = newer.is_some_and(|it| it.snapshot.replicas.iter().all(|hosts| hosts.iter().any(is_here)));
+    let is_usable = || saved.replicas.iter().all(|hosts| hosts.iter().any(is_here));
     let lone = || Wait::of(cx).map(|wait| wait.lone.info().id.disk);
     let is_due = if cx.record.commit.has_snapshot_after(saved.step) {
         cx.record.reserve.as_ref().is_none_or(|reserve| reserve.snapshot.step < saved.step)
     } else {
-        !is_named && lone().is_some_and(|disk| lacks_a_piece(cx, disk) && !has_newer(disk))
+        let may_replace = newer.is_none() || (!has_newer && is_usable());
+        !is_named && may_replace && lone().is_some_and(|disk| lacks_a_piece(cx, disk))
     };
     is_due.then(|| Body::Reserve(Reserve::new(&cx.record, saved.clone())))
 }

@@ -158,6 +158,8 @@ impl Recovery {
             return wait("a host: with none, there is nothing to go on from");
         }
         let limit = replay_limit(cx, chosen).filter(|_| !self.may_replay_again());
+        let named = self.newest_state(cx, chosen).reserve.clone();
+        let hosts_reserves = self.hosts_reserves(cx, chosen);
         let search = self.search.get_or_insert_with(|| Search::begin(cx, decision, chosen, store));
         let searching = || wait("the hosts and the store, to check every piece that they hold");
         search.seek(chosen);
@@ -188,13 +190,11 @@ impl Recovery {
             }
         }
         // Only now, since it may have steps that were never committed.
-        let states = self.states.values().chain([&cx.record]).filter(|state| state.job == Some(chosen.job));
-        let reserve = states.max_by_key(|state| state.attempt.index).and_then(|state| state.reserve.as_ref());
-        if let Some(record) = reserve.and_then(|reserve| reserve.in_place_of(chosen)) {
+        for record in named.iter().chain(&hosts_reserves).filter_map(|reserve| reserve.in_place_of(chosen)) {
             let kept = reach(&record, &search.found, limit);
             // It is taken even if a worker has as much, since the fence ends its use, and that worker may go.
             if kept > saved && best.kept < chosen.state() {
-                best = Salvaged { record, kept: kept.max(best.kept), ..best };
+                (best, saved) = (Salvaged { record, kept: kept.max(best.kept), ..best }, kept);
             }
         }
         best.is_unreplayable = limit.is_some() && best.kept >= limit && best.kept < chosen.state();

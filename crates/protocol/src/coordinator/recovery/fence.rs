@@ -11,6 +11,7 @@ use crate::lineage::Fence;
 use crate::membership::Crew;
 use crate::message::Inventory;
 use crate::record::Record;
+use crate::reserve::Reserve;
 use crate::{AttemptId, Epoch, Step};
 
 /// After an accepted loss or a damaged record, epoch numbers go on from a later multiple of this.
@@ -77,6 +78,11 @@ impl Recovery {
         let listed = listing.and_then(|listing| listing.highest);
         let sequence = seen().map(|record| record.id.sequence).chain(listed).max().unwrap_or(0).saturating_add(1);
         let kept = steps.last().map(|last| last.step).or(commit.state());
+        // The job may be going on from a worker's memory. Should that worker go before the next snapshot, only the reserve is left.
+        let named = known.unwrap_or(&cx.record).reserve.clone().filter(|it| it.in_place_of(&commit).is_some());
+        let is_given_up = |reserve: &Reserve| is_new_generation && Some(reserve.snapshot.step) > kept;
+        let reserves = named.into_iter().chain(self.hosts_reserves(cx, &commit));
+        let reserve = reserves.filter(|it| !is_given_up(it)).max_by_key(|it| it.snapshot.step);
 
         let present: Witnesses = self.answers.keys().map(|host| host.disk).collect();
         let remaining: Witnesses =
@@ -103,13 +109,9 @@ impl Recovery {
         let fence = commit.fenced(generation, Fence { ballot: self.ballot, sequence, kept });
 
         let mut state = resume::resume(&cx.record, known, Arc::new(fence), steps);
-        // The job may be going on from a worker's memory. Should that worker go before the next snapshot, only the reserve is left.
-        if let Some(reserve) = &mut state.reserve
-            && store.is_none()
-            && Some(reserve.snapshot.step) <= kept
-            && reserve.in_place_of(&commit).is_some()
-        {
+        if let Some(mut reserve) = reserve {
             reserve.carry_into(generation);
+            state.reserve = Some(reserve);
         }
         // Members whose hosts have been on a history that is given up no longer have the state.
         let has_strayed = |crew: &Crew| {

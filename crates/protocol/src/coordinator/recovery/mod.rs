@@ -92,6 +92,8 @@ pub struct Recovery {
     /// When it last was, unless the hosts have been asked again since.
     last_out_of_touch: Option<Time>,
     sightings: Sightings,
+    /// The record that the job would go on from, when that was last judged.
+    chosen: Option<Arc<CommitRecord>>,
     /// The job that the ledger had before it was rolled back.
     remembered_job: Option<JobId>,
     /// What the hosts, and this process before its ledger was rolled back, had agreed. By open attempt.
@@ -139,6 +141,7 @@ impl Recovery {
             was_out_of_touch: false,
             last_out_of_touch: None,
             sightings: Sightings::default(),
+            chosen: None,
             remembered_job: remembered.as_ref().and_then(|state| state.job),
             states: BTreeMap::new(),
             answers: BTreeMap::new(),

@@ -88,6 +88,7 @@ impl Recovery {
                 fork.0.record
             }
         };
+        self.chosen = Some(commit.clone());
         if !abandons_store && let Err(holdup) = self.check_store(cx, &commit, store.as_deref(), listing.as_ref()) {
             if commit.is_closing && (cx.record.job.is_none() || cx.record.commit.id < commit.id) {
                 let known = resume::newest_state([&cx.record].into_iter(), &commit).cloned();

@@ -2,14 +2,17 @@
 //!
 //! If the disks that are here lack a piece, their hosts' workers have the only whole state, and an operator may come only
 //! after those have gone. So one host is asked to save it, and the ledger is told. That decides nothing about the job.
+//! A ledger that is old or empty can't name it, so `instep recover` also considers what the hosts say that they have saved.
 
 use std::cmp::Reverse;
 
 use super::{ASK_EVERY, REDIAL, Recovery};
+use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::GONE;
 use crate::message::{ReserveStatus, ToHost};
 use crate::piece::Replicas;
+use crate::record::Record;
 use crate::reserve::Reserve;
 use crate::saved::Manifest;
 use crate::{HostId, Step};
@@ -34,8 +37,8 @@ impl Recovery {
 
     /// Asks a host for a reserve, or how far it has got. Hosts that are only dialling again are given the time for that.
     pub(super) fn ask_for_reserve(&mut self, cx: &mut Context) {
-        if cx.record.commit.store.is_some() || cx.since(self.began) < REDIAL || cx.since(self.reserve_asked) < ASK_EVERY
-        {
+        let commit = self.chosen.clone().unwrap_or_else(|| cx.record.commit.clone());
+        if commit.store.is_some() || cx.since(self.began) < REDIAL || cx.since(self.reserve_asked) < ASK_EVERY {
             return;
         }
         self.reserve_asked = cx.now;
@@ -43,7 +46,7 @@ impl Recovery {
         if let Some((host, _)) = saving {
             return self.ask(cx, vec![host]);
         }
-        if cx.record.commit.needed_replicas().all(|replicas| self.has_a_copy(cx, replicas)) {
+        if commit.needed_replicas().all(|replicas| self.has_a_copy(cx, replicas)) {
             return;
         }
         let able = self.reserve_statuses(cx).filter_map(|(host, status)| match status {
@@ -51,7 +54,7 @@ impl Recovery {
             _ => None,
         });
         let is_ours = |(step, Reverse(host)): &(Step, Reverse<HostId>)| {
-            *step <= cx.record.agreed && self.is_on_history(cx, &self.answers[host], &cx.record.commit, Some(*step))
+            self.is_on_history(cx, &self.answers[host], &commit, Some(*step))
         };
         // A host may have kept a reserve from long ago, which must not stand in the way of a newer state.
         let saved = self.reserve_statuses(cx).filter_map(|(_, status)| match status {
@@ -61,10 +64,32 @@ impl Recovery {
         let newest_saved = saved.max().max(self.reserved_step(cx));
         let best = able.filter(is_ours).max().filter(|(step, _)| Some(*step) > newest_saved);
         if let Some((_, Reverse(host))) = best {
-            let id = Manifest::new_id(cx.record.commit.id.generation, cx.random());
+            let id = Manifest::new_id(commit.id.generation, cx.random());
             cx.send(host, ToHost::SaveReserve(id));
             self.ask(cx, vec![host]);
         }
+    }
+
+    /// The reserves that the hosts have saved on the history of `commit`, whether or not a ledger names them.
+    pub(super) fn hosts_reserves(&self, cx: &Context, commit: &CommitRecord) -> Vec<Reserve> {
+        let newest = self.newest_state(cx, commit);
+        // One from before the job's snapshot can be compared only with a hash that a lost ledger may have had.
+        let is_sound = |reserve: &Reserve| {
+            let Manifest { step, attempt, .. } = *reserve.snapshot;
+            let is_unchecked = commit.has_snapshot_after(step) && newest.hash_of_result(step, attempt).is_none();
+            !is_unchecked && !reserve.is_refuted_by(newest)
+        };
+        let saved = self.answers.values().filter_map(|answer| {
+            let ReserveStatus::Saved(reserve) = &answer.reserve else { return None };
+            reserve.beside(commit).filter(|_| self.is_on_history(cx, answer, commit, Some(reserve.snapshot.step)))
+        });
+        saved.filter(is_sound).collect()
+    }
+
+    /// The newest state of this job that the hosts or the ledger have.
+    pub(super) fn newest_state<'a>(&'a self, cx: &'a Context, commit: &CommitRecord) -> &'a Record {
+        let states = self.states.values().chain([&cx.record]).filter(|state| state.job == Some(commit.job));
+        states.max_by_key(|state| state.attempt.index).unwrap_or(&cx.record)
     }
 
     /// A host's reserve that the ledger should name: one of the ledger's own history, and newer than any that it has.
