@@ -77,6 +77,8 @@ Those that can give a wrong model in silence are among the known issues.
 [K29, K30, K32](bugs/k29-k30-k32-takeovers.md) and [K33](bugs/k33-needless-reloads.md) have files of their own.
 - A worker is told that steps which it has applied are given up before its host has synced that fence, and so is one whose host's disk has failed. A power cut
   then erases the evidence, should the store lose the fence too and another leader commit those steps.
+- The oracle doesn't know two things that follow from a reserve, and objects to them in scripts: `instep recover` may go on from one whose agreed steps a term in between has dropped,
+  and a job that has just been given a store may go on from one that is only on a disk. No sweep has shown either.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 - When the hosts of a finished job return, `status` can advise `instep recover` for about a millisecond, if another host had failed to fetch their last snapshot meanwhile.
 
@@ -85,6 +87,7 @@ Those that can give a wrong model in silence are among the known issues.
   takes it back. The old move found it out before.
 - Between two stores, all bytes pass through the leader while steps wait, and a new leader or a new command begins the copy again.
   S3 could copy on the server. The limit on bytes in flight and the time at the real size are not measured.
+- With `--accept-data-loss`, the command returns once the fence is in the new store, which is before a snapshot is. So keep the hosts' disks until `survives` names the store.
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
 
 ## The check from outside

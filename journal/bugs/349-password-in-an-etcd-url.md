@@ -23,3 +23,5 @@ taken for a port, and was repeated in errors. A bucket has no port, so that is r
 **A third review** showed such a secret in an endpoint, where it can't be told from a port and a path. So an endpoint may now have no `@` at all, and one in its path must be written `%40`.
 An endpoint with `?` or `#`, which never worked, is refused too. The rest of a secret with a `&` was repeated as the name of an unknown option, so that error now gives only its number.
 `test_nor_is_a_secret_that_looks_like_another_part_of_a_url` in `tests/test_logs_and_privacy.py` fails without these. A secret in a prefix is still shown, as part of the store's name.
+
+**A fourth review** put a secret into twelve options of a store's URL, among them a proxy's URL and values with `?`, `/`, `@` or a line break, and gave two such URLs to `instep store`. Neither an error nor the leader's log repeated it.

@@ -12,3 +12,5 @@ The manifest's hash keeps such bytes from being used, so the job would have had 
 **Test.** `a_copy_replaces_other_bytes_under_its_key` in `crates/agent/src/disk_writer.rs`, which fails without the fix.
 
 **Cost.** One comparison of bytes that were being read already.
+
+**Review.** An independent review saw the test fail without the fix, and read the change. It did not produce the case in a whole job either.

@@ -11,3 +11,5 @@
 **Test.** `an_export_is_never_refused_while_a_new_leader_commits_its_fence` in `crates/sim/tests/scripts/without_hosts.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent review saw the test fail without the fix. On real processes, all 179 exports succeeded that ran during six moves between a bucket, directories and no store.

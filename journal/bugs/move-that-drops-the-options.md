@@ -14,3 +14,6 @@ It also told the operator to start the coordinators with that URL. Deleting the 
 **Cost.** To repeat a move that is done, the URL must have the options that the leader has.
 
 **Limit.** The command's own `AWS_*` variables are never sent to the leader. So with the job's exact URL it says that the job has that store, whichever server they name.
+
+**Review.** An independent review saw the test fail without the fix. On real processes it tried the URL without options, with a final `/`, with a bare `?` and with the options in another order, each with and
+without `--accept-data-loss`. All were refused, and the job's exact URL was accepted.

@@ -12,3 +12,5 @@ The leader read them all again every 2 s. It warned once.
 **Test.** `a_file_that_cannot_be_deleted_keeps_no_other` in `crates/storage/tests/storage/store.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent review saw the test fail without the fix, and made three records and three objects of a running job immutable. After 20 s the store had 22 records and 32 objects, and the job ended rightly.

@@ -16,3 +16,7 @@ A reserve of a step that the commit record has now counts in any generation, sin
 each of which fails without its part. In 320 further simulated runs, three recoveries in a row were cut short by a kill of the worker, the host or the leader, by a blackout, or by a restored ledger. None lost a step. Nor did the case on real processes.
 
 **Cost.** None is known. After such a kill the job waits for a second `instep recover`, which costs no step.
+
+**Review.** An independent review saw both tests fail without the fix. It then played some 4,000 simulated runs in which a lone host met up to seven of these: a dry run, an accepted loss, a move to a store, a stop, a notice, a new host,
+a kill of its worker, of itself or of the leader, a blackout, and a lost or restored ledger. The fix held, but the reserve was [lost with the ledger](reserve-lost-with-the-ledger.md) and [replaced by an older state](older-state-replaces-the-reserve.md).
+Both are fixed. On real processes, 88 jobs each went through seven random operations, among them waves, recoveries, moves, stops, a larger `until` and new machines, and lost no step.
