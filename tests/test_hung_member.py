@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import instep
-from harness import await_flag, host_name, log
+from harness import await_flag, first_to, host_name, log
 
 LAST = 10
 
@@ -64,3 +64,46 @@ def test_a_worker_that_waits_for_a_result_obeys_its_notice_although_the_job_need
     os.kill(first.children()[0], signal.SIGTERM)
     cluster.finish(first, timeout=120)
     assert [event.outcome for event in cluster.events("ended")] == ["preempted"]
+
+
+def train_alone(hangs, samples=None, until=None):
+    state = {"w": np.zeros(2)}
+
+    def hang_if(place, step):
+        if (place, step) == (hangs, LAST) and first_to("hang"):
+            log("hung")
+            await_flag("go")
+
+    def apply(update):
+        if not update.replayed:
+            hang_if("apply", update.step)
+        state["w"] += update["w"]
+
+    with instep.join(state, apply, batch=1, samples=samples) as job:
+        for step in job.steps(until):
+            hang_if("compute", step.number - 1)
+            step.submit("w", np.ones(2))
+            step.advance()
+    log("ended", w=state["w"][0])
+
+
+@pytest.mark.parametrize("end", ["until", "stop", "one sample"])
+def test_spares_save_the_last_snapshot_if_the_only_member_hangs(cluster, end):
+    args = {
+        "until": {"hangs": "apply", "until": LAST},
+        "stop": {"hangs": "compute"},
+        "one sample": {"hangs": "apply", "samples": 3 * LAST - 2},
+    }[end]
+    members = 3 if end == "one sample" else 1
+    cluster.coordinator(store=cluster.store(), min_workers=members, max_workers=members)
+    hosts = [cluster.host(train_alone, 1, args) for _ in range(3)]
+    hung = cluster.wait_events("hung")[0].host
+    cluster.wait_committed(LAST)
+    if end == "stop":
+        cluster.wait_status(lambda status: len(status["learners"]) == 2, "the spares")
+        cluster.operate("stop")
+    cluster.finish(*[host for host in hosts if host.name != hung], timeout=120)
+    assert cluster.status()["snapshot"] == LAST
+    cluster.flag("go")
+    cluster.finish()
+    assert [event.w for event in cluster.events("ended")] == [LAST] * 3

@@ -4,12 +4,14 @@
 
 **How it showed.** An independent review hung one of three members in the `apply` of the last step, after its last `advance`, and just before the others' `break`. The other two waited for their whole `timeout`,
 10 minutes by default, and then exited with 0. The job was not finished, and with `until` or `break` it had no last snapshot. With `samples=`, status said that it waited for nothing.
+Spares waited in the same way for a sole member, which a job has under `--max-workers 1` or [for its last sample](305-last-step-without-samples.md), and `instep stop` then got no snapshot either.
 
 **Cause.** Only a running step finds a member late, and the end of a job waits for every member. That had been mended for `instep stop` alone ([309](309-needed-member-removed.md)).
 
-**Fix.** The rule for a stop now also holds once half of the members have ended or left their loops, until the job has finished. The rest are removed after three typical steps or `--patience`, and 10 s at least,
+**Fix.** The rule for a stop now also holds once half of the members have ended or left their loops, or a spare that has ended its own waits for the last snapshot, until the job has finished. The rest are removed after three typical steps or `--patience`, and 10 s at least,
 plus their time to hash the whole state if they must. A worker that was only slow compares its state with the saved hash, like any spare, and ends as `"finished"`.
 
-**Test.** `tests/test_hung_member.py::test_the_others_end_the_job_with_its_last_snapshot`, whose three cases fail without the fix.
+**Test.** The six cases of `test_the_others_end_the_job_with_its_last_snapshot` and `test_spares_save_the_last_snapshot_if_the_only_member_hangs` in `tests/test_hung_member.py` fail without the fix.
 
-**Cost.** A member that evaluates in the loop's body for longer than that, after the last step of one of several loops, must join again. If more than half of the members hang, the others still wait for their `timeout`.
+**Cost.** A member that evaluates in the loop's body for longer than that, after the last step of one of several loops, must join again. One that is removed before it has hashed the last result is no witness for it, as if it had been killed.
+If more than half of the members hang and there is no spare, the others still wait for their `timeout`.

@@ -310,7 +310,8 @@ impl Leader {
         // No learner can become ready while only silent members have the newest steps.
         census.relief |= self.durability.unreachable_for(cx) > Liveness::lateness(cx);
         // Nobody else would notice that the members are gone, and the snapshot would be ordered from them.
-        census.relief |= awaits_last_snapshot(cx);
+        census.has_ended_spare = awaits_last_snapshot(cx);
+        census.relief |= census.has_ended_spare;
         // A snapshot waits for every member's hash, and no step is running that would remove a silent one. That may
         // also be so while commits wait for a snapshot, since the other members may be waiting for those commits.
         let awaits_snapshot = self.durability.is_held_back || (!cx.record.can_step() && self.snapshots.is_taking());

@@ -97,6 +97,8 @@ pub struct Census {
     /// Members on hosts that are heard, waiting for someone.
     pub waiting: usize,
     pub resting: usize,
+    /// A spare has ended its loop at the newest step, and stays until that has a snapshot.
+    pub has_ended_spare: bool,
     /// The attempt must be run again, which waits until every member's host is heard.
     pub is_broken: bool,
     /// Learners that could take over have been ready for a while, or have waited as long for silent members' steps.
@@ -506,15 +508,16 @@ impl Liveness {
         }
     }
 
-    /// Members that don't end their loops after a stop, or when most others have ended theirs. No step is running that would
-    /// find them late, and the last snapshot and the end of the job wait for every member.
+    /// Members that don't end their loops after a stop, or when most others or a spare have ended theirs. No step is running
+    /// that would find them late, and the last snapshot and the end of the job wait for every member.
     fn add_stuck_after_stop(&mut self, cx: &Context, census: Census, proposal: &mut Proposal) {
         let record = &cx.record;
         // After a finish, the others may have begun another loop.
         let have_most_ended = 2 * census.resting >= record.membership.len() && !record.finished;
-        let is_ending = record.stopped || have_most_ended;
+        let do_members_wait = (record.stopped || have_most_ended) && census.resting > 0;
+        let do_spares_wait = census.has_ended_spare && !record.finished;
         // A loop ends only once its steps are committed.
-        let do_others_wait = is_ending && census.resting > 0 && cx.committed.step >= record.agreed;
+        let do_others_wait = (do_members_wait || do_spares_wait) && cx.committed.step >= record.agreed;
         self.ended_since = do_others_wait.then(|| self.ended_since.unwrap_or(cx.now));
         let Some(waited) = self.ended_since.map(|since| cx.since(since)) else { return };
         let limit = Self::lateness(cx).max(LEAST_WAIT_AFTER_STOP);
