@@ -365,6 +365,8 @@ pub struct Roster {
     /// The job's last step, if the host knows that the job has finished or is deserted. Its candidates then have that step.
     pub finished_at: Option<Step>,
     pub pace: Pace,
+    /// A worker that has taken steps with the job's [`Pace`] is aside, or is ready to be a member again.
+    pub has_returning_member: bool,
     /// Workers that are starting or catching up.
     pub coming: u32,
     /// A learner is so nearly caught up that the host should be sent results as they are made.

@@ -9,6 +9,7 @@ use super::finish;
 use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
 use super::liveness::Liveness;
 use crate::clock::ms;
+use crate::cursor::Pace;
 use crate::demand::{Change, Demand};
 use crate::membership::{Crew, HostInfo, Limits, Proposal};
 use crate::message::{Answer, Command, ToHost};
@@ -267,7 +268,7 @@ impl Admission {
         let record = &cx.record;
         let mut count = record.membership.len() - proposal.leave.len();
         let most = proposal.limits.unwrap_or(record.limits).max_workers as usize;
-        let mut pace = (!record.membership.is_empty()).then_some(record.pace);
+        let mut pace = binding_pace(cx);
         let is_for_exempt_only = changed_state::is_blocking(cx);
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
             let over = record.stopped || proposal.stop || record.cursor.is_exhausted(roster.pace);
@@ -296,6 +297,15 @@ impl Admission {
             }
         }
     }
+}
+
+/// How a joiner must count samples. A later run may count them otherwise, but not while this one has members, or workers
+/// that are only out for a while, as for an evaluation.
+pub fn binding_pace(cx: &Context) -> Option<Pace> {
+    let record = &cx.record;
+    let is_any_returning = || cx.fleet.awake(cx.now).any(|(_, roster)| roster.has_returning_member);
+    let is_running = !record.membership.is_empty() || (!record.has_ended() && !record.is_over() && is_any_returning());
+    is_running.then_some(record.pace)
 }
 
 /// If fewer samples than members are left, the surplus members sit the last step out as spares. Those that stay are

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::admission;
 use super::durability::{Protection, do_all_disks_fail, lone_disk, retention};
 use super::leader::Leader;
 use super::{Context, Coordinator, Role, changed_state, finish, liveness, moving};
@@ -239,6 +240,12 @@ fn awaited_workers(cx: &Context, leader: &Leader) -> String {
     let kept_out = cx.fleet.heard(cx.now).find_map(|peer| {
         let hosts = some_of(cannot_reach(cx, leader, peer.info().id).iter().map(String::as_str))?;
         Some(format!("; {} is kept out, since it can't reach {hosts}", peer.info().name))
+    });
+    let kept_out = kept_out.or_else(|| {
+        let pace = admission::binding_pace(cx)?;
+        let others = cx.fleet.awake(cx.now).filter(|(_, roster)| roster.pace != pace);
+        let hosts = some_of(others.map(|(peer, _)| &*peer.info().name))?;
+        Some(format!("; {hosts} has another `global_batch` or `samples` than the job, and is kept out"))
     });
     let present = present_workers(cx);
     let hint = match present {

@@ -115,6 +115,10 @@ impl Host {
             let is_stuck = has_stopped && crew.contains(serial) && worker.reached < cx.record.agreed;
             if is_stuck { Some(Rest::Aside) } else { worker.rest }
         };
+        let is_returning = |worker: &Worker| {
+            let has_served = worker.tenure.is_some() && worker.introduction.pace == cx.record.pace;
+            has_served && !worker.going && (worker.rest == Some(Rest::Aside) || worker.candidate)
+        };
         Roster {
             replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
             failed_replay: self.failed_replays.last(),
@@ -140,6 +144,7 @@ impl Host {
             candidates,
             finished_at,
             pace,
+            has_returning_member: self.workers.values().any(is_returning),
             coming,
             listening: crew.is_empty() && self.must_reach.is_empty() && learners().any(|(_, worker)| is_near(worker)),
             founder: founder.map(|(serial, worker)| (*serial, worker.introduction.state_bytes)),
