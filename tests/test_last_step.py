@@ -3,7 +3,7 @@
 import pytest
 
 import instep
-from harness import log
+from harness import await_flag, log
 
 
 def consume(**pace):
@@ -37,3 +37,25 @@ def test_upcoming_predicts_a_short_last_step(cluster):
     cluster.finish(cluster.host(consume, 4, {"batch": 8, "samples": 102}))
     predicted = {offer.worker: offer.next for offer in cluster.events("offered", step=3)}
     assert predicted == {offer.worker: offer.samples for offer in cluster.events("offered", step=4)}
+
+
+def evaluate_at_the_end(stays_aside):
+    with instep.join({}, lambda update: None, batch=1, samples=12) as job:
+        for step in job.steps():
+            receipt = step.commit()
+            if receipt and (stays_aside or receipt.cursor.next == 12):
+                with job.aside():
+                    log("aside" if stays_aside else "evaluated")
+                    await_flag("never" if stays_aside else "go")
+
+
+def test_the_last_sample_finishes_a_job_without_members_although_a_worker_is_still_aside(cluster):
+    cluster.coordinator(store=cluster.store())
+    cluster.host(evaluate_at_the_end, 1, {"stays_aside": True})
+    cluster.wait_events("aside")
+    last = cluster.host(evaluate_at_the_end, 1, {"stays_aside": False})
+    cluster.wait_events("evaluated")
+    cluster.wait_members(0)
+    cluster.flag("go")
+    cluster.finish(last)
+    assert cluster.status()["finished"]

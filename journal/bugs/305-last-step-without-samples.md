@@ -24,3 +24,8 @@ ended with the same finite weights.
 `advance` and `commit`, and with a host killed in that step or not. Every surviving worker finished with each sample counted once.
 
 A later review ran one job of three workers nine times, with `samples=` of 0, 1, 12, 7 and none, and with empty tensors and `all_gather`. No sample was lost or repeated, and each run ended as `"finished"`.
+
+**Review.** A third review ran about 470 random jobs on real processes, each twice with more samples, with kills, pauses, notices, `resize`, `evict` and takeovers in the last steps, and with `aside`, `abort` and several loops.
+Every sample was counted once, and every mean was right. But if the last member had left, and the spares finished and exited while another worker was aside or between two loops, status never called the job finished.
+The last sample now finishes it all the same (`test_the_last_sample_finishes_a_job_without_members_although_a_worker_is_still_aside`, which fails without that).
+The review also found that spares [waited for a hung sole member](member-that-hangs-at-the-end.md).

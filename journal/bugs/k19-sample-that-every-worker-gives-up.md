@@ -28,3 +28,5 @@ the later to give up had attached before the earlier did, so that they ran side 
 
 That review's script was wrong: it made four different workers give the samples up in turn. No script with one restarted worker or host got a sample blamed, with steps of 40 s or 70 s, even before this change.
 A restarted worker has its host's last rank, and a restarted host is admitted a step late, so sound workers consume those samples first. Two such scripts remain in `open_waits.rs`.
+
+**Review.** A third review read the rule for `global_batch`, `--max-workers 1` and loops that lower a loss scale, and found no sound job that it would end.

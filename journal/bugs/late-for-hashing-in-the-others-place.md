@@ -18,3 +18,5 @@ so a slow step stands for the slow hash.
 **The rest of that review.** Four jobs of ten real workers on five hosts, with 48 MiB of state, ran with `commit` and `advance`, with a store and without, and with an `apply` that was quick, randomly slow, or slow on some hosts.
 Each met kills and notices of one to three hosts, a killed worker, a restarted and a paused coordinator, and hosts that were paused for 30 s. None hung, no healthy member was removed, and every worker ended with the right state.
 Of 8,001 calls that ended a step, 347 waited the whole 250 ms, all with a slow `apply`. None returned more than 285 ms after `apply`. The real size was not run.
+
+**Review.** An independent review read the rule, saw its script fail without it, and found no fault. The excuse ends after a fixed time, and never covers a member that has sent no hash.

@@ -16,3 +16,5 @@ A verdict comes before any later order on the same link, so it can hardly be ove
 The leader orders that snapshot in only some timings, 2 of the first 16, so the script plays 64 fixed ones. Those 16 passed when the verdict was never delivered. No script was found that forces the snapshot in every timing.
 
 **Cost.** None. No message has changed.
+
+**Review.** An independent review saw the script fail without the fix, and looked for a verdict that is wrongly ignored. It found none: a worker that is wrong after its load shows that in its next hash, which makes it subject to verdicts again.

@@ -19,11 +19,13 @@ pub fn is_finished_by(record: &Record, mut rests: impl Iterator<Item = Rest>) ->
 pub fn is_finished_without_members(cx: &Context) -> bool {
     let record = &cx.record;
     let rosters = || cx.fleet.awake(cx.now).map(|(_, roster)| roster);
+    // A worker that is aside or between two loops can go no further once the samples are consumed.
+    let is_exhausted = record.cursor.is_exhausted(record.pace);
     !record.finished
         && record.membership.is_empty()
         && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == record.agreed)
         && rosters().any(|roster| roster.finished_by == Some(record.last_agreed))
-        && rosters().all(|roster| roster.candidates.is_empty() && roster.resting.is_empty())
+        && rosters().all(|roster| roster.candidates.is_empty() && (is_exhausted || roster.resting.is_empty()))
 }
 
 /// Whether a worker has closed a finished job at its newest step, and the ledger has yet to say so.
