@@ -85,6 +85,16 @@ def test_a_short_timeout_does_not_turn_a_missed_end_into_a_loss(cluster, end):
     assert outcomes(cluster, again) == ["stopped"]
 
 
+@pytest.mark.parametrize("timeout", [0.6, 1.2])
+def test_no_timeout_is_short_enough_to_turn_a_missed_end_into_a_loss(cluster, timeout):
+    """On a busy machine it may run out between two of the leader's pings, which is no loss."""
+    end = {"loops": [None], "stop_at": 40}
+    late = start_and_lose_one(cluster, end, lambda host: host.kill())
+    again = cluster.host(count, 1, end | {"timeout": timeout}, dir=late.dir)
+    assert again.wait() == 0 or "Unreachable" in again.output()
+    assert "DataLost" not in again.output()
+
+
 def test_a_host_that_has_been_told_of_an_early_stop_waits_for_the_others_when_the_job_is_run_again(cluster):
     late = start_and_lose_one(cluster, {"loops": [None], "stop_at": 40, "timeout": 14}, lambda host: host.kill())
     late.start()

@@ -39,3 +39,6 @@ A third review found that such a host at first ended after 10 s. If it was the f
 vote or sync on that record, and shows it to the next leader. `crates/sim/tests/scripts/missed_ends.rs` tries that with a restored ledger.
 A fourth review started such a host alone. With a `timeout` of 20 s it exited with 0 after 17 s. With one of 5 s, which is shorter than the 10 s that it must wait in any case, it failed with `DataLost`, although nothing was lost.
 So did a host that came after a finished job. A `timeout` below 14 s now stands still during those 10 s, once they have begun, which takes a second. `test_a_short_timeout_does_not_turn_a_missed_end_into_a_loss` fails without that.
+
+**Review.** A fifth review saw that test fail on the earlier code, and still got `DataLost` with a `timeout` of 1.2 s. The `timeout` now stands still from the first ping, unless the leader has just given a reason to wait on.
+One that runs out between two pings raises `Unreachable`, and speaks of no loss. `test_no_timeout_is_short_enough_to_turn_a_missed_end_into_a_loss` fails without that.

@@ -73,9 +73,9 @@ impl MissedEnd {
     }
 
     /// Whether the worker will be told of an end unless its state comes. A leader that has reason to wait on says so twice
-    /// a second, so a wait that has lasted longer is one that ends.
-    pub fn is_coming(self, cx: &Context) -> bool {
-        matches!(self, Self::Waiting { since, .. } if cx.since(since) >= ms(1_000))
+    /// a second, and last did at `kept_waiting`.
+    pub fn is_coming(self, now: Time, kept_waiting: Option<Time>) -> bool {
+        matches!(self, Self::Waiting { .. }) && kept_waiting.is_none_or(|at| now >= at + ms(1_000))
     }
 
     pub fn handle_resume(&mut self) {

@@ -254,7 +254,7 @@ impl Host {
             // A stray coordinator's troubles are not the job's.
             ToHost::Holdup(holdup) if leads || !self.has_live_leader() => {
                 self.last_holdup = self.cx.now;
-                self.pass_on(&ToWorker::Holdup(holdup), |_| true);
+                self.pass_on_holdup(holdup);
             }
             ToHost::SaveReserve(id) => self.begin_reserve(id),
             ToHost::Finished(_) if self.has_live_leader() => self.cx.reported_finish = None,
@@ -334,12 +334,14 @@ impl Host {
             ToHost::Trace(trace) => self.traces.push_copy(trace, self.cx.record.membership.clone()),
             ToHost::SkipSnapshot(step) => self.handle_skip_snapshot(step),
             ToHost::Progress => {
-                self.workers.values_mut().for_each(Worker::keep_waiting);
+                self.workers.values_mut().for_each(|worker| worker.keep_waiting(self.cx.now));
                 self.handle_progress();
             }
             ToHost::StateIsHere => {
                 let last = Some(self.cx.record.agreed);
-                self.workers.values_mut().filter(|worker| worker.applied() != last).for_each(Worker::keep_waiting);
+                for worker in self.workers.values_mut().filter(|worker| worker.applied() != last) {
+                    worker.keep_waiting(self.cx.now);
+                }
             }
             ToHost::Order(order) => {
                 self.saving = Some(Saving::handle_order(self.saving.take(), &mut self.cx, &self.workers, order));

@@ -6,9 +6,9 @@ use crate::host::saving::Saving;
 use crate::host::state_checks::LastCheck;
 use crate::host::{Context, Host};
 use crate::local::{Ending, ToWorker};
-use crate::message::Rest;
+use crate::message::{Holdup, Rest};
 use crate::record::Record;
-use crate::{Serial, Step};
+use crate::{Serial, Step, Time};
 
 impl Worker {
     /// Whether its loop has ended at the job's newest step, of which there is no snapshot yet. One that has taken part
@@ -67,10 +67,15 @@ impl Worker {
     }
 
     /// The leader has given a reason to wait on, so the time until it is told of a missed end starts again.
-    pub fn keep_waiting(&mut self) {
+    pub fn keep_waiting(&mut self, now: Time) {
+        self.kept_waiting = Some(now);
         if matches!(self.missed_end, MissedEnd::Waiting { .. }) {
             self.missed_end = MissedEnd::NotWaiting;
         }
+    }
+
+    fn may_time_out_before_its_end(&self, now: Time) -> bool {
+        self.introduction.timeout < missed_end::TIME_TO_END && self.missed_end.is_coming(now, self.kept_waiting)
     }
 
     /// The worker is in a loop again, if it was resting.
@@ -131,10 +136,18 @@ impl Host {
     /// a loss, or of a job that is stuck.
     pub(in crate::host) fn hold_short_timeouts(&mut self) {
         for (serial, worker) in &self.workers {
-            if worker.introduction.timeout < missed_end::TIME_TO_END && worker.missed_end.is_coming(&self.cx) {
+            if worker.may_time_out_before_its_end(self.cx.now) {
                 self.cx.tell(*serial, ToWorker::Progress);
             }
         }
+    }
+
+    /// A `timeout` can be shorter even than the time between two pings. Its error must not speak of a loss then.
+    pub(in crate::host) fn pass_on_holdup(&mut self, holdup: Holdup) {
+        let now = self.cx.now;
+        let no_loss = Holdup { data_lost: false, ..holdup.clone() };
+        self.pass_on(&ToWorker::Holdup(no_loss), |worker| worker.may_time_out_before_its_end(now));
+        self.pass_on(&ToWorker::Holdup(holdup), |worker| !worker.may_time_out_before_its_end(now));
     }
 
     pub(in crate::host) fn handle_skip_snapshot(&mut self, step: Step) {
@@ -201,7 +214,6 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::Time;
     use crate::commit::CommitRecord;
     use crate::host::DiskContents;
     use crate::local::{Introduction, ToAgent};

@@ -104,6 +104,8 @@ pub struct Worker {
     /// It is a learner whose next step can be fetched from nowhere.
     is_stranded: bool,
     missed_end: MissedEnd,
+    /// When the leader last gave it a reason to wait for a state that it lacks.
+    kept_waiting: Option<Time>,
     /// Steps could run at some time since it attached.
     has_seen_job_run: bool,
     /// The newest step when it attached, or when its host first had a leader afterwards.
