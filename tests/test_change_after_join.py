@@ -76,3 +76,10 @@ def test_a_change_after_a_loop_that_had_no_step_left_is_an_error_too(cluster, ch
     cluster.finish(cluster.host(train_in_phases, 2, {"loops": [2]}, dir=cluster.dir / "job"))
     host = cluster.host(train_in_phases, 2, {"loops": [2, 4], "change": change}, dir=cluster.dir / "job", restarts=3)
     assert host.wait() == code
+
+
+@pytest.mark.parametrize(("change", "code"), [("kept", 3), ("borrowed", 0)])
+def test_a_change_between_two_loops_that_have_no_step_left_is_an_error_too(cluster, change, code):
+    cluster.finish(cluster.host(train_in_phases, 2, {"loops": [3]}, dir=cluster.dir / "job"))
+    args = {"loops": [2, 3, 4], "change": change}
+    assert cluster.host(train_in_phases, 2, args, dir=cluster.dir / "job", restarts=3).wait() == code

@@ -26,3 +26,6 @@ A further review called `aside` and `flush` before the first loop, ran a loop wi
 It found the same bug one loop later. A finished job was run again with a second loop, and changed a weight before that. The first loop had no step left and took no hash, so the change was undone and the run exited with 0.
 A worker now hashes a state that it has only loaded or replayed when a loop ends with it (`test_a_change_after_a_loop_that_had_no_step_left_is_an_error_too`, which fails without that).
 That costs such a worker one more hash of the whole state there, and one in its next step: 2 s each for 15.8 GB.
+
+**Review.** An independent review saw that test fail on the earlier code. It changed or borrowed the state after a `break`, after a replay up to a loop's end, and among nine workers. No sound program was refused. But if the next loop had no step left either,
+the check at its end took the change for a drift, and undid it. That check now compares with the hash from the earlier loop's end, and raises `UsageError` (`test_a_change_between_two_loops_that_have_no_step_left_is_an_error_too`, which fails without that).

@@ -169,7 +169,7 @@ impl From<worker::Error> for Error {
             worker::Error::OutcomeUnknown(_) => Self::Unreachable(error.to_string()),
             worker::Error::LeftWithoutVerdict(_) => Self::Preempted(error.to_string()),
             worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
-            worker::Error::StateChanged { .. } => {
+            worker::Error::StateChanged { .. } | worker::Error::ChangedBetweenLoops { .. } => {
                 // A worker that was started again would train on without the change.
                 crate::status::note_changed_state();
                 Self::Misuse(error.to_string())

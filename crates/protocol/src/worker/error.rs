@@ -41,6 +41,8 @@ pub enum Error {
     Incompatible(String),
     /// The loop has changed the state since this step was applied, and not put it back.
     StateChanged { after: Step },
+    /// The program has changed the state between two loops, of which the second had no step left.
+    ChangedBetweenLoops { after: Step },
     /// The worker has given up this many attempts in a row.
     KeptGivingUp { times: u32 },
     /// Whoever is dealt these samples gives its step up.
@@ -70,6 +72,11 @@ impl fmt::Display for Error {
                 "this worker was told to leave, and does so without the verdict on step {step}, which can't be saved now"
             ),
             Self::Incompatible(why) => f.write_str(why),
+            Self::ChangedBetweenLoops { after } => write!(
+                f,
+                "the state was changed between two loops after step {after}, where the job would undo that\n\
+                 hint: make the change in `apply` (with PyTorch, in `on_apply=`), or put the same bits back before the next loop"
+            ),
             Self::StateChanged { after } => write!(
                 f,
                 "the state was changed outside `apply` after step {after}, where a replay would miss it, so step {} is \

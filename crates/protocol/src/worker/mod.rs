@@ -316,7 +316,9 @@ impl<B> Worker<B> {
         // Nor does the loop ever compute a step beyond its own end.
         self.catch_up_to.take_if(|_| self.replica.is_wrong() || self.offer.is_some());
         self.until = until;
-        self.ended = None;
+        if self.ended.take().is_some() {
+            self.replica.note_further_loop();
+        }
         let must_reload = self.must_reload();
         // The host says again that the job is over, once this worker has its state.
         self.ending.take_if(|ending| must_reload && *ending != Ending::Preempted);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::baseline::Baseline;
-use super::{Process, Snapshot, StepResults};
+use super::{Error, Process, Snapshot, StepResults};
 use crate::audit::{Duty, Hashes, SavedHash, wait_for_others};
 use crate::local::{AttemptStart, Chore, ToAgent};
 use crate::{AttemptId, Step};
@@ -40,6 +40,8 @@ pub(super) struct Replica {
     covered: Option<AttemptId>,
     /// The loop has had the present state, and has not given it back by asking for a step.
     may_be_borrowed: bool,
+    /// A loop has ended with the present state, and another has begun.
+    is_from_earlier_loop: bool,
     /// Snapshot tasks for steps that have not been applied yet.
     chores: Vec<Chore>,
 }
@@ -200,7 +202,7 @@ impl Replica {
     fn move_to(&mut self, step: Step) {
         (self.applied, self.unflushed) = (step, self.unflushed.max(step));
         (self.baseline, self.may_be_borrowed) = (Baseline::default(), false);
-        self.partly_hashed = None;
+        (self.partly_hashed, self.is_from_earlier_loop) = (None, false);
     }
 
     fn advance<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
@@ -227,6 +229,10 @@ impl Replica {
             self.baseline.extend(process, self.applied.next(), Duty::Whole)?;
         }
         Ok(())
+    }
+
+    pub fn note_further_loop(&mut self) {
+        self.is_from_earlier_loop = true;
     }
 
     /// Hashes the state as the loop ends a step.
@@ -313,11 +319,16 @@ impl Replica {
         let is_comparable = self.applied == step && !self.is_wrong();
         process.refresh_state();
         let passed = is_comparable && process.hash_state()? == saved;
+        let mut is_changed = false;
         if is_comparable && !passed {
+            let may_be_changed = self.is_from_earlier_loop && !self.may_be_borrowed;
+            is_changed = may_be_changed && self.baseline.compare(process, step.next(), Duty::Whole)?.is_changed;
             process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
             self.distrust(process);
         }
-        process.send(ToAgent::Verified { request, passed })
+        process.send(ToAgent::Verified { request, passed })?;
+        // The next load would undo the program's change in silence.
+        if is_changed { Err(Error::ChangedBetweenLoops { after: step }.into()) } else { Ok(()) }
     }
 
     /// The job has found the state wrong.
