@@ -1,5 +1,6 @@
 """A signal that arrives while `apply` replays a step ends the worker, and says nothing about that step."""
 
+import inspect
 import os
 import signal
 import sys
@@ -76,3 +77,31 @@ def test_an_apply_that_exits_by_itself_has_failed(cluster):
     crash_after_six_steps(cluster)
     assert cluster.host(count, 2, {"until": 10, "exits_in_apply": True}).wait() == 1
     assert "Committed steps 4 to 6 would be lost" in cluster.operate("recover")
+
+
+def fail_at(frame):
+    raise ValueError(f"the loss is not finite in line {frame.f_lineno}")
+
+
+def replay_and_fail(is_interrupted):
+    """`apply` gives any error the step's number, as a wrapper does that reports it."""
+
+    def apply(update):
+        try:
+            if update.step == 4:
+                signal.raise_signal(signal.SIGTERM) if is_interrupted else fail_at(inspect.currentframe())
+        except Exception as error:
+            raise RuntimeError(f"step {update.step} has failed") if is_interrupted else error from None
+        state["count"] += 1
+
+    state = {"count": 0}
+    signal.signal(signal.SIGTERM, raise_preempted)
+    with instep.join(state, apply, batch=1) as job:
+        list(job.steps(10))
+
+
+@pytest.mark.parametrize(("is_interrupted", "verdict"), [(True, "would go on after step 6"), (False, "would be lost")])
+def test_a_wrapped_interrupt_is_one_and_a_function_that_takes_a_frame_is_no_handler(cluster, is_interrupted, verdict):
+    crash_after_six_steps(cluster)
+    assert cluster.host(replay_and_fail, 2, {"is_interrupted": is_interrupted}).wait() == 1
+    assert verdict in cluster.operate("recover")

@@ -13,3 +13,6 @@ An `apply` that calls `sys.exit` by itself has still failed.
 **Test.** `tests/test_interrupted_replay.py`, whose first five cases fail without the fix.
 
 **Cost.** A handler that deletes its arguments before it raises is not recognised, and counts as before. An `apply` that a watchdog's handler ends in every replay is no longer reported.
+
+**Review.** An independent review saw those cases fail on the earlier code, and found two more. An interrupt that `apply` wrapped in an error of its own counted as a failure, and the failure of any function that takes a frame
+counted as an interrupt. The chain of errors is now searched, and a handler must also take a signal's number. `test_a_wrapped_interrupt_is_one_and_a_function_that_takes_a_frame_is_no_handler` fails without that.

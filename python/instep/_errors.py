@@ -2,6 +2,7 @@
 
 import inspect
 import operator
+import signal
 import traceback
 from typing import Any
 
@@ -102,15 +103,22 @@ def wrong_program(message: str) -> UsageError:
 
 
 def is_from_signal(error: BaseException) -> bool:
-    """Whether Ctrl-C or a signal handler has raised it. A handler is known by the frame among its arguments."""
-    if isinstance(error, KeyboardInterrupt):
-        return True
+    """Whether Ctrl-C or a signal handler has raised it, or an earlier error that has led to it."""
+    chain = [error]
+    for each in chain:
+        chain += [it for it in (each.__cause__, each.__context__) if it is not None and id(it) not in map(id, chain)]
+    return any(isinstance(each, KeyboardInterrupt) or _is_from_handler(each) for each in chain)
+
+
+def _is_from_handler(error: BaseException) -> bool:
+    """A handler is known by its arguments: a signal's number, and a frame."""
     for frame, _ in traceback.walk_tb(error.__traceback__):
         names, rest, _, values = inspect.getargvalues(frame)
         arguments = [values.get(name) for name in names]
         if rest is not None and isinstance(values.get(rest), tuple):
             arguments += values[rest]
-        if any(map(inspect.isframe, arguments)):
+        has_number = any(type(each) is int and each in signal.valid_signals() for each in arguments)
+        if has_number and any(map(inspect.isframe, arguments)):
             return True
     return False
 
