@@ -34,3 +34,5 @@ A second review ran 14 s of work after four kinds of `break`, and a spare that r
 
 A third review kept the steps in a variable, as a progress bar does. The `break` then went unnoticed, and work after it was killed `timeout` after a notice. Each `for` statement now gets an iterator of its own
 (`test_work_after_a_break_is_spared_although_the_steps_are_still_referred_to`, whose plain case failed before). A program that keeps that iterator too, as in `pairs = enumerate(job.steps())`, may go on with it, and is still in its loop.
+
+**Review.** A fourth review saw that test fail on the earlier code. It took one job's steps in turn through `islice`, `next`, a progress bar that it left by `break`, and `zip`. Every step was taken once, and the loop ended as `"finished"`.

@@ -11,3 +11,5 @@
 **Test.** The case `padding` in `tests/test_shared_containers.py`, which fails without the fix.
 
 **Cost.** Such an array is copied whenever the state is read. A snapshot of `be907a1` whose padding is not zero gives `StateMismatch`.
+
+**Review.** An independent review saw the test fail on the earlier code, read the mask for nested records, subarrays and either byte order, and found nothing.

@@ -12,3 +12,5 @@ which no step changed, and the job finished with the weights of the first run.
 **Test.** The case `read_only` in `tests/test_shared_containers.py`, which fails without the fix.
 
 **Cost.** None. Memory that NumPy doesn't own and can't write, such as a file that is mapped for reading, is still replaced if its values differ.
+
+**Review.** An independent review saw the test fail on the earlier code. It found that a constant which is not locked [was overwritten](constant-array-in-several-places.md).

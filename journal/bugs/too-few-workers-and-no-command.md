@@ -13,3 +13,5 @@ restarts. The other was still waiting a minute later, and would wait until its `
 **Test.** `tests/test_below_the_minimum.py`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent review saw the test fail on the earlier code, and ran the command that status named. The worker that was left then finished the job.
