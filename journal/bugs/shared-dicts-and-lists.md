@@ -1,22 +1,27 @@
 # A dict or a list in two places of the state was not restored as one, or not as two
 
-**Status:** partly fixed. A tie that `apply` has made is lost if a load comes before `apply` first changes that container.
+**Status:** partly fixed. A tie to a container that an earlier step has made or moved is lost if a load comes before `apply` next changes it. No fix is possible for that.
 
-**How it showed.** The state began as `{"weights": p, "average": p}`, and `apply` replaced the average. No worker could load it again: each got `StateMismatch`.
-If the two were still equal, the load succeeded and tied them again. In the reverse case, `apply` set `state["active"] = state["stages"][1]` and counted through it.
-After a resume those were two dicts, and the job finished with wrong counts. A `state_dict` with one dict in two places came back as two as well.
+**How it showed.** The state began as `{"weights": p, "average": p}`, `apply` replaced the average, and no worker could load it again. In the reverse case, `apply` set `state["active"] = state["stages"][1]`
+and counted through it. After a resume those were two dicts, and the job finished with wrong counts. So did ties in an object with `state_dict`, in `extra_state`, and in a hand-written optimizer.
 
 **Cause.** A snapshot recorded which arrays share memory, and nothing about containers. A load refilled whichever container it found in a place.
 
-**Fix.** The state records which places have left a container that they shared at `join`, and the places of each container that `apply` has changed while it was shared
-(`_ties.py`). A load fills one container for each such group, and never fills one for two places that are apart. For an object with `state_dict`, only ties from before `join` are followed.
+**Fix.** The state records the places of each shared container that all workers can identify (`_ties.py`): one that is still where it was at `join`, one that `apply` has made for several places or has changed in them,
+and a [constant of the program](constant-array-in-several-places.md). A load fills one container for each group, and never one for two places that are apart. In PyTorch that covers the program's own schedulers
+and `extra_state`, and the plain dicts and lists in a hand-written optimizer's attributes and `state`.
 
-**Test.** `tests/test_shared_containers.py`. The cases `untied`, `untied_in_the_other_order`, `untied_while_equal`, `tied_later` and `tied_in_an_object` fail without the fix.
+**Test.** `tests/test_shared_containers.py`. The cases `untied*`, `tied_*` and `made_for_two_places`, the test with PyTorch, and the one with two joins fail without the fix.
 
-**Cost.** A new key `ties` in the saved tree, only in such states. Each `apply` of a dict state first walks its containers, which took 0.1 ms for 1,200 arrays.
+**Cost.** The saved tree has a key `ties`. Each `apply` walks the containers twice, which took 2.7 ms for 400 dicts with 1,200 arrays. An object's `state_dict` is called twice more in each step.
+A container that `apply` replaces is freed only when it returns. If `apply` makes a container for two places, and only some workers keep a reference of their own to it, their hashes differ.
 
-**Left.** `test_a_container_that_was_tied_and_has_not_been_changed_since_is_still_tied` is expected to fail. Ties that `apply` makes inside an object, and ties in the PyTorch adapter's state, are not restored either.
+**Review.** An independent review found that a worker which had joined twice recorded other ties than a new one, so that its steps could not be replayed. The record no longer depends on a worker's own `join`.
+It then compared workers that had loaded, forwards and backwards, with one that had not, in 1,600 random programs. The differences that are left come from the case below, or from constants without a name. Read-only arrays and padding held.
 
-Recording every tie was considered and not built, since it breaks the sound program `constant_in_many_places`, which stores one constant dict in each step. A worker that has never loaded
-sees a container of the state put in a second place, as in `tied_later`. One that has loaded sees a new container with equal contents, as after a `deepcopy`. Both must get the same hash.
-A fix is left to try for ties to a container that was in the state at `join` and has never been replaced, since a load keeps that very object. It needs a record of all such containers, which changes every saved state.
+**Attempts** for the rest, which `test_a_container_of_an_earlier_step_that_has_just_been_tied_is_still_tied` shows. Recording every tie mended that test. So did recording each tie to a container to which nothing but the state refers.
+With either, the sound program `constant_that_is_made_late` got other hashes after a load than without one.
+
+**Why no fix is possible.** Let `x` be at `state["a"]` since an earlier step, and let the program also refer to it, as a log does. Three programs now set `state["b"]`: to `state["a"]`, to the constant `x` from a cache, or to a copy that they log.
+Without a load, the first two leave the same objects. After a load, the last two do. Any workers may write the slices of one snapshot, so each program must be saved alike with and without a load, and hence all three alike.
+But a later write to `state["b"]` must change `state["a"]` in the first, and not in the third.

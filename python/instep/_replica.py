@@ -6,6 +6,7 @@ from typing import Any, Protocol
 
 from . import _native, _state
 from ._classes import Classes
+from ._constants import find_constants
 from ._context import ApplyContext
 from ._errors import StateMismatch, UnsupportedType, changed_state, is_from_signal
 from ._origins import Origins
@@ -37,8 +38,7 @@ class Replica:
     new_update = Update
     is_interrupt = staticmethod(is_from_signal)
     _origins: Origins
-    _ties: Ties
-    """Both are known once the state has been read, which `join` does first."""
+    """It is known once the state has been read, which `join` does first."""
 
     def __init__(self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object]) -> None:
         if not isinstance(state, dict) and not (hasattr(state, "state_dict") and hasattr(state, "load_state_dict")):
@@ -57,6 +57,7 @@ class Replica:
         self.applied = 0
         self._classes = Classes()
         self.describe_class = self._classes.describe
+        self._ties = self._follow_ties()
         self._as_joined: set[tuple[str, str]] | None = None
         """A summary of the state as `join` has returned it, until the first loop, load or step."""
 
@@ -73,9 +74,15 @@ class Replica:
             # An adapter copies what it is given into the program's own tensors, whichever memory that is in.
             is_adapter = hasattr(self._state, "_instep_owners")
             self._origins = Origins(state, follows_apply=not is_adapter)
-            follows_join = isinstance(state, dict) and not is_adapter
-            self._ties = Ties(state, follows_join=follows_join, follows_changes=isinstance(self._state, dict))
         return self._origins.kept_json
+
+    def _follow_ties(self) -> Ties:
+        state = self._state
+        if isinstance(state, dict):
+            return Ties(lambda: state, [], find_constants(self._apply, state))
+        # An adapter names the parts of its state in which the program can make ties, and the objects that hold them.
+        current, owners = getattr(state, "_instep_ties", (state.state_dict, [state]))
+        return Ties(current, owners, {})
 
     def ties_json(self) -> str:
         """The state's `"ties"`, or nothing."""
@@ -96,7 +103,7 @@ class Replica:
     def apply(self, update: Update) -> None:
         self._as_joined = None
         self.applied = update.step - 1
-        with self._context.entered(), self._origins.watching(self.current), self._ties.watching(self.current):
+        with self._context.entered(), self._origins.watching(self.current), self._ties.watching():
             self._apply(update)
         self.applied = update.step
 

@@ -24,6 +24,8 @@ _PLAIN_EXTENSIONS = frozenset(
 )
 # On x86, a `longdouble` fills only some of its 16 bytes.
 _X87_FRACTION_BITS, _X87_BYTES = 63, 10
+_CONSTANT_PRIORITY = 4
+"""Higher than any of `Origins.priority`."""
 
 
 def portable(value: Any, name: str, classes: Classes) -> tuple[str, Array, Array | Layout | None]:
@@ -104,7 +106,7 @@ def restore(
     def collect(node: dict[str, Any], old_value: Any, path: Path) -> None:
         name, array = next(remaining)
         entry = Entry(name, node["array"], _with_own_type(array, node.get("dtype")), old_value)
-        entry.priority = origins.priority(path, old_value)
+        entry.priority = _CONSTANT_PRIORITY if path in targets.constant_at else origins.priority(path, old_value)
         if "class" in node:
             entry.array_class = classes.find(node["class"])
         entries.append(entry)
@@ -160,6 +162,7 @@ class _Walk:
 
     def restore(self, node: Any, old: Any = None, path: Path = ()) -> Any:
         """The value that `node` describes: `old` itself, refilled, if it is of the right kind."""
+        old = self._targets.old_value(path, old)
         match node:
             case {"array": _}:
                 return self._on_array(node, old, path)

@@ -15,7 +15,7 @@ from torch.amp.grad_scaler import GradScaler
 
 from .._classes import copied
 from ._helpers import Helpers
-from ._optimizers import inner_optimizers, parameters_of
+from ._optimizers import Loaded, inner_optimizers, parameters_of
 from ._values import Unsavable, Values, _refilled, instance_dict, is_own_generator, load_generator, save_generator
 
 _PYTORCHS_OWN = ("defaults", "param_groups", "_optimizer_", "_opt_called", "_zero_grad_profile_name")
@@ -30,6 +30,7 @@ class Attributes:
         """`parts` are the other objects that the state has."""
         self._optimizer = optimizer
         self._inner = inner_optimizers(optimizer)
+        self._refilled: Loaded = {}
         self._parts = {name: value for name, value in sorted(vars(optimizer).items()) if _is_part(value)}
         self.helpers = Helpers(optimizer, model, [*parts, *self._parts.values()], _PYTORCHS_OWN)
         saved = self._parts.keys() | self._read(Values(parameters_of(optimizer))).keys()
@@ -61,14 +62,30 @@ class Attributes:
         attributes = vars(self._optimizer)
         for name in self._read(values).keys() - state["attributes"].keys():
             del attributes[name]
-        for name, saved in state["attributes"].items():
+        loaded = {name: values.decode(saved, attributes.get(name)) for name, saved in state["attributes"].items()}
+        self._refilled = {}
+        # A container is refilled, since another object may refer to it. It then stands for the saved one everywhere.
+        taken: set[int] = set()
+        for name, value in sorted(loaded.items(), key=lambda item: attributes.get(item[0]) is not item[1]):
             old = attributes.get(name)
-            value = values.decode(saved, old)
-            if type(value) is type(old) and type(old) in (dict, list):
-                # It is refilled, since another object may refer to it.
-                _refilled(old, copied(value))
-            else:
-                attributes[name] = value
+            # Only the ties of plain containers are recorded. Any other is taken to be as it was.
+            is_plain = value is state["attributes"][name]
+            is_free = not is_plain or (id(old) not in taken and id(value) not in self._refilled)
+            if type(value) is type(old) and type(old) in (dict, list) and is_free:
+                taken.add(id(old))
+                self._refilled[id(value)] = value, _refilled(old, copied(value))
+        attributes |= {name: _with_refilled(value, self._refilled) for name, value in loaded.items()}
+
+    def take_refilled(self) -> Loaded:
+        """The attributes that the last load has refilled."""
+        refilled, self._refilled = self._refilled, {}
+        return refilled
+
+    def plain_attributes(self) -> dict[str, Any]:
+        """The dicts and lists that the state holds as they are."""
+        containers = {name: value for name, value in self._candidates() if isinstance(value, dict | list)}
+        saved = _savable(containers, Values(parameters_of(self._optimizer)))
+        return {name: value for name, value in saved.items() if value is containers[name]}
 
     def _candidates(self) -> Iterator[tuple[str, Any]]:
         # The innermost optimizers are saved by their `state_dict`.
@@ -93,6 +110,16 @@ def contents(path: str, value: object, depth: int = _SEARCH_DEPTH) -> Iterator[t
     for position, (key, item) in enumerate(items.items()):
         # Other keys, such as a parameter or its `id`, have no name that is the same in every process.
         yield from contents(f"{path}/{key if isinstance(key, str) else position}", item, depth - 1)
+
+
+def _with_refilled(value: Any, refilled: Loaded) -> Any:
+    """Puts the refilled containers in the place of the saved ones, at any depth."""
+    if id(value) in refilled:
+        value = refilled[id(value)][1]
+    if type(value) in (dict, list):
+        for key, item in list(value.items() if isinstance(value, dict) else enumerate(value)):
+            value[key] = _with_refilled(item, refilled)
+    return value
 
 
 def _savable(items: dict[str, Any], values: Values) -> dict[str, Any]:

@@ -252,9 +252,16 @@ def _blank(leaf: Any) -> Any:
 
 
 def _replace_leaves(tree: Any, replace: Callable[[Any], Any]) -> Any:
+    """A container that is in several places stays one."""
+    return _replace_once(tree, replace, {})
+
+
+def _replace_once(tree: Any, replace: Callable[[Any], Any], replaced: dict[int, Any]) -> Any:
     if not isinstance(tree, dict | list | tuple):
         return replace(tree)
-    return _replace_items(tree, lambda _, item: _replace_leaves(item, replace))
+    if id(tree) not in replaced:
+        replaced[id(tree)] = _replace_items(tree, lambda _, item: _replace_once(item, replace, replaced))
+    return replaced[id(tree)]
 
 
 def _replace_items(tree: Any, replace: Callable[[Any, Any], Any]) -> Any:

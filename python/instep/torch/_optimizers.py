@@ -9,6 +9,9 @@ import torch
 
 from ._values import Unsavable, Values
 
+Loaded = dict[int, tuple[Any, Any]]
+"""Each saved container that has been loaded, and what stands for it, by the address of the saved one."""
+
 
 def parameters_of(optimizer: torch.optim.Optimizer) -> list[torch.nn.Parameter]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
@@ -44,7 +47,20 @@ def save_optimizer(optimizer: torch.optim.Optimizer) -> dict[str, Any]:
     return saved | {"state": state}
 
 
-def load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> None:
+def plain_entries(optimizer: torch.optim.Optimizer) -> dict[int, Any]:
+    """The entries of its `state` that hold containers and are saved as they are, by the index of the parameter."""
+    parameters = parameters_of(optimizer)
+    values = Values(parameters)
+    found = {}
+    for index, entry in enumerate(map(optimizer.state.get, parameters)):
+        if isinstance(entry, dict) and any(isinstance(value, dict | list) for value in entry.values()):
+            with contextlib.suppress(Unsavable):
+                if values.encode(entry) is entry:
+                    found[index] = dict(entry)
+    return found
+
+
+def load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any], made: Loaded) -> None:
     parameters = parameters_of(optimizer)
     values = Values(parameters)
     olds = {index: optimizer.state.get(parameter) for index, parameter in enumerate(parameters)}
@@ -55,7 +71,19 @@ def load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> N
         optimizer.load_state_dict(saved)
     for index, parameter in enumerate(parameters):
         if index in saved["state"]:
-            optimizer.state[parameter] = _as_saved(optimizer.state[parameter], saved["state"][index], parameter)
+            entry = _as_saved(optimizer.state[parameter], saved["state"][index], parameter)
+            optimizer.state[parameter] = _tied_as_saved(entry, saved["state"][index], made)
+
+
+def _tied_as_saved(loaded: Any, saved: Any, made: Loaded) -> Any:
+    """PyTorch makes a container for each place, also if several had the same."""
+    if type(loaded) is not type(saved) or type(saved) not in (dict, list) or len(loaded) != len(saved):
+        return loaded
+    if id(saved) not in made:
+        made[id(saved)] = saved, loaded
+        for key in loaded.keys() & saved.keys() if isinstance(saved, dict) else range(len(saved)):
+            loaded[key] = _tied_as_saved(loaded[key], saved[key], made)
+    return made[id(saved)][1]
 
 
 class _Hidden:

@@ -26,7 +26,7 @@ from ._clocks import (
 )
 from ._freezing import Freezing
 from ._guard import Guard
-from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, save_optimizer
+from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, plain_entries, save_optimizer
 from ._schedulers import check_all_are_saved, held_but_left_out, step_scheduler
 from ._usage import Usage
 from ._wire import GRADIENT, USED, gradient_type, tensor_like
@@ -99,6 +99,10 @@ class Training:
         for name, part in extra_state.items():
             # The guard looks inside a scaler.
             users[f"extra/{name}"] = part if isinstance(part, GradScaler) else _Extra(part)
+        plain = {name: part for name, part in extra_state.items() if not isinstance(part, torch.nn.Module | GradScaler)}
+        parts = _by_name("scheduler", schedulers) | {f"extra/{name}": part for name, part in plain.items()}
+        self._own_parts = {name: it for name, it in parts.items() if not type(it).__module__.startswith("torch.")}
+        self._instep_ties = self._own_containers, [*self._own_parts.values(), *custom]
         holders = [*schedulers, *extra_state.values(), *map(vars, custom)]
         users |= _by_name("inner scheduler", held_but_left_out(layers, holders, users))
         check_all_are_saved(layers, holders, users)
@@ -116,6 +120,14 @@ class Training:
         state = {"model": self.buffers.model_state()} | optimizers | parts
         return with_placeholders(state) if self._custom else state
 
+    def _own_containers(self) -> dict[str, Any]:
+        """The part of `state_dict` whose dicts and lists the program's own classes keep, under the same keys."""
+        customs = _by_name("custom optimizer", self._custom)
+        optimizers = {name: each for name, each in self._innermost.items() if is_custom(each)}
+        found = {name: part.state_dict() for name, part in self._own_parts.items()}
+        found |= {name: {"attributes": custom.plain_attributes()} for name, custom in customs.items()}
+        return found | {name: {"state": plain_entries(each)} for name, each in optimizers.items()}
+
     def load_state_dict(self, state: dict[str, Any]) -> None:
         if odd := state.keys() ^ {"model", *self._innermost, *self._parts}:
             raise StateMismatch(f"only one of this worker and the job has: {', '.join(sorted(odd))}")
@@ -123,12 +135,13 @@ class Training:
             state = without_placeholders(state)
         for name, part in self._parts.items():
             part.load_state_dict(state[name])
+        refilled = {address: it for custom in self._custom for address, it in custom.take_refilled().items()}
         # The state holds shadows of the buffers, which must stay apart from them.
         adopt_layouts(self.model, state["model"], with_buffers=False)
         self.model.load_state_dict(state["model"])
         self.buffers.adopt()
         for name, optimizer in self._innermost.items():
-            load_optimizer(optimizer, state[name])
+            load_optimizer(optimizer, state[name], refilled)
         # They were those of a step that is not this state's last, and that the job may have given up.
         self.grad_norm, self.skipped = None, False
         self.guard.remember()
