@@ -3,6 +3,8 @@
 import collections
 import copy
 import gc
+import threading
+import time
 import types
 
 import numpy as np
@@ -237,3 +239,27 @@ def train_with_a_stock_average():
 def test_a_restart_does_not_hide_the_error(cluster):
     host = cluster.host(train_with_a_stock_average, restarts=3)
     assert host.wait() == 3 and "an average of weight" in host.output()
+
+
+def test_the_search_does_not_disturb_a_thread_that_is_building_a_tuple():
+    errors, is_done = [], threading.Event()
+
+    def fetch():
+        while not is_done.is_set():
+            try:
+                tuple(time.sleep(0.0005) for _ in range(3))
+            except SystemError as error:
+                errors.append(error)
+
+    model = nn.Linear(8, 8)
+    thread = threading.Thread(target=fetch)
+    thread.start()
+    try:
+        with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:
+            for step in job.steps(16):
+                model(torch.ones(8)).sum().backward()
+                step.advance()
+    finally:
+        is_done.set()
+        thread.join()
+    assert not errors

@@ -24,6 +24,7 @@ the tensor itself, and a copy of a saved average is recognized. Each has a test 
 A second review resumed jobs with saved averages, a half-precision copy of one, a copy of one in the optimizer's state, and a copy of the best weights. All ended like an unbroken run.
 A tensor that the loop worked out from a saved average, by correcting its bias, was refused. A multiple of a saved tensor now passes, if it is ten times nearer to that than it has just moved.
 So a saved copy of the first weights hides no slow average. Both have tests.
+A third review saw the tests of late averages fail without their fix, and found that the frequent searches [crashed other threads](search-crashes-another-thread.md).
 
 **Attempts.**
 - Reading only the garbage collector's young generations after each step took under a millisecond. But each collection of the second moves objects out of sight, and a full search must follow.

@@ -5,7 +5,6 @@ A copy moves all the way, and anything else moves in another direction. A few el
 Of a vector as long as all parameters together, those at that parameter's place are.
 """
 
-import gc
 import weakref
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -18,7 +17,7 @@ import torch
 from .._errors import changed_state
 from ._guard import leaves
 from ._optimizers import parameters_of
-from ._schedulers import objects_since
+from ._schedulers import objects_of, objects_since, subclasses
 from ._training import Training
 
 _PLAIN_TENSORS = torch.Tensor, torch.nn.Parameter
@@ -77,7 +76,7 @@ class Averages:
         if self._name is not None:
             self._weights = [_sample(self._training.parameters[self._name])] * 3
             if not self._searches:
-                found = self._search(objects_since(self._training.optimizers))
+                found = self._search(objects_since(self._training.optimizers, _searched_classes()))
                 self._watched = [_Watched(weakref.ref(each), _sample(self._part(each))) for each in found]
 
     def check(self, step: int) -> None:
@@ -96,7 +95,7 @@ class Averages:
         if is_due:
             self._searches = 0
         if (is_due or replaced) and self._searches < _MOST_SEARCHES:
-            tensors |= {id(each): each for each in self._search(gc.get_objects())}
+            tensors |= {id(each): each for each in self._search(objects_of(_searched_classes()))}
         self._watched = [self._follow(each, earlier.get(id(each), replaced)) for each in tensors.values()]
         if any(each.moves >= _MOVES_NEEDED for each in self._watched):
             raise changed_state(
@@ -126,11 +125,9 @@ class Averages:
                 return now._replace(moves=old.moves + 1, in_state=in_state)
         return now
 
-    def _search(self, objects: list[Any]) -> list[torch.Tensor]:
+    def _search(self, found: list[Any]) -> list[torch.Tensor]:
         """The tensors that may have an average of the parameter, but for the memory of the model and of optimizers."""
         self._searches += 1
-        classes = {*_PLAIN_TENSORS, *_subclasses(torch.optim.Optimizer)}
-        found = [each for each in objects if type(each) in classes]
         trained: list[object] = list(self._training.model.parameters())
         for each in found:
             if isinstance(each, torch.optim.Optimizer) and vars(each).keys() >= {"param_groups", "state"}:
@@ -182,11 +179,8 @@ def _places(training: Training, parameter: torch.Tensor) -> dict[tuple[int, ...]
     return places | {parameter.shape: None}
 
 
-def _subclasses(kind: type) -> Iterator[type]:
-    yield kind
-    each: type
-    for each in type.__subclasses__(kind):
-        yield from _subclasses(each)
+def _searched_classes() -> set[type]:
+    return {*_PLAIN_TENSORS, *subclasses(torch.optim.Optimizer)}
 
 
 def _is_usable(tensor: torch.Tensor) -> bool:

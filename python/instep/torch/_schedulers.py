@@ -1,7 +1,8 @@
 """Steps the schedulers, and refuses one that would begin again on every worker that loads the state."""
 
 import gc
-from collections.abc import Mapping, Sequence
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -79,24 +80,44 @@ def _unsaved(
 ) -> str | None:
     held = {id(value) for holder in holders for _, value in contents("", holder)}
     # An optimizer does not know its schedulers, so only the garbage collector can list them.
-    for each in objects_since(optimizers):
-        is_ours = issubclass(type(each), LRScheduler) and getattr(each, "optimizer", None) in optimizers
+    for each in objects_since(optimizers, set(subclasses(LRScheduler))):
+        is_ours = getattr(each, "optimizer", None) in optimizers
         if is_ours and id(each) not in held and not _shows_in(parts, each):
             return type(each).__name__
     return None
 
 
-def objects_since(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
-    """The process's objects. Those that `gc.freeze` hides are included if an optimizer is among them."""
-    objects = gc.get_objects()
-    if set(map(id, optimizers)).issubset(map(id, objects)):
-        return objects
-    del objects
+def subclasses(kind: type) -> Iterator[type]:
+    yield kind
+    each: type
+    for each in type.__subclasses__(kind):
+        yield from subclasses(each)
+
+
+def objects_of(classes: set[type]) -> list[Any]:
+    """The process's objects of these classes.
+
+    The list of all objects includes tuples that other threads are still building, and Python raises `SystemError` in
+    such a thread if anything else refers to its tuple. So the list is made, read and dropped within one call of `list`,
+    which runs no bytecode and therefore lets no other thread run.
+    """
+    objects: list[Any] = []
+    # All three are lazy. The first and the last yield one `None` each.
+    filling = map(objects.extend, itertools.starmap(gc.get_objects, [()]))
+    wanted = itertools.compress(objects, map(set(map(id, classes)).__contains__, map(id, map(type, objects))))
+    clearing = itertools.starmap(objects.clear, [()])
+    return list(itertools.chain(filling, wanted, clearing))[1:-1]
+
+
+def objects_since(optimizers: Sequence[torch.optim.Optimizer], classes: set[type]) -> list[Any]:
+    """Like `objects_of`. Those that `gc.freeze` hides are included if an optimizer is among them."""
+    if set(map(id, optimizers)).issubset(map(id, objects_of(set(map(type, optimizers))))):
+        return objects_of(classes)
     gc.unfreeze()
     try:
         # Garbage that was frozen would stay for good.
         gc.collect()
-        return gc.get_objects()
+        return objects_of(classes)
     finally:
         gc.freeze()
 
