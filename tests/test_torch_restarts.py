@@ -110,3 +110,16 @@ def test_nor_the_error_for_a_loop_that_loses_gradients(cluster, how, steps):
     host = cluster.host(loop_that_loses_gradients, 1, {"how": how}, restarts=3)
     assert host.wait() != 0 and "UsageError" in host.output()
     assert len(cluster.events("took")) == steps
+
+
+@pytest.mark.parametrize("thawed_in", [1, 3])
+def test_a_trunk_with_its_own_optimizer_may_be_thawed_after_backward(thawed_in):
+    trunk, _ = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3))
+    trunk.requires_grad_(False)
+    with instep.torch.join(model, [torch.optim.SGD(half.parameters()) for half in model], batch=1) as job:
+        for step in job.steps(6):
+            model(torch.ones(1, 3)).sum().backward()
+            if step.number == thawed_in:
+                trunk.requires_grad_(True)
+            step.commit()
+        assert job.committed == 6

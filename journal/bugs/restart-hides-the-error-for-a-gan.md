@@ -32,3 +32,7 @@ So a new process refuses its first wrong step, if one that had taken every step 
 `test_nor_does_a_first_worker_that_lingers_after_its_error` and `test_a_process_that_has_missed_the_first_steps_takes_no_further_wrong_one` fail without these.
 They cost 8 bytes a parameter tensor in each step. A program that catches the error finds its job closed. One whose workers each make only one of the two kinds of pass now
 needs `shared_losses=True`, as one that makes both always did. A job with more than 30 optimizers has no such history.
+
+**A second review** saw both tests fail without the fix. A loop that catches the error and goes on ended with 3. But a sound loop that thaws a trunk between `backward` and `advance`, as the documents
+advise, was refused in the next step, since its last pass without the trunk was filed under the new flags. A parameter that a step thaws and no pass reaches now counts as frozen in that step.
+`test_a_trunk_with_its_own_optimizer_may_be_thawed_after_backward` fails without that.

@@ -91,6 +91,7 @@ class Gradients:
         self._overlap = overlap
         self._local_edits = local_edits
         self._step: Step | None = None
+        self._began_frozen: set[int] = set()
         self._redoing = False
         self._hooks: list[RemovableHandle] = []
         for gradient in self._all:
@@ -109,6 +110,7 @@ class Gradients:
     def begin(self, step: Step) -> None:
         self.discard()
         self._scaling.begin_step()
+        self._began_frozen = {gradient.index for gradient in self._all if not gradient.parameter.requires_grad}
         self._step = step
 
     def discard(self) -> None:
@@ -178,7 +180,11 @@ class Gradients:
             self._passes.check(self._thawed())
 
     def _thawed(self) -> list[bool]:
-        return [gradient.parameter.requires_grad for gradient in self._all]
+        """One that the step has thawed, but no pass has reached, was frozen as far as those passes go."""
+        return [
+            each.parameter.requires_grad and (each.firings > 0 or each.index not in self._began_frozen)
+            for each in self._all
+        ]
 
     def _check_not_cleared(self) -> None:
         """A loop that clears its gradients too early would never train. Later on, it may be dropping a bad batch."""
