@@ -270,3 +270,38 @@ def test_a_buffer_that_is_changed_between_two_loops_is_an_error():
         model.temperature /= 2
         with pytest.raises(instep.UsageError, match="buffer temperature was changed outside"):
             assert all(step.advance() for step in job.steps(until=2))
+
+
+def test_a_hook_of_the_optimizer_may_read_and_change_buffers():
+    """As a mixture of experts does, to balance its load."""
+
+    def build():
+        torch.manual_seed(0)
+        model = torch.nn.Linear(3, 3)
+        model.register_buffer("load", torch.zeros(3))
+        model.register_buffer("balance", torch.zeros(3))
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+
+        def balance(*_):
+            model.balance.sub_(0.1 * model.load.sign())
+            model.load.zero_()
+
+        optimizer.register_step_pre_hook(balance)
+        return model, optimizer
+
+    def compute(model):
+        scores = model(torch.ones(3)) + model.balance
+        model.load.add_(scores.detach())
+        scores.square().sum().backward()
+
+    plain, optimizer = build()
+    for _ in range(3):
+        compute(plain)
+        optimizer.step()
+        optimizer.zero_grad()
+    model, optimizer = build()
+    with instep.torch.join(model, optimizer, batch=1) as job:
+        for step in job.steps(3):
+            compute(model)
+            step.commit()
+    torch.testing.assert_close(model.state_dict(), plain.state_dict(), rtol=0, atol=0)

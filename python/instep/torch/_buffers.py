@@ -68,6 +68,14 @@ class Buffers:
         for name, shadow in self._shadows.items():
             shadow.copy_(self._live(name).detach())
 
+    def keep_changes(self) -> None:
+        """Makes whatever has changed since `reset` part of the state."""
+        for name, shadow in self._shadows.items():
+            live = self._live(name)
+            shadow.copy_(live.detach())
+            if live is not self._own[name]:
+                self._write({name: shadow})
+
     def reset(self) -> None:
         self._write(self._shadows)
 

@@ -157,10 +157,16 @@ class Training:
             self.usage.record(update.step, with_gradient)
             self.freezing.apply(update.step, update[USED][1:3])
             self.usage.passes.record(update[USED][3:])
-            self._optimize()
+            scaler = self._unscale_and_clip()
+            # As in plain PyTorch, the optimizers, their hooks and the schedulers see the step's buffers.
             self.buffers.apply(update, is_skipped=self.skipped)
+            if not self.skipped:
+                self._optimize()
+            if scaler is not None:
+                scaler.update()
             for scheduler in self._schedulers:
                 step_scheduler(scheduler)
+            self.buffers.keep_changes()
             if self._on_apply is not None:
                 # The model's own buffers are scratch, so the callback is given the state's, and its changes are kept.
                 self.buffers.reset()
@@ -179,7 +185,8 @@ class Training:
     def _read_stepped(self) -> list[set[int]]:
         return [set(map(id, parameters_of(optimizer))) for optimizer in self.optimizers]
 
-    def _optimize(self) -> None:
+    def _unscale_and_clip(self) -> GradScaler | None:
+        """Also decides whether the step is skipped. Returns the scaler if it must be updated."""
         gradients = {parameter: parameter.grad for parameter in self.parameters.values() if parameter.grad is not None}
         scaler = self.scaler if gradients else None
         if scaler is not None:
@@ -188,15 +195,15 @@ class Training:
         self.skipped = not all(gradient.isfinite().all() for gradient in gradients.values())
         if self._clip_grad_norm is not None:
             self.grad_norm = float(torch.nn.utils.clip_grad_norm_(list(gradients), self._clip_grad_norm))
-        if not self.skipped:
-            with contextlib.ExitStack() as stack:
-                for custom in self._custom:
-                    stack.enter_context(custom.helpers.watching())
-                stack.enter_context(marking_clocks(each for custom in self._custom for each in custom.helpers.objects))
-                for optimizer in self.optimizers:
-                    optimizer.step()
-        if scaler is not None:
-            scaler.update()
+        return scaler
+
+    def _optimize(self) -> None:
+        with contextlib.ExitStack() as stack:
+            for custom in self._custom:
+                stack.enter_context(custom.helpers.watching())
+            stack.enter_context(marking_clocks(each for custom in self._custom for each in custom.helpers.objects))
+            for optimizer in self.optimizers:
+                optimizer.step()
 
 
 class _Order:
