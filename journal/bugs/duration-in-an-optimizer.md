@@ -43,3 +43,5 @@ dates as strings stopped the job, and is now left alone ([508](508-optimizer-sav
 
 **Attempts.** Running each of the first three steps twice and comparing the states refused a time in a string. It passed one in whole seconds, which both runs share, and
 [harmed sound programs](optimizer-state-in-globals.md). It was not kept. No check can be complete: a step that stores a number from a library or a file looks the same whether that is a constant or a slow clock.
+
+A later review found that a reported time [blanked another optimizer's counter](misread-optimizer-source.md) of the same name, and mended that.

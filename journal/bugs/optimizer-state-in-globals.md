@@ -1,6 +1,6 @@
 # An optimizer's state in global containers was not saved
 
-**Status:** partly fixed. No check can find all state, and larger containers are left out because of the cost.
+**Status:** partly fixed. No check can find all state.
 
 **How it showed.** A hand-written optimizer counted in a global dict, and a resumed job differed in silence ([508](508-optimizer-saved-in-part.md)). And a program
 whose step and loop both called a function that numbers log lines was refused.
@@ -16,8 +16,8 @@ Shampoo, SAM and Lookahead with loggers, progress bars and caches, and the Adafa
 
 **Cost.** If the loop also changes such a value, that is now an error. A global workspace that a step overwrites and then reads is saved, and must be the same on every worker.
 
-**What is left.** These are not saved: another library's objects, loggers, flags, a dict's entry that is written once under another key than a parameter, containers with more than 1,000 items
-at `join`, NumPy arrays with more than 65,536, and what only code without a source reads. `InALibrarysObject` is expected to fail. A counter that both the step and the loop raise is still
+**What is left.** These are not saved: another library's objects, loggers, flags, a dict's entry that is written once under another key than a parameter, default arguments,
+and a container with more than 1,000 items at `join`, or a NumPy array with more than 65,536, that the source doesn't show the step changing. `InALibrarysObject` is expected to fail. A counter that both the step and the loop raise is still
 refused if any code returns it or passes it on, so `test_a_step_and_the_loop_may_call_one_function_that_counts_its_calls` is expected to fail too.
 
 **Attempts.** Watching every attribute of a class took lazily filled caches for state. A general check was then tried: in each of the first three steps, save, step, load, step again, and compare.
@@ -25,4 +25,6 @@ It refused an optimizer that divides by a progress bar's count, but passed one t
 It also needs a second copy of the state, 15.8 GB a worker. It was not kept.
 
 **Why no check can do it.** That optimizer and one that only shows the bar make the same changes, and give the same results until the count is reached. One must be refused, and the other not.
-In a job whose workers are restarted before that, it is never reached. The same holds for a counter that the loop raises too. Larger containers are mostly data, and would be walked twice in every step.
+In a job whose workers are restarted before that, it is never reached. The same holds for a counter that the loop raises too.
+
+**Review.** An independent review ran about 25 more optimizers, with `torch.compile`, decorators, ranks that differ and no source. It found [wrong models and refused programs](misread-optimizer-source.md), and mended them.

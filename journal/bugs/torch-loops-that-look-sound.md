@@ -1,6 +1,6 @@
 # Three wrong PyTorch loops look like sound ones
 
-**Status:** open. No fix is possible.
+**Status:** open. No complete fix is possible. A partial one for attributes has not been tried.
 
 **How it showed.** By reading, and then in `tests/test_torch_unseen.py`, where each has a case that is expected to fail.
 
@@ -14,3 +14,7 @@ saved data. Such an evaluation [was once an error](../review-users-loop.md#a-sec
 
 **A GAN that doesn't freeze.** If it trains its halves in alternate steps, the error comes only in the second kind of step, or [in the fourth step](509-gan-that-freezes-its-generator.md), after one or two wrong ones.
 If both losses reach both optimizers and nothing is cleared, it never comes. In each of those steps one `backward` reaches two optimizers and both are stepped, exactly as in a sound loop with Muon and AdamW.
+
+**Review.** An independent review agreed with the arguments for statistics and for the GAN. The one for attributes covers only a kill between step 2 and step 3. A value that is still there
+when step 3 begins could be submitted with that step and kept in the state, as `_freezing.py` does for `requires_grad`. That would suit the settings of PyTorch's own layers, such as a dropout
+rate. It would not suit every attribute, since modules also keep caches and each worker's statistics in them.

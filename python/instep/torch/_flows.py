@@ -1,11 +1,13 @@
 """Reads source code, to tell the values that may steer an optimizer from those that it only reports.
 
 A value is known by its name: that of a variable, an attribute or a constant key. It *steers* unless all that is done
-with it is to print it, to log it, or to compute other values that don't steer. Code without a source is not read.
+with it is to print it, to log it, or to compute other values that don't steer.
+In code without a source, every value steers that is not merely added to.
 """
 
 import ast
 import functools
+import itertools
 import linecache
 import re
 import types
@@ -13,16 +15,22 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-_CONTAINER_WRITES = "append appendleft extend insert add update setdefault pop popleft clear".split()
-_REPORT = re.compile(
-    r"(.*_)?(print|log|write|dump|flush|save|report|debug|info|warn|warning|error|scalars?|postfix|description)(_.+)?"
-)
+from ._variables import instructions
+from ._writes import CONTAINER_WRITES, Writes, changed_in_place
+
+_REPORT_WORDS = (
+    "print pprint log write writerow writerows dump flush save savez savetxt savefig report debug info warn warning "
+    "error exception scalars? postfix description plot hist histogram figure image text show track observe put send"
+).split()
+_REPORT = re.compile(rf"(.*_)?({'|'.join(_REPORT_WORDS)})(_.+)?")
+_COLLECTING = "append appendleft extend add".split()
 _MARKED_CLOCK = re.compile(r"(time|perf_counter|monotonic|process_time|thread_time)(_ns)?")
 _OTHER_CLOCKS = "now utcnow today strftime ctime asctime localtime gmtime elapsed_time".split()
 _KEEPING_MARKS = "round abs min max sum dict list tuple get".split()
 _STEERS = "the step"
 """Stands for whatever a statement may do that is no assignment to a name."""
 _RETURNS = "whether it returns"
+_CALL_OF = "a call of "
 
 _Definition = ast.FunctionDef | ast.Lambda | ast.Module
 
@@ -65,14 +73,22 @@ class Flows:
             each: _Scope(getattr(each, "name", "<lambda>"), f"local {number} ", _local_variables(each))
             for number, each in enumerate(definitions)
         }
+        bodies = {each: each.body if isinstance(each.body, list) else [ast.Return(each.body)] for each in scopes}
+        self.writes = Writes([(scope.name, bodies[each], scope.name_of) for each, scope in scopes.items()])
         self._note_arguments(scopes)
         named = {name for each, scope in scopes.items() for name in scope.names_in([each])}
         for each, scope in scopes.items():
-            assigned = self._read(each.body if isinstance(each.body, list) else [ast.Return(each.body)], scope)
+            assigned = self._read(bodies[each], scope)
             self._depend(assigned, {scope.prefix + _RETURNS})
+            if _REPORT.fullmatch(scope.name):
+                # The name alone doesn't make it harmless, as `save_slow_weights` shows.
+                effects = {name for name in assigned if not scope.is_local(name)}
+                self._depend(effects if _writes_to_an_array(each) else effects - {_STEERS}, {_CALL_OF + scope.name})
             if scope.name not in named or scope.name.startswith("__"):
                 # It is called under another name.
                 self._depend({_STEERS}, {scope.name})
+        self.updated = self.writes.updated()
+        """The names of the containers and arrays that are changed, other than as a cache is filled."""
         self.steering, new = set[str](), {_STEERS}
         while new:
             self.steering |= new
@@ -110,6 +126,8 @@ class Flows:
                 for prefix, names in functions.get(scope.name_of(call.func) or "", ()):
                     passed = [*zip(names, call.args, strict=False), *((it.arg, it.value) for it in call.keywords)]
                     self._arguments += [(f"{prefix}{name}", value, scope) for name, value in passed]
+                    for name, value in passed:
+                        self.writes.note_alias(f"{prefix}{name}", value, scope.name_of)
 
     def _read(self, statements: Sequence[ast.stmt], scope: _Scope) -> set[str]:
         """Returns the names that the statements assign."""
@@ -126,10 +144,12 @@ class Flows:
                 if isinstance(target, ast.Name) and target.id in scope.variables:
                     self._depend({_STEERS}, scope.names_in([target]))
                 return self._assign(target, ast.Tuple([target, value]), scope)
-            case ast.Expr(ast.Call(ast.Attribute(target, method), values, keywords)) if method in _CONTAINER_WRITES:
+            case ast.Expr(ast.Call(ast.Attribute(target, method), values, keywords)) if method in CONTAINER_WRITES:
                 return self._assign(target, ast.Tuple([*values, *(each.value for each in keywords)]), scope)
-            case ast.Expr(ast.Call(ast.Name(name) | ast.Attribute(_, name))) if _REPORT.fullmatch(name):
-                return set()
+            case ast.Expr(ast.Call(ast.Name(name) | ast.Attribute(_, name)) as call) if _REPORT.fullmatch(
+                name
+            ) and not changed_in_place(call):
+                return self._depend({_CALL_OF + name}, scope.names_in([*call.args, *call.keywords]))
             case ast.If(test, body, orelse):
                 return self._depend(self._read([*body, *orelse], scope), scope.names_in([test]))
             case ast.For(target, items, body, orelse):
@@ -146,7 +166,9 @@ class Flows:
                 # It may be passed on, or called from another file.
                 self._depend({_STEERS}, {inner.name, inner.prefix + _RETURNS})
                 return set()
-            case ast.Global() | ast.Nonlocal() | ast.Pass() | ast.Expr(ast.Constant()):
+            case (
+                ast.Global() | ast.Nonlocal() | ast.Pass() | ast.Import() | ast.ImportFrom() | ast.Expr(ast.Constant())
+            ):
                 return set()
             case ast.Return(value):
                 result = value or ast.Constant(None)
@@ -206,6 +228,22 @@ def _marks(node: ast.AST, scope: _Scope, times: dict[str, bool]) -> set[bool]:
     return {mark and not loses_marks for child in children for mark in _marks(child, scope, times)}
 
 
+def _writes_to_an_array(definition: _Definition) -> bool:
+    """A sum that begins with a number is none."""
+    nodes = list(ast.walk(definition))
+    sums = {
+        ast.unparse(node.targets[0])
+        for node in nodes
+        if isinstance(node, ast.Assign) and isinstance(node.value, ast.Constant | ast.JoinedStr)
+    }
+    sums |= {name for node in nodes if isinstance(node, ast.Global | ast.Nonlocal) for name in node.names}
+    return any(
+        not isinstance(node, ast.AugAssign) or (isinstance(target, ast.Name) and target.id not in sums)
+        for node in nodes
+        if (target := changed_in_place(node))
+    )
+
+
 def _path(target: ast.expr) -> Iterator[ast.expr]:
     """For `a.b[c]`, that and `a.b` and `a`."""
     yield target
@@ -230,14 +268,40 @@ def _local_variables(definition: _Definition) -> set[str]:
 def definitions_of(function: types.FunctionType) -> list[_Definition]:
     """One line may have several lambdas."""
     code = function.__code__
-    return _definitions(code.co_filename).get((code.co_firstlineno, code.co_name), [])
+    definitions = _definitions(code.co_filename)
+    if found := definitions.get((code.co_firstlineno, code.co_name)):
+        return found
+
+    def distance(line: int) -> tuple[int, int]:
+        names = _Scope("", "", set()).names_in(definitions[line, code.co_name])
+        return len(set(code.co_names) - names), abs(line - code.co_firstlineno)
+
+    # The file has been edited since it was imported.
+    lines = [line for line, name in definitions if name == code.co_name]
+    return definitions[min(lines, key=distance), code.co_name] if lines else []
 
 
-def is_only_reported(name: str, files: Iterable[str]) -> bool:
-    """Whether one of the files assigns the name, and it steers in none."""
+def read_without_source(function: types.FunctionType) -> set[str]:
+    """The names that its bytecode may read. The methods that a dataclass is given are taken to steer nothing."""
+    if function.__name__.startswith("__") and function.__name__ != "__call__":
+        return set()
+    return {
+        each.argval
+        for each, following in itertools.pairwise(instructions(function.__code__))
+        if each.opname.startswith("LOAD_") and isinstance(each.argval, str)
+        if not (following.opname in ("LOAD_METHOD", "LOAD_ATTR") and following.argval in _COLLECTING)
+    }
+
+
+def is_only_reported(name: str, own_file: object, files: Iterable[str]) -> bool:
+    """Whether one of the files assigns the name, and it steers in none.
+
+    Outside `own_file`, a variable of that name is another one, in a module that only some workers may have imported.
+    """
     is_assigned = False
     for file in files:
-        if re.search(rf"\b{re.escape(name)}\b", "".join(linecache.getlines(file))):
+        before = r"\b" if file == own_file else r"(\.|\bimport .*\b)"
+        if re.search(rf"{before}{re.escape(name)}\b", "".join(linecache.getlines(file))):
             flows = _flows_in(file, name)
             if name in flows.steering:
                 return False

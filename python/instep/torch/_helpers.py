@@ -35,13 +35,13 @@ from .._classes import copied
 from .._errors import StateMismatch, UsageError
 from .._tensors import adopt_layouts
 from ._clocks import is_clock, is_time
-from ._flows import Flows, definitions_of, is_only_reported
+from ._flows import Flows, definitions_of, is_only_reported, read_without_source
 from ._guard import leaves
 from ._objects import Objects, Program, attributes_of, is_logger, set_attribute
 from ._optimizers import inner_optimizers, parameters_of
 from ._reach import Reach
 from ._values import Unsavable, Values, _refilled, instance_dict, is_own_generator, load_generator, save_generator
-from ._variables import ABSENT, Entries, Variables, updated_globals
+from ._variables import ABSENT, Entries, Variables, cells_of, updated_globals, variable_of
 
 _Slot = tuple[str, str]
 """The path of a helper, and the name of one of its attributes."""
@@ -53,7 +53,7 @@ _NEVER_HELPERS = torch.optim.Optimizer, LRScheduler, GradScaler, DataLoader, Dat
 _TIMES = datetime.date | datetime.timedelta | torch.Event | torch.cuda.Event
 """Each worker keeps its own, if it had one at `join`."""
 _LONGEST_WATCHED = 1000
-"""A longer container in a trainer or a closure is taken for data, and is compared by its identity alone."""
+"""A longer container in a trainer or a closure is taken for data, unless the step's source shows an update."""
 _LARGEST_WATCHED_ARRAY = 1 << 16
 _READ_BY_OTHERS = "step data grad state param_groups attributes parts helpers made modules class".split()
 """Names that steer although the optimizer's own code may not read them, and those of the parts of the saved state."""
@@ -86,11 +86,11 @@ class Helpers:
         self._search_variables()
         reach = Reach(self._program, [each for each in self._known.items() if not each[0].startswith("part ")])
         settings = [key for group in optimizer.param_groups for key in group]
-        definitions = [each for function in reach.functions for each in definitions_of(function)]
-        self._flows = Flows(definitions, [*_READ_BY_OTHERS, *settings])
-        clocks = [
-            name for _, owner, names in reach.places for name in names if is_clock(instance_dict(owner).get(name))
-        ]
+        self._functions = list(reach.functions)
+        sources = {function: definitions_of(function) for function in reach.functions}
+        unseen = [name for function, found in sources.items() if not found for name in read_without_source(function)]
+        self._flows = Flows(itertools.chain(*sources.values()), [*_READ_BY_OTHERS, *settings, *unseen])
+        clocks = [name for _, owner, names in reach.places for name in names if is_clock(variable_of(owner, name))]
         times = self._flows.times(clocks)
         unmarked = {name for name, is_marked in times.items() if not is_marked}
         self.reported_times = unmarked & self._flows.only_reported
@@ -112,6 +112,11 @@ class Helpers:
     def objects(self) -> list[object]:
         """The optimizer, its helpers, and the modules in which a step may find a clock."""
         return [*self._holders.values(), *self._program.modules_with_clocks]
+
+    @property
+    def steering(self) -> set[str]:
+        """The names of the values that a step may depend on."""
+        return self._flows.steering
 
     def saves(self, name: str) -> bool:
         """Whether that attribute of the optimizer itself is saved here."""
@@ -194,9 +199,13 @@ class Helpers:
             is_for_parameter = any(
                 key is each or (type(key) is int and key == id(each)) for each in parameters_of(self._optimizer)
             )
-            if not is_for_parameter and not {holder.variable, key} & self._flows.accumulated:
+            is_updated = holder.variable in self._flows.updated or {holder.variable, key} & self._flows.accumulated
+            if not is_for_parameter and not is_updated:
                 return False
         elif not _may_be_state(old):
+            return False
+        elif type(old) is set and not self._is_updated(slot) and all(type(each) is str for each in old):
+            # Such as the warnings that this process has given.
             return False
         return self._get(slot) is ABSENT or _can_encode(self._values(), self._get(slot))
 
@@ -323,10 +332,14 @@ class Helpers:
     def _counters(self, owner: type | types.ModuleType, names: Iterable[str]) -> Variables:
         """The numbers among the variables, but for those that the program only reports, as a count of log lines."""
         numbers = [name for name in names if type(vars(owner).get(name)) in (int, float)]
-        return Variables(owner, [name for name in numbers if not is_only_reported(name, self._program.files)])
+        module = sys.modules.get(owner.__module__) if isinstance(owner, type) else owner
+        file = instance_dict(module).get("__file__")
+        reported = {name for name in numbers if is_only_reported(name, file, self._program.files)}
+        return Variables(owner, [name for name in numbers if name not in reported])
 
     def _search_places(self, reach: Reach, times: set[str]) -> None:
-        steering, ignored = self._flows.steering - times, self._flows.only_reported | times
+        steering = self._flows.steering - times - self._flows.writes.scratch()
+        ignored = self._flows.only_reported | times
         # The numbers of these are watched already.
         counters = {
             (id(each.owner), name)
@@ -341,14 +354,15 @@ class Helpers:
             holders: dict[str, Variables] = {}
             variables = []
             for name in sorted(names & steering):
-                value = instance_dict(owner).get(name)
-                if (id(owner), name) in counters or id(value) in seen or not _may_be_state(value):
+                value = variable_of(owner, name)
+                is_watched = (id(owner), name) in counters or id(cells_of(owner).get(name)) in self._paths
+                if is_watched or id(value) in seen or not _may_be_state(value):
                     continue
                 if type(value) not in (int, float):
                     seen.add(id(value))
                 if not isinstance(value, dict):
                     variables.append(name)
-                elif len(value) <= _LONGEST_WATCHED:
+                elif len(value) <= _LONGEST_WATCHED or name in self._flows.updated:
                     holders[f"{path}.{name}[]"] = Entries(owner, name, Values(parameters_of(self._optimizer)), ignored)
             if variables:
                 holders[f"variables of {path}"] = Variables(owner, variables)
@@ -368,12 +382,24 @@ class Helpers:
         """Whether the value is a container whose items are watched."""
         if not isinstance(value, _CONTAINERS) or id(value) in self._paths:
             return False
-        return slot[0] not in self._outsiders or len(value) <= _LONGEST_WATCHED
+        return slot[0] not in self._outsiders or len(value) <= _LONGEST_WATCHED or self._is_updated(slot)
+
+    def _is_updated(self, slot: _Slot) -> bool:
+        """Whether the step's source changes it in place. It is then watched whatever its size."""
+        holder = self._known[slot[0]]
+        names = {slot[1]}
+        if isinstance(holder, Entries):
+            names = {holder.variable}
+        elif isinstance(holder, types.CellType):
+            names = {name for each in self._functions for name, cell in cells_of(each).items() if cell is holder}
+        return not names.isdisjoint(self._flows.updated)
 
     def _is_watched_array(self, value: object, slot: _Slot) -> bool:
         """One that is a view may be one of a parameter."""
         is_array = type(value) is np.ndarray and value.base is None and not value.dtype.hasobject
-        return is_array and slot[0] in self._outsiders and value.size <= _LARGEST_WATCHED_ARRAY  # type: ignore[attr-defined]
+        if not is_array or slot[0] not in self._outsiders:
+            return False
+        return value.size <= _LARGEST_WATCHED_ARRAY or self._is_updated(slot)  # type: ignore[attr-defined]
 
     def _signature(self, value: Any, slot: _Slot, held: list[object]) -> object:
         """Something that changes whenever the value does, apart from the insides of objects and most arrays."""

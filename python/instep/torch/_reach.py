@@ -1,19 +1,21 @@
 """The program's code that a hand-written optimizer's step can reach, and the places that this code names."""
 
 import dis
-import inspect
 import sys
 import types
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from ._objects import Program, attributes_of, is_logger
+from ._objects import Program, is_logger
 from ._values import instance_dict
-from ._variables import instructions
+from ._variables import cells_of, instructions, variable_of
+
+_MOST_ITEMS = 1000
+"""A longer container is taken for data, and is not searched for objects and functions."""
 
 
 class Place(NamedTuple):
-    """A module, a class or an object, by a path that is the same in every process."""
+    """A module, a class, a function or an object, by a path that is the same in every process."""
 
     path: str
     owner: object
@@ -50,7 +52,7 @@ class Reach:
 
     def _visit_attribute(self, place: Place, name: str) -> None:
         place.names.add(name)
-        self._visit(f"{place.path}.{name}", instance_dict(place.owner).get(name))
+        self._visit(f"{place.path}.{name}", variable_of(place.owner, name))
 
     def _place(self, path: str, owner: object) -> Place:
         if issubclass(type(owner), types.ModuleType):
@@ -67,7 +69,9 @@ class Reach:
         if kind in (types.MethodType, staticmethod, classmethod, property):
             self._visit(path, getattr(value, "fget" if kind is property else "__func__"))
         elif kind is types.FunctionType:
-            self._visit_function(path, inspect.unwrap(value))  # type: ignore[arg-type]
+            self._visit_function(path, value)
+        elif kind in (list, tuple, dict):
+            self._visit_items(path, value)
         elif issubclass(kind, type):
             for number, base in enumerate(value.__mro__):  # type: ignore[attr-defined]
                 if self._program.has_module(base.__module__):
@@ -79,17 +83,26 @@ class Reach:
             self._namespaces[id(value)] = self._place(path, value)
             self._visit(f"{path}.__class__", kind)
 
-    def _visit_function(self, path: str, function: object) -> None:
-        if not isinstance(function, types.FunctionType) or function in self.functions:
+    def _visit_items(self, path: str, container: Any) -> None:
+        if len(container) > _MOST_ITEMS:
             return
+        pairs = list(container.items() if isinstance(container, dict) else enumerate(container))
+        for position, (key, item) in enumerate(pairs):
+            if type(item) not in (list, tuple, dict):
+                self._visit(f"{path}[{key if isinstance(key, str) else position!r}]", item)
+
+    def _visit_function(self, path: str, function: Any) -> None:
         name = function.__globals__.get("__name__", "builtins")
+        wrapped = vars(function).get("__wrapped__")
         if not self._program.has_module(name):
-            return
+            return self._visit(path, wrapped)
         self.functions[function] = None
+        place = self._namespaces[id(function)] = self._place(path, function)
         for instruction in instructions(function.__code__):
             if instruction.opname == "LOAD_GLOBAL" and name in sys.modules:
                 self._visit_attribute(self._place(path, sys.modules[name]), instruction.argval)
             elif instruction.opcode in dis.hasname:
                 self._attributes.add(instruction.argval)
-        for number, cell in enumerate(function.__closure__ or ()):
-            self._visit(f"{path}.__closure__[{number}]", attributes_of(cell).get("cell_contents"))
+        for variable in cells_of(function):
+            self._visit_attribute(place, variable)
+        return self._visit(f"{path}.__wrapped__", wrapped)

@@ -93,6 +93,7 @@ class Training:
         others = [*layers, *schedulers, *(part for _, part in sorted(extra_state.items()))]
         self._custom = [Attributes(layer, model, others) for layer in custom]
         users |= _by_name("custom optimizer", self._custom)
+        self._reported_times = self._find_reported_times(custom)
         for layer in custom:
             if hasattr(layer, "_optimizer_state_dict_post_hooks"):
                 layer.register_state_dict_post_hook(unmark_state_dict)
@@ -110,14 +111,24 @@ class Training:
         self._parts |= {"freezing": self.freezing, "usage": self.usage, **users}
         self.guard = Guard(model, list(self._innermost.values()), users)
 
+    def _find_reported_times(self, custom: Sequence[torch.optim.Optimizer]) -> dict[str, set[str]]:
+        """For each optimizer's parts of the state, the names to leave blank. Another optimizer may count under one."""
+        layers = _by_name("custom optimizer", custom) | self._innermost
+        found: dict[str, set[str]] = {}
+        for optimizer in self.optimizers:
+            family = [optimizer, *inner_optimizers(optimizer)]
+            helpers = [each.helpers for layer, each in zip(custom, self._custom, strict=True) if layer in family]
+            times = {name for each in helpers for name in each.reported_times}
+            times = times.difference(*(each.steering for each in helpers))
+            found |= {name: times for name, layer in layers.items() if layer in family}
+        return found
+
     def state_dict(self) -> dict[str, Any]:
         with keeping_marks():
             optimizers = {name: save_optimizer(optimizer) for name, optimizer in self._innermost.items()}
             parts = {name: part.state_dict() for name, part in self._parts.items()}
-        if times := {name for custom in self._custom for name in custom.helpers.reported_times}:
-            optimizers = {name: with_blanks(each, times) for name, each in optimizers.items()}
-            parts |= {name: with_blanks(parts[name], times) for name in _by_name("custom optimizer", self._custom)}
         state = {"model": self.buffers.model_state()} | optimizers | parts
+        state |= {name: with_blanks(state[name], times) for name, times in self._reported_times.items() if times}
         return with_placeholders(state) if self._custom else state
 
     def _own_containers(self) -> dict[str, Any]:

@@ -19,7 +19,7 @@ _LARGEST_INDEX = 1 << 32
 
 
 class Variables:
-    """Some variables of a class, a module or an object, which `Helpers` watches as it does a helper's attributes."""
+    """Some variables of a class, a module, a function or an object, which `Helpers` watches like attributes."""
 
     def __init__(self, owner: object, names: Iterable[str]) -> None:
         self.owner = owner
@@ -29,11 +29,13 @@ class Variables:
         return {name: self.get(name) for name in self._names}
 
     def get(self, name: str) -> Any:
-        return instance_dict(self.owner).get(name)
+        return variable_of(self.owner, name)
 
     def set(self, name: str, value: object) -> None:
         if isinstance(self.owner, type):
             setattr(self.owner, name, value)
+        elif cell := cells_of(self.owner).get(name):
+            cell.cell_contents = value
         else:
             vars(self.owner)[name] = value
 
@@ -71,6 +73,20 @@ class Entries(Variables):
             self._entries().pop(self.key(name), None)
         else:
             self._entries()[self.key(name)] = value
+
+
+def cells_of(owner: object) -> dict[str, types.CellType]:
+    """A function's closure, by the names of its variables."""
+    if type(owner) is not types.FunctionType:
+        return {}
+    return dict(zip(owner.__code__.co_freevars, owner.__closure__ or (), strict=True))
+
+
+def variable_of(owner: object, name: str) -> Any:
+    if cell := cells_of(owner).get(name):
+        with contextlib.suppress(ValueError):
+            return cell.cell_contents
+    return instance_dict(owner).get(name)
 
 
 def updated_globals(functions: Iterable[object], has_module: Callable[[str], bool]) -> dict[str, set[str]]:

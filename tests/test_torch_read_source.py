@@ -1,0 +1,384 @@
+"""Hand-written optimizers whose source may make state look like statistics, or the reverse."""
+
+import collections
+import copy
+import functools
+import importlib
+import linecache
+import os
+import queue
+import sys
+import time
+import types
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import instep
+import instep.torch
+from harness import await_flag, local_rank, log
+from instep.torch import _flows
+from instep.torch._training import Training
+
+
+def reset(rank):
+    """Gives the global variables the values that they have in a new process."""
+    global RANK, MOMENTA, LAST, RESIDUAL, HISTORY, TABLE, WEIGHTS, NORMS, SHOWN, QUEUE, writer, WARMUPS
+    global MASKS, WORKSPACES, SCRATCH, iterations, say_once
+    RANK, MOMENTA, LAST, RESIDUAL, iterations = rank, {}, {}, torch.zeros(()), 0
+    HISTORY, TABLE, WEIGHTS = collections.deque([1.0] * 2000, 2000), dict.fromkeys(range(2000), 1.0), np.ones(70_000)
+    NORMS, SHOWN, QUEUE, MASKS, WORKSPACES, WARMUPS = [], [], queue.Queue(), {}, {}, [Warmup(), Warmup()]
+    say_once = once(print)
+    writer = types.SimpleNamespace(add_histogram=print) if rank == 0 else None
+    # It stands for what `torch.empty` happens to hold.
+    SCRATCH = torch.full((100,), float(rank))
+    Decorated.rate, decay.calls = warming_up(Decorated.constant), 0
+
+
+class Descent(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+
+    def in_the_loop(self):
+        pass
+
+    @torch.no_grad()
+    def step(self):
+        for index, parameter in enumerate(self.param_groups[0]["params"]):
+            parameter.sub_(0.1 * self.rate(index, parameter) * parameter.grad)
+
+
+class MomentaByIndex(Descent):
+    def rate(self, index, parameter):
+        if index not in MOMENTA:
+            MOMENTA[index] = torch.zeros_like(parameter)
+        momentum = MOMENTA[index]
+        momentum.mul_(0.9).add_(parameter.grad)
+        return momentum.norm()
+
+
+class KeepingTheLastNorm(Descent):
+    def rate(self, index, parameter):
+        before = LAST.get(index, 1.0)
+        LAST[index] = parameter.grad.norm().item()
+        return before
+
+
+def apply_error_feedback(gradient, residual):
+    gradient.add_(residual)
+    residual.copy_(gradient.mean())
+
+
+class FeedingErrorsBack(Descent):
+    def rate(self, index, parameter):
+        apply_error_feedback(parameter.grad, RESIDUAL)
+        return 1
+
+
+class SavingNowAndThen(Descent):
+    saved = 1.0
+
+    def rate(self, index, parameter):
+        global iterations
+        iterations += 1
+        if iterations % 3 == 0:
+            self.save_norm(parameter)
+        return self.saved
+
+    def save_norm(self, parameter):
+        self.saved = parameter.norm().item()
+
+
+class WithLargeContainers(Descent):
+    def rate(self, index, parameter):
+        history = HISTORY
+        history.append(parameter.grad.norm().item())
+        TABLE[index] *= 0.9
+        WEIGHTS[index] *= 0.9
+        return history[-3] + TABLE[index] + WEIGHTS[index]
+
+
+def warming_up(function):
+    calls, norms = 0, []
+
+    @functools.wraps(function)
+    def wrapper(self, index, parameter):
+        nonlocal calls
+        calls += 1
+        norms.append(parameter.grad.norm().item())
+        return function(self) * calls / 10 + max(norms) / len(norms)
+
+    return wrapper
+
+
+class Decorated(Descent):
+    def constant(self):
+        return 1
+
+
+class Warmup:
+    def __init__(self):
+        self.taken = 0
+
+    def next(self):
+        self.taken += 1
+        return self.taken / 10
+
+
+class WithAListOfObjects(Descent):
+    def rate(self, index, parameter):
+        return WARMUPS[index].next()
+
+
+def decay():
+    decay.calls += 1
+    return 1 / decay.calls
+
+
+class CountingInAFunction(Descent):
+    def rate(self, index, parameter):
+        return decay()
+
+
+class Stamping(Descent):
+    """Another optimizer counts its steps under the same name."""
+
+    def rate(self, index, parameter):
+        self.state[parameter]["t"] = int(time.time())
+        return 1
+
+
+class Counting(Descent):
+    def rate(self, index, parameter):
+        self.state[parameter]["t"] = self.state[parameter].get("t", 0) + 1
+        return 1 / self.state[parameter]["t"]
+
+
+def plot(values):
+    os.makedirs(os.curdir, exist_ok=True)
+    QUEUE.put(list(values))
+
+
+class ReportingOnOneRank(Descent):
+    def rate(self, index, parameter):
+        if RANK == 0:
+            NORMS.append(parameter.grad.norm().item())
+            SHOWN.append(parameter.norm().item())
+        if writer is not None:
+            writer.add_histogram("norms", torch.tensor(NORMS))
+        if len(SHOWN) > 2:
+            plot(SHOWN)
+        return 1
+
+
+def mask(size):
+    found = MASKS.get(size)
+    if found is None:
+        found = torch.ones(size, size)
+        found.triu_()
+        MASKS[size] = found
+    return found
+
+
+def workspace(size):
+    if size in WORKSPACES:
+        return WORKSPACES[size]
+    WORKSPACES[size] = torch.empty(size)
+    return WORKSPACES[size]
+
+
+def once(function):
+    seen = set()
+
+    def wrapper(message):
+        if message not in seen:
+            seen.add(message)
+            function(message)
+
+    return wrapper
+
+
+class WithCaches(Descent):
+    def rate(self, index, parameter):
+        say_once("a step")
+        squares = workspace(parameter.shape)
+        torch.square(parameter.grad, out=squares)
+        return mask(parameter.numel()).mean() + squares.mean()
+
+    def in_the_loop(self):
+        mask(3 + 6 * RANK)
+        say_once(f"rank {RANK}")
+
+
+class WithAScratchTensor(Descent):
+    def rate(self, index, parameter):
+        squares = SCRATCH[: parameter.numel()].view_as(parameter)
+        torch.square(parameter.grad, out=squares)
+        return 1 + squares.mean()
+
+    def in_the_loop(self):
+        SCRATCH[:3].fill_(RANK)
+
+
+class CarryingATensorOver(Descent):
+    """It looks like a scratch tensor, but is overwritten only now and then."""
+
+    def rate(self, index, parameter):
+        if parameter.grad.norm() > 1e9 or not RESIDUAL.any():
+            RESIDUAL.copy_(parameter.grad.norm())
+        return 1 + RESIDUAL
+
+
+SOUND = [
+    ["MomentaByIndex"],
+    ["KeepingTheLastNorm"],
+    ["FeedingErrorsBack"],
+    ["SavingNowAndThen"],
+    ["WithLargeContainers"],
+    ["Decorated"],
+    ["WithAListOfObjects"],
+    ["CountingInAFunction"],
+    ["Stamping", "Counting"],
+    ["ReportingOnOneRank"],
+    ["WithCaches"],
+    ["WithAScratchTensor"],
+    ["CarryingATensorOver"],
+]
+
+
+def build(names, rank):
+    reset(rank)
+    torch.manual_seed(0)
+    model = nn.Sequential(*[nn.Linear(3, 3) for _ in names])
+    return model, [globals()[name](layer.parameters()) for name, layer in zip(names, model, strict=True)]
+
+
+def compute(model, optimizers):
+    for optimizer in optimizers:
+        optimizer.in_the_loop()
+    model(torch.ones(3)).sin().mean().backward()
+
+
+def weights(model):
+    return [each.tolist() for each in model.parameters()]
+
+
+def plain_loop(model, optimizers, until):
+    for _ in range(until):
+        compute(model, optimizers)
+        for optimizer in optimizers:
+            optimizer.step()
+        model.zero_grad()
+    return weights(model)
+
+
+def train(model, optimizers, steps, saved=None):
+    """The state after that many more steps."""
+    options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"])
+    training = Training(model, optimizers, schedulers=[], extra_state={}, **options)
+    if saved is not None:
+        training.load_state_dict(copy.deepcopy(saved))
+    for _ in range(steps):
+        compute(model, optimizers)
+        training.guard.check()
+        training._optimize()
+        training.guard.remember()
+        model.zero_grad()
+    return copy.deepcopy(training.state_dict())
+
+
+def check_resumes(make, saved_after=1):
+    """`make` gets a rank. A worker of rank 1 goes on from the state of one of rank 0."""
+    saved = train(*make(0), saved_after)
+    model, optimizers = make(1)
+    resumed = train(model, optimizers, 5 - saved_after, saved)
+    assert weights(model) == plain_loop(*make(0), 5)
+    assert repr(resumed) == repr(train(*make(0), 5))
+
+
+@pytest.mark.parametrize("saved_after", [0, 1, 2])
+@pytest.mark.parametrize("names", SOUND, ids="-".join)
+def test_another_worker_goes_on_from_the_state_like_a_plain_loop(names, saved_after):
+    check_resumes(functools.partial(build, names), saved_after)
+
+
+def train_in_a_job(until, killed_in=None):
+    names = [name for each in SOUND for name in each if name != "CarryingATensorOver"]
+    model, optimizers = build(names, local_rank())
+    # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
+    with instep.torch.join(model, optimizers, batch=1, extra_state={"ballast": nn.Linear(1024, 1024)}) as job:
+        for step in job.steps(until):
+            if step.number == killed_in:
+                log("waiting")
+                await_flag("never")
+            compute(model, optimizers)
+            step.commit()
+    log("ended", is_right=weights(model) == plain_loop(*build(names, 0), until))
+
+
+def test_a_job_that_is_ended_and_killed_ends_like_a_plain_loop(cluster):
+    directory = cluster.dir / "job"
+    cluster.finish(cluster.host(train_in_a_job, 2, {"until": 1}, dir=directory))
+    killed = cluster.host(train_in_a_job, 1, {"until": 7, "killed_in": 5}, dir=directory)
+    cluster.wait_events("waiting")
+    killed.kill()
+    cluster.finish(cluster.host(train_in_a_job, 2, {"until": 7}, dir=directory))
+    assert [event.is_right for event in cluster.events("ended")] == [True] * 4
+
+
+PROGRAM = """
+import torch
+
+SETTINGS, NORMS, lines_printed = {"rate": 0.1}, [], 0
+
+
+class Decaying(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+
+    def in_the_loop(self):
+        NORMS.clear()
+
+    @torch.no_grad()
+    def step(self):
+        global lines_printed
+        lines_printed += 1
+        SETTINGS["rate"] *= 0.9
+        for parameter in self.param_groups[0]["params"]:
+            NORMS.append(parameter.grad.norm().item())
+            parameter.sub_(SETTINGS["rate"] * parameter.grad)
+"""
+
+
+@pytest.mark.parametrize("what", ["has no source", "moves the lines after the import", "imports one more module"])
+def test_a_worker_that(what, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    (tmp_path / "evaluation.py").write_text("def count(lines_printed):\n    return len(lines_printed)\n")
+
+    def make(rank):
+        for name in "decaying", "evaluation":
+            monkeypatch.delitem(sys.modules, name, raising=False)
+        for forget in _flows._parsed.cache_clear, _flows._definitions.cache_clear, linecache.clearcache:
+            forget()
+        (source := tmp_path / "decaying.py").write_text(PROGRAM)
+        importlib.invalidate_caches()
+        program = importlib.import_module("decaying")
+        if what == "has no source":
+            source.unlink()
+        elif what == "moves the lines after the import" and rank:
+            source.write_text("import os\n" + PROGRAM)
+        elif what == "imports one more module" and rank:
+            importlib.import_module("evaluation")
+        torch.manual_seed(0)
+        model = nn.Linear(3, 3)
+        return model, [program.Decaying(model.parameters())]
+
+    try:
+        check_resumes(make, saved_after=0)
+        check_resumes(make, saved_after=1)
+    finally:
+        for name in "decaying", "evaluation":
+            sys.modules.pop(name, None)
