@@ -26,11 +26,11 @@ from instep.torch._training import Training
 def reset(rank):
     """Gives the global variables the values that they have in a new process."""
     global RANK, MOMENTA, LAST, RESIDUAL, HISTORY, TABLE, WEIGHTS, NORMS, SHOWN, QUEUE, writer, WARMUPS
-    global MASKS, WORKSPACES, SCRATCH, iterations, say_once
+    global MASKS, WORKSPACES, SCRATCH, iterations, say_once, calls, SIZES, METER
     RANK, MOMENTA, LAST, RESIDUAL, iterations = rank, {}, {}, torch.zeros(()), 0
     HISTORY, TABLE, WEIGHTS = collections.deque([1.0] * 2000, 2000), dict.fromkeys(range(2000), 1.0), np.ones(70_000)
     NORMS, SHOWN, QUEUE, MASKS, WORKSPACES, WARMUPS = [], [], queue.Queue(), {}, {}, [Warmup(), Warmup()]
-    say_once = once(print)
+    say_once, calls, SIZES, METER = once(print), 0, [], AverageMeter()
     writer = types.SimpleNamespace(add_histogram=print) if rank == 0 else None
     # It stands for what `torch.empty` happens to hold.
     SCRATCH = torch.full((100,), float(rank))
@@ -89,6 +89,23 @@ class SavingNowAndThen(Descent):
 
     def save_norm(self, parameter):
         self.saved = parameter.norm().item()
+
+
+class RecordingInItself(Descent):
+    """Its records steer nothing, but are hashed."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.records, self.mean = [], 0.0
+
+    def rate(self, index, parameter):
+        global calls
+        calls += 1
+        records = self.records
+        records.append(calls)
+        SIZES.append(parameter.norm().item())
+        self.mean = sum(SIZES) / len(SIZES)
+        return 1
 
 
 class WithLargeContainers(Descent):
@@ -173,6 +190,26 @@ class ReportingOnOneRank(Descent):
         return 1
 
 
+class AverageMeter:
+    def __init__(self):
+        self.sum, self.values = 0.0, []
+
+    def record(self, value):
+        self.sum += value
+        self.values.append(value)
+
+
+class WithAMeter(Descent):
+    """The meter's attributes have the names of methods that the step calls."""
+
+    def rate(self, index, parameter):
+        METER.record(parameter.norm().item())
+        return 1 + parameter.grad.square().sum() + len(self.state.values())
+
+    def in_the_loop(self):
+        METER.record(RANK)
+
+
 def mask(size):
     found = MASKS.get(size)
     if found is None:
@@ -236,12 +273,14 @@ SOUND = [
     ["KeepingTheLastNorm"],
     ["FeedingErrorsBack"],
     ["SavingNowAndThen"],
+    ["RecordingInItself"],
     ["WithLargeContainers"],
     ["Decorated"],
     ["WithAListOfObjects"],
     ["CountingInAFunction"],
     ["Stamping", "Counting"],
     ["ReportingOnOneRank"],
+    ["WithAMeter"],
     ["WithCaches"],
     ["WithAScratchTensor"],
     ["CarryingATensorOver"],
@@ -302,6 +341,38 @@ def check_resumes(make, saved_after=1):
 @pytest.mark.parametrize("names", SOUND, ids="-".join)
 def test_another_worker_goes_on_from_the_state_like_a_plain_loop(names, saved_after):
     check_resumes(functools.partial(build, names), saved_after)
+
+
+def count(seen=[]):  # noqa: B006
+    seen.append(None)
+    return len(seen)
+
+
+class CountingInADefault(Descent):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        count.__defaults__ = ([],)
+
+    def rate(self, index, parameter):
+        return 1 / count()
+
+
+class PassingStatisticsOn(Descent):
+    callback = len
+
+    def rate(self, index, parameter):
+        NORMS.append(parameter.norm().item())
+        self.callback(NORMS)
+        return 1
+
+    def in_the_loop(self):
+        NORMS.clear()
+
+
+@pytest.mark.xfail(reason="default arguments are not watched, and a call with an unknown name may steer")
+@pytest.mark.parametrize("name", ["CountingInADefault", "PassingStatisticsOn"])
+def test_so_does_one_whose_source_is_still_misread(name):
+    check_resumes(functools.partial(build, [name]))
 
 
 def train_in_a_job(until, killed_in=None):

@@ -8,6 +8,7 @@
 | --- | --- | --- |
 | It keeps momenta or the last norm in a global dict, by index, and is resumed after step 1. | A new entry was taken for a cache's until it changed. | `_writes.py` reads whether entries are updated, through local variables and arguments too. |
 | A global counter decides when `save_norm` is called, or a tensor is passed to `apply_error_feedback`. | The names look like those of reports. The counter had been saved before the first fix. | What such a function of the program assigns or writes depends on its calls. |
+| It records a global counter, or the mean of a global list, in its own attributes. | They steer nothing, but the attributes are hashed. | What those depend on is saved too. |
 | It updates a long history, a large table or a large array. | They were taken for data. | They are watched if the source updates them. |
 | It counts in a decorator's closure, a function's attribute or a global list of objects. | `_reach.py` skipped wrappers and containers. | It follows them. |
 | It has no source. | Nothing was taken to steer. | Every name that the bytecode loads steers, unless it is only added to. |
@@ -19,10 +20,12 @@ These sound programs were refused, or their workers had different states:
 | what the program does | fix |
 | --- | --- |
 | The step uses a global scratch tensor, which is partly uninitialised or which the loop uses too. | An array that is overwritten before each read is not state. |
+| The step feeds a global meter with an attribute `sum` or `values`, and calls a method of that name on something else. | A call of a built-in function, or of a method that tensors, lists or dicts have, reads no such attribute. |
 | One rank collects norms for `add_histogram`, a plot or a queue. | More names count as reports. |
 | One rank imports a module that has a variable with a counter's name. | Another file counts only if it names the counter as an attribute or imports it. |
 
-**Test.** `tests/test_torch_read_source.py`, where the case for each row fails without the fix.
+**Test.** `tests/test_torch_read_source.py`, where the case for each row fails without the fix. Two cases that are left are expected to fail.
 
 **Cost.** A large container that the step updates is walked in every step. Without a source, statistics that the step reads are state, so the loop must leave them alone.
 Reports are still known by their names. Statistics that go to a call with another name, such as `callback(norms)`, are state too.
+So is a statistic that has the name of a value that steers.

@@ -28,3 +28,4 @@ It also needs a second copy of the state, 15.8 GB a worker. It was not kept.
 In a job whose workers are restarted before that, it is never reached. The same holds for a counter that the loop raises too.
 
 **Review.** An independent review ran about 25 more optimizers, with `torch.compile`, decorators, ranks that differ and no source. It found [wrong models and refused programs](misread-optimizer-source.md), and mended them.
+A job of be907a1 is refused, with a stock optimizer or such a one, since the saved format has been raised.

@@ -6,6 +6,7 @@ In code without a source, every value steers that is not merely added to.
 """
 
 import ast
+import builtins
 import functools
 import itertools
 import linecache
@@ -14,6 +15,8 @@ import types
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
+
+import torch
 
 from ._variables import instructions
 from ._writes import CONTAINER_WRITES, Writes, changed_in_place
@@ -31,6 +34,9 @@ _STEERS = "the step"
 """Stands for whatever a statement may do that is no assignment to a name."""
 _RETURNS = "whether it returns"
 _CALL_OF = "a call of "
+_RESULT_OF = "the result of "
+_COMMON_FUNCTIONS = {name for each in (builtins, dict, list, torch.Tensor) for name in dir(each)}
+"""To call one of these, such as `sum`, is not to read a variable or an attribute of the same name."""
 
 _Definition = ast.FunctionDef | ast.Lambda | ast.Module
 
@@ -51,7 +57,13 @@ class _Scope(NamedTuple):
         return None
 
     def names_in(self, nodes: Iterable[ast.AST]) -> set[str]:
-        return {name for node in nodes for each in ast.walk(node) if (name := self.name_of(each))}
+        inside = [each for node in nodes for each in ast.walk(node)]
+        called = {each.func for each in inside if isinstance(each, ast.Call)}
+        return {
+            _RESULT_OF + name if each in called and name in _COMMON_FUNCTIONS else name
+            for each in inside
+            if (name := self.name_of(each))
+        }
 
     def is_local(self, name: str) -> bool:
         return name.startswith(self.prefix)
@@ -84,17 +96,23 @@ class Flows:
                 # The name alone doesn't make it harmless, as `save_slow_weights` shows.
                 effects = {name for name in assigned if not scope.is_local(name)}
                 self._depend(effects if _writes_to_an_array(each) else effects - {_STEERS}, {_CALL_OF + scope.name})
-            if scope.name not in named or scope.name.startswith("__"):
+            self._depend({_RESULT_OF + scope.name}, {scope.name})
+            if named.isdisjoint([scope.name, _RESULT_OF + scope.name]) or scope.name.startswith("__"):
                 # It is called under another name.
                 self._depend({_STEERS}, {scope.name})
         self.updated = self.writes.updated()
         """The names of the containers and arrays that are changed, other than as a cache is filled."""
-        self.steering, new = set[str](), {_STEERS}
-        while new:
-            self.steering |= new
-            new = {source for name in new for source in self._sources.get(name, ())} - self.steering
+        self.steering = self.with_sources({_STEERS})
         self.only_reported = self._sources.keys() - self.steering
         """The names that are assigned, and don't steer."""
+
+    def with_sources(self, names: set[str]) -> set[str]:
+        """The names, and all that their values depend on."""
+        found, new = set[str](), names
+        while new:
+            found |= new
+            new = {source for name in new for source in self._sources.get(name, ())} - found
+        return found
 
     def times(self, clocks: Iterable[str], *, is_direct: bool = False) -> dict[str, bool]:
         """The names of what is computed from a clock, and whether it keeps the mark of `_clocks.py`.
@@ -145,7 +163,10 @@ class Flows:
                     self._depend({_STEERS}, scope.names_in([target]))
                 return self._assign(target, ast.Tuple([target, value]), scope)
             case ast.Expr(ast.Call(ast.Attribute(target, method), values, keywords)) if method in CONTAINER_WRITES:
-                return self._assign(target, ast.Tuple([*values, *(each.value for each in keywords)]), scope)
+                assigned = self._assign(target, ast.Tuple([*values, *(each.value for each in keywords)]), scope)
+                if isinstance(target, ast.Name) and target.id in scope.variables:
+                    self._depend(self.writes.with_origins(assigned), assigned)
+                return assigned
             case ast.Expr(ast.Call(ast.Name(name) | ast.Attribute(_, name)) as call) if _REPORT.fullmatch(
                 name
             ) and not changed_in_place(call):
@@ -274,7 +295,7 @@ def definitions_of(function: types.FunctionType) -> list[_Definition]:
 
     def distance(line: int) -> tuple[int, int]:
         names = _Scope("", "", set()).names_in(definitions[line, code.co_name])
-        return len(set(code.co_names) - names), abs(line - code.co_firstlineno)
+        return len(set(code.co_names) - names - _COMMON_FUNCTIONS), abs(line - code.co_firstlineno)
 
     # The file has been edited since it was imported.
     lines = [line for line, name in definitions if name == code.co_name]

@@ -338,8 +338,16 @@ class Helpers:
         return Variables(owner, [name for name in numbers if name not in reported])
 
     def _search_places(self, reach: Reach, times: set[str]) -> None:
-        steering = self._flows.steering - times - self._flows.writes.scratch()
-        ignored = self._flows.only_reported | times
+        # What the optimizer only records in itself is hashed all the same, so a joiner must reach the same values.
+        recorded = {
+            name
+            for path in self._holders.keys() - self._outsiders
+            for name, value in self._attributes(path).items()
+            if _may_be_state(value)
+        }
+        needed = self._flows.steering | self._flows.with_sources(recorded - times)
+        steering = needed - times - self._flows.writes.scratch()
+        ignored = (self._flows.only_reported - needed) | times
         # The numbers of these are watched already.
         counters = {
             (id(each.owner), name)

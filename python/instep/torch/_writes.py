@@ -42,14 +42,14 @@ class Writes:
         self.aliases[alias] |= self._origins(value, name_of)
 
     def updated(self) -> set[str]:
-        return self._with_origins(name for _, body, name_of in self._bodies for name in self._updates(body, name_of))
+        return self.with_origins(name for _, body, name_of in self._bodies for name in self._updates(body, name_of))
 
     def scratch(self) -> set[str]:
         overwritten, read = set[str](), set[str]()
         for function, body, name_of in self._bodies:
             overwritten |= {name for each in _nodes(body) for name in self._origins(_overwritten(each), name_of)}
             read |= set(self._stale_reads(body, {}, name_of, is_called=function in self._called))
-        return self._with_origins(overwritten) - self._with_origins(read)
+        return self.with_origins(overwritten) - self.with_origins(read)
 
     def _note_alias(self, node: ast.AST, function: str, name_of: NameOf) -> None:
         match node:
@@ -88,7 +88,8 @@ class Writes:
                 return {name_of(node) or ""}
         return {name for each in inner for name in self._origins(each, name_of)}
 
-    def _with_origins(self, names: Iterable[str]) -> set[str]:
+    def with_origins(self, names: Iterable[str]) -> set[str]:
+        """The names, and all that they may stand for."""
         found, new = set[str](), set(names)
         while new:
             found |= new
@@ -100,7 +101,7 @@ class Writes:
         for statement in body:
             if isinstance(statement, ast.If):
                 when, tested = _missing_when(statement.test)
-                lacking = (missing or set()) | self._with_origins(self._origins(tested, name_of))
+                lacking = (missing or set()) | self.with_origins(self._origins(tested, name_of))
                 yield from self._updates(statement.body, name_of, lacking if when is True else missing)
                 yield from self._updates(statement.orelse, name_of, lacking if when is False else missing)
                 if when is False and isinstance(statement.body[-1], ast.Return | ast.Continue):
@@ -112,7 +113,7 @@ class Writes:
             else:
                 for node in ast.walk(statement):
                     names = self._origins(changed_in_place(node) or _changed_container(node), name_of)
-                    if missing is None or not (isinstance(node, ast.Subscript) or self._with_origins(names) & missing):
+                    if missing is None or not (isinstance(node, ast.Subscript) or self.with_origins(names) & missing):
                         yield from names
 
     def _stale_reads(
