@@ -137,7 +137,7 @@ impl BrokenLinks {
     /// | --- | --- |
     /// | a newcomer, and one of several hosts that have taken a step together | the newcomer |
     /// | a newcomer, and the only host that took the last step, in a job without a store | the newcomer |
-    /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed since the last step, then with more that have failed at all, then the newcomer, then the higher id |
+    /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed since the last step, then with more that have failed at all, then the one that more removed hosts have yet to reach, then the newcomer, then the higher id |
     pub fn separate(&mut self, cx: &mut Context, liveness: &mut Liveness) -> Proposal {
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         let mut broken: Vec<Link> = self.failing.iter().copied().filter(|link| self.is_broken(*link)).collect();
@@ -156,9 +156,9 @@ impl BrokenLinks {
         let membership = cx.record.membership.clone();
         loop {
             let ends = broken.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]).filter(may_go);
-            let Some((out, other)) = ends
-                .max_by_key(|(host, _)| (unmended.get(host), fresh.get(host), failures.get(host), is_new(host), *host))
-            else {
+            let Some((out, other)) = ends.max_by_key(|(host, _)| {
+                (unmended.get(host), fresh.get(host), failures.get(host), missed_by(cx, *host), is_new(host), *host)
+            }) else {
                 return proposal;
             };
             broken.retain(|link| !link.ends().contains(&out));
@@ -175,6 +175,12 @@ impl BrokenLinks {
             }
         }
     }
+}
+
+/// How many hosts outside the membership say that they can't reach this one. A new leader has no other record of their links.
+fn missed_by(cx: &Context, host: HostId) -> usize {
+    let outsiders = cx.fleet.heard(cx.now).filter(|peer| cx.record.membership.crew(peer.info().id).is_none());
+    outsiders.filter(|peer| peer.beat.must_reach.contains(&host)).count()
 }
 
 /// How many different links each host is an end of.

@@ -772,6 +772,7 @@ impl Host {
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             disk_room: self.cx.disk.room,
             unreached: self.copying.unreached(&self.cx),
+            must_reach: self.must_reach.iter().map(|peer| peer.id).collect(),
             misses_leader: self.cx.since(self.last_heard) >= copying::MISSES_LEADER_AFTER,
             moved: self.cx.activity.moved(),
             saving: self.cx.saving_progress(),

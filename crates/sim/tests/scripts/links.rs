@@ -212,3 +212,17 @@ fn two_members_make_way_for_four_hosts_that_reach_only_each_other() {
         job.expect_within(secs(120), "the larger group trains", |job| member_hosts(job) == names(&[2, 3, 4, 5]));
     });
 }
+
+#[test]
+fn a_new_leader_knows_for_whose_link_a_healthy_host_has_just_been_removed() {
+    Setup { hosts: 2, late_hosts: 1, store: true, steady: true, ..Setup::default() }.play(|job| {
+        job.cut(&nodes(&[0]), &nodes(&[1]));
+        job.start_host(2);
+        job.run_until("host 1 is out", |job| member_hosts(job) == names(&[0, 2]));
+        job.run_steps(2);
+        job.cut(&nodes(&[0]), &nodes(&[2]));
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.expect_within(secs(60), "the healthy hosts are the members", |job| member_hosts(job) == names(&[1, 2]));
+    });
+}
