@@ -33,3 +33,5 @@ One that has a notice exits as it did, since that never meant that the job had e
 
 A third review ended jobs by `until`, `break` and `sys.exit(0)`, on one machine and on a fleet, with a store and without. Each was then run further and killed, finished, and run once more.
 No export by `--dir`, `--store` or `--join` was refused. Those after an end had the last step, and those after the kill warned.
+
+A fourth review looked for runs that now fail without cause. Two members and a spare ended a job with an S3 store, once with the coordinator killed at the last step and away for 4 s. Every host exited with 0.

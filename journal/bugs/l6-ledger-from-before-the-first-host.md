@@ -46,3 +46,6 @@ A review of the lease on etcd found that its answer could come before the coordi
 An answer now counts only if it was asked for after such a read (`a_leader_that_wakes_just_before_a_restore_does_not_begin_the_job_again`, which fails without that).
 
 **Review.** An independent review of this last change moved the restore from 0 to 1.5 s after the leader's waking, in steps of 25 ms, with and without an earlier pause of 7 s. The job waited in all 240 runs of the simulator. It did not use a real etcd.
+
+A review of the key `created` used a real etcd of one and of three members, with one or two coordinators and up to two restarts before the first host. Each job began by itself. Its files were then restored to before that host,
+and each job waited, also after another restart. A restore of etcd's memory was not tried.

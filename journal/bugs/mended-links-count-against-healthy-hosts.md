@@ -37,3 +37,10 @@ Links that failed before a veteran's last step no longer keep it out. `a_healthy
 
 A second review cut three to five hosts off in turn in 36 scripts, with a store or none, `commit` or `advance`, and a restart of the leader or of the removed host. No step was wrong or lost, and every job
 went on once the cut had ended.
+
+A third review cut three to five hosts off in turn in 96 set-ups, with states of 1 MB and 15 GB. Five failed, all with three hosts and a leader that restarted between two removals. The new leader took the faulty host's
+second link for its first, and removed the other healthy host too. A removed host now says in its heartbeats whom it has yet to reach, which decides a tie. `a_new_leader_knows_for_whose_link_a_healthy_host_has_just_been_removed`
+fails without that. One of the five still fails. It has no store, where a sole member keeps newcomers out, as [407](407-healthy-hosts-removed-for-a-faulty-one.md) says.
+
+With 30 or more timings, `among_three_members_no_healthy_host_is_removed_for_one_that_is_cut_off` fails for another reason. The simulator now and then makes a step ten times as long, and that member is removed
+as late, as the rule demands. With `steady` both healthy hosts stayed at each of 120 timings. The script is unchanged.

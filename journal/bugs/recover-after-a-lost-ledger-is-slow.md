@@ -12,3 +12,5 @@
 **Test.** `recover_answers_within_20_s_of_a_lost_ledger_although_an_old_snapshot_gives_errors` in `crates/sim/tests/scripts/open_waits.rs`, which fails without the fix.
 
 **Cost.** If a late host fills the gap, the store is read in vain until that host has listed its pieces.
+
+**Review.** An independent review deleted the snapshot from the store, and started the hosts that had cached it 0 to 4.5 s after the command, under `commit` and `advance`. Those that came within the 3 s that the command waits saved every step.
