@@ -1,6 +1,6 @@
 # A lone host's reserve was lost with the ledger, or never saved
 
-**Status:** fixed.
+**Status:** partly fixed.
 
 **How it showed.** In a job without a store, five of six hosts were lost for good, and the ledger was lost or restored from a backup. The last host was then killed, and came back
 with its disk. `instep recover` gave up every committed step, although [recovery.md](../../docs/recovery.md#the-ledger) says that the hosts have all that matters. With the ledger, nothing was lost.
@@ -21,4 +21,7 @@ So does `test_the_last_hosts_snapshot_outlasts_the_ledger` in `tests/test_lone_h
 **Cost.** One small write for each reserve. No format or message has changed.
 
 **Limit.** The host must live until that write is done, a moment after the ledger names the reserve. A reserve whose slices are spread over several disks, with all of them on none, is still known only to the ledger.
-One from before the job's snapshot is not taken from a host unless the members' hash of it is still known, since it may have drifted.
+
+**What is open.** A removed member's reserve from before the job's snapshot may have drifted, and only the ledger keeps the members' hash of it. So if the ledger is lost too and that host restarts, `instep recover`
+doesn't take it, and offers to go back to the beginning. `a_reserve_from_before_the_snapshot_outlasts_the_ledger` in `crates/sim/tests/scripts/removed_member.rs` shows that, and is expected to fail.
+A fix that has not been tried is to record in the description that the state was compared with that hash.

@@ -6,7 +6,7 @@ use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
 use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::saved::slice_count;
-use instep_sim::script::{Node, Ongoing, Script, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Node, Ongoing, Script, Setup, ms, secs};
 
 const FINISHES: [Finish; 2] = [Finish::Commit, Finish::Advance];
 
@@ -293,5 +293,24 @@ fn a_disk_that_hangs_after_the_reserves_last_slice_does_not_keep_its_host() {
         job.run_until("the slices are saved", |job| job.disk(0).pieces.keys().filter(is_of_reserve).count() == slices);
         job.stall_disk(0);
         job.expect_within(secs(20), "the host has left", |job| !job.is_running(0));
+    });
+}
+
+/// Known issue: journal/bugs/reserve-lost-with-the-ledger.md. Only the ledger had the hash that shows the state to be sound.
+#[test]
+#[should_panic(expected = "is lost")]
+fn a_reserve_from_before_the_snapshot_outlasts_the_ledger() {
+    six_hosts(Finish::Commit).play(|job| {
+        job.run_steps(30);
+        cut_from_peers(job);
+        job.run_until_members(5);
+        await_newer_snapshots(job, 2);
+        let step = lose_the_others(job);
+        job.run_until("a reserve is saved", |job| job.ledger().reserve.is_some());
+        job.run_for(secs(5));
+        job.black_out();
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_coordinator(0);
+        expect_recovery_from(job, step);
     });
 }
