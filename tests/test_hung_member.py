@@ -107,3 +107,21 @@ def test_spares_save_the_last_snapshot_if_the_only_member_hangs(cluster, end):
     cluster.flag("go")
     cluster.finish()
     assert [event.w for event in cluster.events("ended")] == [LAST] * 3
+
+
+def hang_in_the_last_apply_on_two_hosts():
+    def apply(update):
+        if update.step == LAST and host_name() != "host-0":
+            await_flag("go")
+
+    with instep.join({}, apply, batch=1, timeout=40) as job:
+        for step in job.steps(LAST):
+            step.advance()
+
+
+@pytest.mark.xfail(reason="see journal/bugs/member-that-hangs-at-the-end.md")
+def test_the_last_snapshot_is_saved_if_most_members_hang(cluster):
+    cluster.coordinator(store=cluster.store(), min_workers=3)
+    first, *_ = [cluster.host(hang_in_the_last_apply_on_two_hosts) for _ in range(3)]
+    cluster.finish(first)
+    assert cluster.status()["snapshot"] == LAST

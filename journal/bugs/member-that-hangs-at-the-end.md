@@ -1,6 +1,6 @@
 # A member that hung at the end of the loop held all others for their whole `timeout`
 
-**Status:** fixed.
+**Status:** partly fixed. It is open if more than half of the members hang, and there is no spare.
 
 **How it showed.** An independent review hung one of three members in the `apply` of the last step, after its last `advance`, and just before the others' `break`. The other two waited for their whole `timeout`,
 10 minutes by default, and then exited with 0. The job was not finished, and with `until` or `break` it had no last snapshot. With `samples=`, status said that it waited for nothing.
@@ -14,4 +14,6 @@ plus their time to hash the whole state if they must. A worker that was only slo
 **Test.** The six cases of `test_the_others_end_the_job_with_its_last_snapshot` and `test_spares_save_the_last_snapshot_if_the_only_member_hangs` in `tests/test_hung_member.py` fail without the fix.
 
 **Cost.** A member that evaluates in the loop's body for longer than that, after the last step of one of several loops, must join again. One that is removed before it has hashed the last result is no witness for it, as if it had been killed.
-If more than half of the members hang and there is no spare, the others still wait for their `timeout`.
+
+**What is left.** If more than half hang, the others still wait for their `timeout`, and leave with a warning and without the last snapshot. Running the job again saves it.
+`test_the_last_snapshot_is_saved_if_most_members_hang` is expected to fail. No fix has been tried. One would remove that majority once the wait is overdue, as in a step.
