@@ -68,7 +68,7 @@ RECOVERY = [
     ),
     scripted(
         "refused-before-the-fence",
-        [Edit(REFUSALS, "None => cx.committed.ballot() == ballot", "None => true")],
+        [Edit(REFUSALS, "is_committed && (witness", "cx.record.commit.store.is_none() || is_committed && (witness")],
         "a_step_is_not_refused_for_a_fence_that_no_disk_has",
     ),
     scripted(
@@ -78,7 +78,7 @@ RECOVERY = [
     ),
     scripted(
         "refusal-is-no-veto",
-        [Edit(COMMIT, "self.store.is_some() && other.last_loss", "self.id > other.id && other.last_loss")],
+        [Edit(COMMIT, "has_met && other.last_loss", "self.id > other.id && other.last_loss")],
         "a_host_that_has_refused_a_committed_step_follows_no_later_term_that_keeps_it",
     ),
     scripted(

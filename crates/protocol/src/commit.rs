@@ -276,9 +276,12 @@ impl CommitRecord {
     }
 
     /// Whether a host that has followed this record may have told a worker that a step of `other` is refused. That takes
-    /// a store which has lost a fence. The two are then different histories, although this one may have no step of its own.
+    /// a store which has lost a fence, or without a store a ledger that lacks one. The two are then different histories,
+    /// although this one may have no step of its own.
     pub fn may_have_refused_step_of(&self, other: &Self) -> bool {
-        let still_counts = self.store.is_some() && other.last_loss <= self.id.generation;
+        // Without a store, a leader that lacks even the initial state has only hosts that never took part in a step.
+        let has_met = self.store.is_some() || self.lineage.shared_with(&other.lineage).includes(Some(Step(0)));
+        let still_counts = has_met && other.last_loss <= self.id.generation;
         still_counts && self.lineage.has_dropped_step_of(&other.lineage, other.state())
     }
 

@@ -2,7 +2,8 @@
 //!
 //! The last leader may have agreed that step, on a ledger that the new one doesn't have. Until the new leader's fence is
 //! committed, a third may therefore still go on with the step. With a store, hosts hear of a fence only once it is.
-//! But the store may lose it, so the host first syncs it, and is from then on a witness of the refusal. See
+//! But a store may lose it, and a leader on another ledger may never hear of it. So the host first syncs it, and is from
+//! then on a witness of the refusal. See
 //! [`CommitRecord::may_have_refused_step_of`](crate::commit::CommitRecord::may_have_refused_step_of).
 
 use super::Context;
@@ -38,8 +39,6 @@ impl Dropped {
 /// Whether the fence of the leader that the host follows is committed, and on the host's disk unless that has failed.
 pub fn is_fence_saved(cx: &Context, witness: &Witness) -> bool {
     let ballot = cx.record.commit.ballot();
-    match cx.record.commit.store {
-        Some(_) => witness.has_synced(ballot) || cx.disk.is_failing(cx.now),
-        None => cx.committed.ballot() == ballot,
-    }
+    let is_committed = cx.record.commit.store.is_some() || cx.committed.ballot() == ballot;
+    is_committed && (witness.has_synced(ballot) || cx.disk.is_failing(cx.now))
 }

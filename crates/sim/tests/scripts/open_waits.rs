@@ -45,9 +45,7 @@ fn one_faulty_worker_on_the_only_host_does_not_get_its_samples_blamed() {
     }
 }
 
-/// An open bug: journal/bugs/k29-k30-k32-takeovers.md.
 #[test]
-#[should_panic(expected = "workers have applied the step that they were refused")]
 fn a_step_that_was_refused_beyond_a_partition_is_never_replayed_there() {
     Setup { hosts: 5, steady: true, ..Setup::default() }.play(|job| {
         job.run_steps(3);

@@ -181,7 +181,7 @@ fn describe_fork(Fork(first, second): &Fork) -> String {
 
 fn describe_refusal(chosen: &Sighting, refusing: &Sighting) -> String {
     format!(
-        "an operator: the job has two histories, since the store has lost a record. The first: {chosen}. The second: \
+        "an operator: the job has two histories, since the store or the ledger has lost a record. The first: {chosen}. The second: \
          {refusing}, and its workers may have been told that a step of the first is refused. `instep recover` keeps the \
          first, whose steps those workers then apply. The second may have later steps."
     )
