@@ -7,17 +7,20 @@ use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::{epoch_limit, lone_disk};
 use crate::coordinator::store_scan::Listing;
-use crate::lineage::Fence;
+use crate::lineage::{Ballot, Fence};
 use crate::membership::Crew;
 use crate::message::Inventory;
 use crate::record::Record;
 use crate::reserve::Reserve;
 use crate::{AttemptId, Epoch, Step};
 
-/// After an accepted loss or a damaged record, epoch numbers go on from a later multiple of this.
-const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
+/// After an accepted loss or a damaged record, epoch numbers go on in a later block of this size.
+const EPOCHS_IN_A_BLOCK: u64 = 10_000_000_000_000;
 /// After an accepted loss they skip this many more for each term of which no record is left.
-const EPOCHS_FOR_A_TERM: u64 = 1_000;
+const EPOCHS_FOR_A_TERM: u64 = EPOCHS_IN_A_BLOCK / 1_000;
+/// Millions of records may be unreadable, and a block for each would use up the numbers. Beyond this many blocks, only
+/// [`random_skip`] keeps two leaders apart.
+const MOST_BLOCKS_FOR_DAMAGE: u64 = 100;
 
 impl Recovery {
     /// Whether the host's history is that of `commit` up to `step`.
@@ -65,12 +68,16 @@ impl Recovery {
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
         let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
         let has_lost_records = is_new_generation && commit.id != RecordId::default();
-        let mut next_epoch = skip_epochs(next_epoch, has_lost_records, listing.map_or(0, Listing::unread));
+        let damaged = listing.map_or(0, Listing::unread);
+        let mut next_epoch = skip_epochs(next_epoch, has_lost_records, damaged);
+        if has_lost_records || damaged > 0 {
+            next_epoch = Epoch(next_epoch.0.saturating_add(random_skip(self.ballot)));
+        }
         if has_lost_records {
             // Any term since the newest record may have accepted a loss too, in a store that we know nothing of.
             let newest_term = seen().map(|record| record.id.term.0).max().unwrap_or_default();
             let unseen_terms = self.ballot.term.0.saturating_sub(newest_term).saturating_sub(1);
-            let skipped = unseen_terms.saturating_mul(EPOCHS_FOR_A_TERM).min(EPOCHS_AFTER_LOSS / 2);
+            let skipped = unseen_terms.saturating_mul(EPOCHS_FOR_A_TERM).min(EPOCHS_IN_A_BLOCK / 2);
             next_epoch = Epoch(next_epoch.0.saturating_add(skipped));
         }
         let generation = seen().map(|record| record.id.generation).max().unwrap_or_default();
@@ -152,8 +159,15 @@ fn skip_epochs(next: Epoch, has_lost_records: bool, damaged: u64) -> Epoch {
     if !has_lost_records && damaged == 0 {
         return next;
     }
-    let blocks = (next.0 / EPOCHS_AFTER_LOSS).saturating_add(1).saturating_add(damaged);
-    Epoch(blocks.saturating_mul(EPOCHS_AFTER_LOSS))
+    let blocks = next.0 / EPOCHS_IN_A_BLOCK + 1 + damaged.min(MOST_BLOCKS_FOR_DAMAGE);
+    Epoch(blocks.saturating_mul(EPOCHS_IN_A_BLOCK))
+}
+
+/// Two leaders may skip from the same record, and see no trace of each other. Only their nonces differ, so each goes on
+/// from one of nine million places in the range of its term.
+fn random_skip(ballot: Ballot) -> u64 {
+    const PLACES: u64 = 9_000_000;
+    ballot.nonce % PLACES * 1_000
 }
 
 #[cfg(test)]
@@ -175,9 +189,21 @@ mod tests {
     #[test]
     fn epochs_skip_past_whatever_a_damaged_fence_may_have_skipped_to() {
         let after_loss = skip_epochs(Epoch(200), true, 0);
-        assert_eq!([skip_epochs(Epoch(200), false, 0), after_loss], [Epoch(200), Epoch(1_000_000)]);
+        assert_eq!([skip_epochs(Epoch(200), false, 0), after_loss], [Epoch(200), Epoch(EPOCHS_IN_A_BLOCK)]);
         for has_lost_records in [false, true] {
             assert!(skip_epochs(Epoch(200), has_lost_records, 1) > epoch_limit(after_loss));
         }
+    }
+
+    #[test]
+    fn a_random_skip_stays_in_the_range_of_its_term() {
+        for nonce in [0, 8_999_999, u64::MAX] {
+            assert!(random_skip(Ballot { nonce, ..Ballot::default() }) < EPOCHS_FOR_A_TERM / 10 * 9);
+        }
+    }
+
+    #[test]
+    fn a_billion_damaged_records_leave_epochs_that_a_float_can_hold() {
+        assert!(skip_epochs(Epoch(200), true, 1_000_000_000) < Epoch(1 << 53));
     }
 }

@@ -59,9 +59,7 @@ fn it_keeps_applied_steps_while_no_worker_that_is_here_has_the_committed_state()
     assert_eq!(recovery.advance(&mut cx).unwrap().agreed, Step(1));
 }
 
-/// An open bug: journal/bugs/k29-k30-k32-takeovers.md.
 #[test]
-#[should_panic(expected = "both go on from the same epoch")]
 fn two_leaders_that_accept_a_loss_from_one_record_use_different_epochs() {
     let [first, second] = [1, 2].map(|nonce| {
         let (cx, mut recovery) = recovery(false);
