@@ -233,13 +233,13 @@ SCRIPTED = [
         "waiting-learner-saves-no-repair",
         [
             Edit(WORKERS, "(has_saved_hash() || self.is_sound())", "(has_saved_hash() && false || self.is_sound())"),
-            Edit(FEEDING, "&& !is_flushing)", "&& (true || !is_flushing))"),
+            Edit(FEEDING, "&& !is_busy)", "&& (true || !is_busy))"),
         ],
         "a_learner_that_waits_for_a_commit_saves_the_repair_although_it_has_been_sent_later_steps",
     ),
     scripted(
         "flushing-worker-fed",
-        [Edit(FEEDING, "&& !is_flushing)", "&& (true || !is_flushing))")],
+        [Edit(FEEDING, "&& !is_busy)", "&& (true || !is_busy))")],
         "a_removed_worker_that_still_flushes_keeps_its_state_when_later_steps_are_given_up",
     ),
     scripted(

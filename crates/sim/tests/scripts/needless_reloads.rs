@@ -39,9 +39,7 @@ fn a_step_that_a_rival_has_agreed_is_kept_by_a_leader_that_was_changing_the_stor
     });
 }
 
-/// An open bug: journal/bugs/k33-needless-reloads.md.
 #[test]
-#[should_panic(expected = "reloads, and its step")]
 fn a_worker_that_hangs_keeps_its_state_if_only_steps_that_it_has_not_applied_are_given_up() {
     Setup { hosts: 2, store: true, state_bytes: 1 << 30, ..advancing() }.play(|job| {
         job.run_steps(3);

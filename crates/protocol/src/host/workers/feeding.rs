@@ -138,9 +138,10 @@ impl Host {
             let has_room =
                 worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.record));
             let may_skip = worker.catch_up.is_losing_ground(cx, worker.reached);
-            // A worker in a flush applies nothing. If a step that it was sent is given up, it must reload all the same.
-            let is_flushing = worker.sent.is_some() && worker.waits_for_commit();
-            match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away && !is_flushing) {
+            // A worker in a flush, or still in the step that it was removed from, applies nothing. If a step that it was
+            // sent is given up, it must reload all the same.
+            let is_busy = worker.sent.is_some() && (worker.waits_for_commit() || worker.is_in_void_step);
+            match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away && !is_busy) {
                 Some(Feed::Apply(commit)) if commit.step > worker.last_to_replay(cx, serial) => break,
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {

@@ -61,7 +61,8 @@ impl Host {
                 _ => cx.tell(serial, ToWorker::Void { attempt: over.id, mismatch: mismatch.clone() }),
             }
             // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.
-            worker.present &= cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+            worker.is_in_void_step = !cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+            worker.present &= !worker.is_in_void_step;
             worker.opened = None;
         }
     }
