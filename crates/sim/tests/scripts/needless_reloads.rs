@@ -10,9 +10,7 @@ fn advancing() -> Setup {
     Setup { finish: Finish::Advance, steady: true, ..Setup::default() }
 }
 
-/// An open bug: journal/bugs/k33-needless-reloads.md.
 #[test]
-#[should_panic(expected = "is given up, though")]
 fn a_step_that_a_rival_has_agreed_is_kept_by_a_leader_that_was_changing_the_store() {
     advancing().play(|job| {
         job.run_steps(3);

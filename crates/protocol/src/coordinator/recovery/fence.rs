@@ -7,7 +7,7 @@ use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::{epoch_limit, lone_disk};
 use crate::coordinator::store_scan::Listing;
-use crate::lineage::{Ballot, Fence};
+use crate::lineage::{Ballot, Fence, Lineage};
 use crate::membership::Crew;
 use crate::message::Inventory;
 use crate::record::Record;
@@ -37,6 +37,16 @@ impl Recovery {
         answer.job == Some(commit.job) && commit.lineage.shared_with(&theirs.lineage).includes(step)
     }
 
+    /// The lineage of a later term that has kept every step of `commit` and of the ledger, and has agreed more. The fence
+    /// must continue it in order to keep those. Its own records were outranked, as by the closing record of a store.
+    fn successors_lineage(&self, cx: &Context, commit: &CommitRecord) -> Option<&Lineage> {
+        let (ours, agreed) = (commit.lineage.current(), cx.record.agreed.max(commit.step));
+        let newest = self.states.values().rfind(|state| state.job == Some(commit.job))?;
+        let theirs = &newest.commit.lineage;
+        let is_successor = theirs.fences().any(|fence| *fence == ours) && newest.agreed > agreed;
+        (is_successor && theirs.shared_with(&commit.lineage).includes(Some(agreed))).then_some(theirs)
+    }
+
     /// Makes the fence, and the state that goes with it.
     pub(super) fn start(
         &self,
@@ -46,6 +56,9 @@ impl Recovery {
         listing: Option<&Listing>,
         is_new_generation: bool,
     ) -> Start {
+        if !is_new_generation && let Some(lineage) = self.successors_lineage(cx, &commit) {
+            commit.lineage = lineage.clone();
+        }
         // A state that is ahead of a record which an operator has cut short doesn't continue it.
         let is_cut =
             self.sightings.of(commit.job).any(|it| it.record.id == commit.id && it.record.state() > commit.state());
