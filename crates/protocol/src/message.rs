@@ -438,6 +438,8 @@ pub struct Inquiry {
     /// The newest commit record and the open attempt in its ledger. A host sends its own only if they add something.
     pub newest: RecordId,
     pub attempt: AttemptId,
+    /// The origins of pieces of later steps that its ledger has begun and given up. Such pieces tell it nothing.
+    pub given_up: Vec<u64>,
 }
 
 /// What a host has found by reading every piece on its disk.

@@ -20,6 +20,9 @@ use crate::reserve::Reserve;
 use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::{AttemptId, Epoch, HostId, JobId, SAVED_FORMAT, Step, Term, WorkerId, decode, encode};
 
+/// The oldest of [`Record::opened`] are forgotten beyond this many, which can only make a starting leader wait.
+const MOST_OPENED: usize = 1_024;
+
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
 const FAREWELLS: usize = 2048;
 /// Evicted workers whose ids are kept: four times the largest job.
@@ -88,6 +91,8 @@ pub enum Body {
     ProgramWrong,
     /// See [`Record::failed_replay`].
     FailedReplay(HostId, ReplayLimit),
+    /// The snapshot with this id is being taken, of a step that may still be given up. See [`Record::opened`].
+    SnapshotBegun(Step, u64),
 }
 
 /// For each job, the step of the newest piece on any disk that has lost its commit record. Pieces that name no job are
@@ -233,6 +238,9 @@ pub struct Record {
     pub failed_replay: Option<(HostId, ReplayLimit)>,
     /// Signs of steps that this ledger lacks. They outlive the hosts and the leader that saw them, until a term begins.
     pub later_pieces: LaterPieces,
+    /// The attempts and snapshots that this ledger has begun for steps that are not committed, oldest first, each as the
+    /// step and the origin of its pieces. Those pieces are no such sign, even after a takeover has given the steps up.
+    pub opened: VecDeque<(Step, u64)>,
     /// It is kept until a commit record names a new snapshot, or one of its steps is agreed anew.
     pub reserve: Option<Reserve>,
 }
@@ -416,6 +424,7 @@ impl Record {
             Body::Commit(update) => {
                 self.commit = Arc::new(self.commit.updated(update));
                 self.pending.retain(|pending| pending.step > self.commit.step);
+                self.opened.retain(|(step, _)| *step > self.commit.step);
                 let saved = update.snapshot.as_ref().map(|new| new.manifest.step);
                 self.reserve.take_if(|reserve| saved >= Some(reserve.snapshot.step));
             }
@@ -428,6 +437,7 @@ impl Record {
                 (self.changed_after, self.wrong_after) = (Some(self.last_agreed), Some(self.last_agreed))
             }
             Body::Deserted => self.deserted = true,
+            Body::SnapshotBegun(step, id) => self.note_opened(*step, *id),
             Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
             Body::ReplayLimit(limit) => self.replay_limit = *limit,
             Body::FailedReplay(host, limit) => self.failed_replay = Some((*host, *limit)),
@@ -467,12 +477,18 @@ impl Record {
         self.deal = Deal::new(&self.cursor, self.pace, &members);
         self.deserted &= !(self.can_step() && proposal.is_some_and(|proposal| !proposal.join.is_empty()));
         self.attempt = self.head;
+        self.note_opened(self.agreed.next(), self.attempt.hash);
         match cause {
             Some(Cause::Dispute | Cause::Unconfirmed) => self.dispute = Dispute::Open,
             Some(Cause::Settlement) => self.dispute = Dispute::Settled,
             _ => {}
         }
         self.cause = cause;
+    }
+
+    fn note_opened(&mut self, step: Step, origin: u64) {
+        self.opened.push_back((step, origin));
+        self.opened.drain(..self.opened.len().saturating_sub(MOST_OPENED));
     }
 
     pub(crate) fn note_evicted(&mut self, workers: impl Iterator<Item = WorkerId>) {
@@ -548,7 +564,7 @@ impl Body {
         match self {
             Self::Propose(proposal) => Some(proposal),
             Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
-            Self::LaterPieces(_) | Self::Reserve(_) | Self::FailedReplay(..) => None,
+            Self::LaterPieces(_) | Self::Reserve(_) | Self::FailedReplay(..) | Self::SnapshotBegun(..) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
             Self::Closed | Self::Deserted | Self::StateChanged | Self::ProgramWrong => None,
         }

@@ -315,6 +315,7 @@ fn describe(item: &Item, state: &Record) -> String {
         Body::LaterPieces(pieces) => format!("later pieces {pieces:?}"),
         Body::Closed => "closed".into(),
         Body::Deserted => "deserted".into(),
+        Body::SnapshotBegun(step, _) => format!("a snapshot of step {step} is begun"),
         Body::Reserve(reserve) => format!("a reserve of step {}", reserve.snapshot.step),
         Body::Forecast(forecast) => format!("{forecast:?}"),
         Body::FailedReplay(_, limit) => format!("a replay fails after step {}", limit.step),

@@ -412,7 +412,7 @@ impl Leader {
             let proposal = self.admission.between_commits(cx, &self.liveness, is_data_lost);
             proposal.or_else(|| self.admission.release(cx, saving))
         };
-        body.or_else(|| proposal().map(Body::Propose))
+        body.or_else(|| proposal().map(Body::Propose)).or_else(|| self.snapshots.due_entry(cx))
     }
 
     fn conclude_attempt(&mut self, cx: &mut Context) -> Option<Body> {
@@ -612,7 +612,7 @@ impl Leader {
                 ));
                 self.snapshots.handle_reserved(cx);
             }
-            Body::LaterPieces(_) | Body::FailedReplay(..) => {}
+            Body::LaterPieces(_) | Body::FailedReplay(..) | Body::SnapshotBegun(..) => {}
             Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }
         // The workers that a snapshot was ordered from are about to drop their states.

@@ -1,5 +1,6 @@
 //! The host as a witness: it keeps the newest commit record that it was told of, and refuses leaders that lack it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,8 +27,9 @@ pub struct Witness {
     synced: Option<Arc<CommitRecord>>,
     /// The one that is being written.
     saving: Option<Arc<CommitRecord>>,
-    /// The step of the disk's newest piece when the agent started, and the job that it was labelled with.
-    last_piece: Option<Step>,
+    /// The steps and origins of the disk's pieces if the agent started without a record, and the job that it was
+    /// labelled with.
+    pieces: BTreeSet<(Step, u64)>,
     label: Option<JobId>,
 }
 
@@ -40,8 +42,8 @@ impl Witness {
             promised,
             synced_promise: promised,
             synced: disk.record.clone(),
+            pieces: disk.pieces.iter().filter(|_| disk.record.is_none()).map(|key| (key.step, key.origin)).collect(),
             newest: disk.record,
-            last_piece: disk.pieces.iter().map(|key| key.step).max(),
             label: disk.label,
             ..Self::default()
         }
@@ -53,7 +55,7 @@ impl Witness {
 
     /// Whether the disk has pieces, and the host no commit record.
     pub fn has_lost_record(&self) -> bool {
-        self.last_piece.is_some() && self.newest.is_none()
+        !self.pieces.is_empty() && self.newest.is_none()
     }
 
     /// A disk that has lost its record may hold the last copies of another job's steps, which joining `job` would trim.
@@ -184,6 +186,12 @@ impl Witness {
         }
     }
 
+    /// The step of the newest piece that the inquirer has not given up itself, or 0 if there is none.
+    fn last_unknown_piece(&self, inquiry: &Inquiry) -> Step {
+        let last = self.pieces.iter().rfind(|(_, origin)| !inquiry.given_up.contains(origin));
+        last.map_or(Step(0), |(step, _)| *step)
+    }
+
     /// The witness's part of the answer to an inquiry.
     pub fn inventory(&self, cx: &Context, inquiry: &Inquiry) -> Inventory {
         let is_known = |record: &Arc<CommitRecord>| {
@@ -199,7 +207,7 @@ impl Witness {
             record: self.newest.clone().filter(|record| !is_known(record)),
             committed: self.committed,
             synced_snapshot: self.synced_snapshot(),
-            last_piece_without_record: self.last_piece.filter(|_| self.has_lost_record()),
+            last_piece_without_record: self.has_lost_record().then(|| self.last_unknown_piece(inquiry)),
             job_of_last_piece: self.label,
             ..Inventory::default()
         }

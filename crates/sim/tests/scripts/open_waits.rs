@@ -1,10 +1,10 @@
-//! Open bugs that cost time or a promise, and no committed step. Each script is expected to fail.
+//! Bugs that cost time or a promise, and no committed step. The scripts of those that are open are expected to fail.
 
 use instep_protocol::Step;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
 use instep_protocol::record::{Body, Cause, Item};
-use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Node, Ongoing, Request, Script, Setup, ms, secs};
 
 /// The host whose worker has been dealt this sample.
 fn host_with(job: &Script, sample: u64, hosts: usize) -> Option<usize> {
@@ -45,28 +45,49 @@ fn one_faulty_worker_on_the_only_host_does_not_get_its_samples_blamed() {
     }
 }
 
+/// Two hosts of five commit a step beyond a partition, and a rival refuses it to the others and dies. Returns the step.
+fn refuse_beyond_a_partition(job: &mut Script) -> (u64, Ongoing) {
+    job.run_steps(3);
+    let agreement = job.intercept("a step's entry", |request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+    let (copy, step) = (job.back_up_ledger(), job.ledger().agreed.0 + 1);
+    let (minority, majority) = ([0, 1].map(Node::Host), [2, 3, 4].map(Node::Host));
+    let cut = job.cut(&[Node::Coordinator(0), minority[0], minority[1]], &majority);
+    job.cut(&[Node::Coordinator(job.rival())], &minority);
+    job.release(agreement);
+    job.run_until_committed(step);
+    job.run_for(secs(3));
+    job.allow_excused_fork();
+    let rival = job.rival();
+    job.hold(move |it| matches!(it, Request::ToCoordinator { coordinator, message: ToLeader::Report(..), .. } if coordinator == rival));
+    let refusals = |job: &Script| job.count("turns carried") + job.count("turns refused");
+    let before = refusals(job);
+    job.start_rival(copy);
+    job.run_until("the majority's workers are refused the step", |job| refusals(job) > before);
+    job.kill_coordinator(job.rival());
+    (step, cut)
+}
+
+#[test]
+fn hosts_remember_that_refusal_through_a_power_cut_and_recover_ends_the_wait() {
+    Setup { hosts: 5, steady: true, ..Setup::default() }.play(|job| {
+        let (step, cut) = refuse_beyond_a_partition(job);
+        (2..5).for_each(|host| job.power_off_host(host));
+        job.end(cut);
+        (2..5).for_each(|host| job.start_host(host));
+        job.run_until_waiting_for("two histories");
+        let has_replayed = |job: &Script| (2..5).flat_map(|host| job.applied_on(host)).any(|it| it.0 >= step);
+        job.expect_throughout(secs(10), "no refused worker has the step", |job| !has_replayed(job));
+        job.decide(DecisionKind::Recover, true);
+        job.settle();
+    });
+}
+
 #[test]
 fn a_step_that_was_refused_beyond_a_partition_is_never_replayed_there() {
     Setup { hosts: 5, steady: true, ..Setup::default() }.play(|job| {
-        job.run_steps(3);
-        let agreement = job.intercept("a step's entry", |request| {
-            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
-        });
-        let (copy, step) = (job.back_up_ledger(), job.ledger().agreed.0 + 1);
-        let (minority, majority) = ([0, 1].map(Node::Host), [2, 3, 4].map(Node::Host));
-        let cut = job.cut(&[Node::Coordinator(0), minority[0], minority[1]], &majority);
-        job.cut(&[Node::Coordinator(job.rival())], &minority);
-        job.release(agreement);
-        job.run_until_committed(step);
-        job.run_for(secs(3));
-        job.allow_excused_fork();
-        let rival = job.rival();
-        job.hold(move |it| matches!(it, Request::ToCoordinator { coordinator, message: ToLeader::Report(..), .. } if coordinator == rival));
-        let refusals = |job: &Script| job.count("turns carried") + job.count("turns refused");
-        let before = refusals(job);
-        job.start_rival(copy);
-        job.run_until("the majority's workers are refused the step", |job| refusals(job) > before);
-        job.kill_coordinator(job.rival());
+        let (step, cut) = refuse_beyond_a_partition(job);
         job.end(cut);
         job.run_for(secs(30));
         let has_replayed = (2..5).flat_map(|host| job.applied_on(host)).any(|applied| applied.0 >= step);
@@ -74,14 +95,21 @@ fn a_step_that_was_refused_beyond_a_partition_is_never_replayed_there() {
     });
 }
 
-/// An open bug: journal/bugs/k29-k30-k32-takeovers.md.
 #[test]
-#[should_panic(expected = "doesn't count, since it has lost its commit record")]
 fn pieces_of_steps_that_were_given_up_do_not_stop_a_job_that_has_lost_one_record() {
-    Setup { finish: Finish::Advance, steady: true, ..Setup::default() }.play(|job| {
+    lose_a_record_after_steps_were_given_up(Setup::default(), 3);
+}
+
+#[test]
+fn nor_do_the_slices_of_a_snapshot_of_such_a_step() {
+    lose_a_record_after_steps_were_given_up(Setup { state_bytes: 64, ..Setup::default() }, 40);
+}
+
+fn lose_a_record_after_steps_were_given_up(setup: Setup, steps: u64) {
+    Setup { finish: Finish::Advance, steady: true, ..setup }.play(|job| {
         job.run_steps(3);
         let records = job.hold(|request| matches!(request, Request::WriteRecord { .. }));
-        job.run_until("several steps are agreed", |job| job.ledger().agreed.0 > job.ledger().commit.step.0 + 3);
+        job.run_until("several steps are agreed", |job| job.ledger().agreed.0 > job.ledger().commit.step.0 + steps);
         let (agreed, term) = (job.ledger().agreed, job.ledger().term);
         job.black_out();
         job.discard(records);
@@ -164,6 +192,7 @@ fn give_up_and_restart(
         assert_eq!(job.count("errors for a failing sample"), 0, "the samples are blamed");
         worker = restart(job, worker);
         job.run_for(secs(5));
+        assert_eq!(job.count("errors for a failing sample"), 0, "the samples are blamed");
     }
 }
 

@@ -179,7 +179,9 @@ impl Recovery {
         let record = &cx.record;
         let deposed = record.claims.iter().copied().chain(record.job.map(|_| record.commit.ballot().nonce)).collect();
         let (newest, attempt) = (record.commit.id, record.attempt);
-        let inquiry = Inquiry { ballot: self.ballot, job: record.job, deposed, newest, attempt };
+        let later = record.opened.iter().filter(|(step, _)| *step > record.agreed.next());
+        let given_up = later.map(|(_, hash)| *hash).collect();
+        let inquiry = Inquiry { ballot: self.ballot, job: record.job, deposed, newest, attempt, given_up };
         cx.out.push_back(super::Action::Send(hosts, ToHost::Inquiry(inquiry)));
     }
 
@@ -222,8 +224,8 @@ impl Recovery {
         self.answers.insert(host, inventory);
     }
 
-    /// Results are written at most one step ahead of the agreed one. Later pieces may also be of steps that were given up,
-    /// but without their disk's record nobody can tell.
+    /// Results are written at most one step ahead of the agreed one. The host has left out the later pieces of steps
+    /// that the ledger has given up.
     fn note_later_piece(&mut self, cx: &Context, job: Option<JobId>, step: Step) {
         let is_of_another_job = job.zip(cx.record.job).is_some_and(|(theirs, ours)| theirs != ours);
         if !is_of_another_job && step > cx.record.agreed.next() {

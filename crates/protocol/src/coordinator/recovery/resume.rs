@@ -75,6 +75,7 @@ pub fn resume(
         changed_after: changed_after.filter(|_| commit.snapshot.is_some()),
         wrong_after: ledger.wrong_after.max(state.wrong_after),
         later_pieces: ledger.later_pieces.clone(),
+        opened: ledger.opened.clone(),
         pending: steps.into(),
         commit,
         ..state

@@ -23,6 +23,7 @@ use crate::coordinator::result_hash::ResultHashes;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{SnapshotReport, ToHost};
+use crate::record::Body;
 use crate::saved::Manifest;
 use crate::transfer::{FetchFailure, STALL};
 use crate::{HostId, Step, Time};
@@ -375,6 +376,13 @@ impl Snapshots {
     /// The step of the snapshot that is being taken.
     pub fn step(&self) -> Option<Step> {
         self.taking.as_ref().map(|taking| &taking.manifest).or(self.recopying.as_deref()).map(|manifest| manifest.step)
+    }
+
+    /// Without this entry, the slices of a step that a takeover gives up would look like a sign that the ledger is behind.
+    pub fn due_entry(&self, cx: &Context) -> Option<Body> {
+        let Manifest { step, id, .. } = self.taking.as_ref()?.manifest;
+        let is_due = cx.record.commit.store.is_none() && step > cx.record.commit.step.next();
+        (is_due && !cx.record.opened.contains(&(step, id))).then_some(Body::SnapshotBegun(step, id))
     }
 
     /// The snapshot that is being taken, once it is saved and proved.
