@@ -189,6 +189,10 @@ impl Control {
                 self.machine.handle_hello(world.now - self.clock_lag, hello);
             }
             Packet::Inventory(message, mut knowledge) if current && !reset => {
+                if !knowledge.pieces_without_record.is_empty() {
+                    let known = world.ledgers[world.knowledge[self.pid].ledger.0].known_origins();
+                    knowledge.pieces_without_record.retain(|key| !known.contains(&key.origin));
+                }
                 let LeaderKnowledge { heard, newest_attempt, .. } = &mut world.knowledge[self.pid];
                 *newest_attempt = knowledge.attempt.max(*newest_attempt);
                 // The disk may have had more at an earlier answer.

@@ -75,6 +75,18 @@ fn fold(state: &mut Record, item: &Item) {
 }
 
 impl Ledger {
+    /// The origins of the pieces of every attempt and snapshot that its items have begun.
+    pub fn known_origins(&self) -> FxHashSet<u64> {
+        let hash = |item: &Item| match item {
+            Item::Entry(entry) => match entry.body {
+                Body::SnapshotBegun(_, id) => id,
+                _ => entry.id().hash,
+            },
+            Item::Checkpoint(state) => state.attempt.hash,
+        };
+        self.items.iter().map(hash).collect()
+    }
+
     pub fn end(&self) -> usize {
         self.items.len()
     }

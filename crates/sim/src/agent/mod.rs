@@ -333,14 +333,13 @@ impl Agent {
 
     pub fn knowledge(&self, world: &World) -> HostKnowledge {
         let followed = self.host.record().job.map(|_| self.host.record().commit.clone());
-        let on_disk = world.storage.disks[self.machine].contents.record.clone();
+        let disk = &world.storage.disks[self.machine].contents;
+        let on_disk = disk.record.clone();
+        let has_lost_record = followed.is_none() && disk.last_piece_without_record(world.job).is_some();
         HostKnowledge {
             has_left: false,
             has_workers: false,
-            last_piece_without_record: world.storage.disks[self.machine]
-                .contents
-                .last_piece_without_record(world.job)
-                .filter(|_| followed.is_none()),
+            pieces_without_record: if has_lost_record { disk.pieces.keys().copied().collect() } else { Vec::new() },
             attempt: self.host.record().attempt.index,
             has_followed: followed.is_some(),
             job: followed.as_ref().or(on_disk.as_ref()).map(|record| record.job),

@@ -31,10 +31,16 @@ pub struct HostKnowledge {
     pub attempt: u64,
     /// It had a worker, or was starting one.
     pub has_workers: bool,
-    /// The step of the newest piece on its disk, if it had no record.
-    pub last_piece_without_record: Option<Step>,
+    /// The pieces on its disk if it had no record, but for those whose origin the leader's own ledger names.
+    pub pieces_without_record: Vec<PieceKey>,
     /// Its link has closed since, or the leader has turned it away.
     pub has_left: bool,
+}
+
+impl HostKnowledge {
+    fn has_piece_after(&self, step: Step) -> bool {
+        self.pieces_without_record.iter().any(|key| key.step > step)
+    }
 }
 
 /// What has reached one coordinator process.
@@ -170,8 +176,7 @@ impl World {
             let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
             // A disk that every set of witnesses names must have had a record. If it has none, it counts as away.
             let is_named = |disk: &DiskId| newest.quorums.all().all(|set| set.contains(disk));
-            let has_later_pieces =
-                |host: &HostKnowledge| host.last_piece_without_record > Some(leader.agreed_at_claim.next());
+            let has_later_pieces = |host: &HostKnowledge| host.has_piece_after(leader.agreed_at_claim.next());
             let is_ledger_behind = !is_newest(in_ledger) || leader.heard_at_fence.values().any(has_later_pieces);
             let hosts =
                 || leader.heard_at_fence.iter().filter(|(disk, host)| !host.records.is_empty() || !is_named(disk));
@@ -181,8 +186,7 @@ impl World {
                 is_ledger_behind,
             };
             let known = leader.agreed_at_claim.max(newest.step);
-            let has_unknown_pieces =
-                leader.heard_at_fence.values().any(|host| host.last_piece_without_record > Some(known.next()));
+            let has_unknown_pieces = leader.heard_at_fence.values().any(|host| host.has_piece_after(known.next()));
             // The store may lose a record between the leader's listing and its fence, which can't tell it anything.
             let was_stored = stored.is_some()
                 && leader.listed_at_fence == Some(newest.id.sequence)
