@@ -105,7 +105,9 @@ fn it_saves_its_state_if_the_notice_came_while_it_was_cut_off_from_the_leader_to
                 job.give_notice(0);
                 job.run_for(lasts);
                 job.end(cut);
-                job.run_for(secs(25));
+                let end = job.now() + secs(25);
+                job.expect_within(secs(25), "the worker has left", |job| job.applied_on(0).is_empty());
+                job.run_for(end.saturating_sub(job.now()));
                 expect_recovery_from(job, step);
             });
         }
