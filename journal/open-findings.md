@@ -74,7 +74,6 @@ Those that can give a wrong model in silence are among the known issues.
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
-[K29, K30, K32](bugs/k29-k30-k32-takeovers.md) and [K33](bugs/k33-needless-reloads.md) have files of their own.
 - A worker is told that steps which it has applied are given up before its host has synced that fence, and so is one whose host's disk has failed. A power cut
   then erases the evidence, should the store lose the fence too and another leader commit those steps.
 - The oracle doesn't know two things that follow from a reserve, and objects to them in scripts: `instep recover` may go on from one whose agreed steps a term in between has dropped,

@@ -70,9 +70,9 @@ The failures of the last five, all in the full sweep:
 | 171126919 | `7505487f` | **A receipt is given for a step whose objects were deleted.** The store and the ledger lost the step's record. A leader on a second ledger found the store full and deleted the objects, and the first leader then went on from that record. | Fixed by `91351afd`, with a script, and so is [its relative for snapshots](bugs/k25-deleted-snapshot-is-adopted.md). |
 | 181157318 | `0c96217f` | **Reported as a wrong answer.** Two coordinators carry out one `instep recover`, and the second's fence lands 18 steps later, in a restored ledger. The job keeps those steps. By reading, the worker's state is right, and the oracle has wrongly dropped them. | [An error of the oracle](bugs/k27-one-command-two-leaders.md), corrected. |
 | 181024938 | `0c96217f` | **Reported as a second history.** The first leader is paused before any host arrives. The job gets a store and goes on, its hosts are replaced, and the ledger is restored to where that leader left it. By reading it is the limit "a new job's first host arrives", which the oracle excuses only if the missed record was in a ledger. That leader also writes 70 empty records in 0.1 s. | See [L6](bugs/l6-ledger-from-before-the-first-host.md). |
-| 161039549, 161216475 | `9f1827e1` | A step is given up although a host holds it. | [Open](bugs/k33-needless-reloads.md), with a script. |
-| 181264987 | `0c96217f` | The same. | [Open](bugs/k33-needless-reloads.md), with a script. |
-| 161115717 | `9f1827e1` | A worker reloads needlessly. | [Open](bugs/k33-needless-reloads.md), with a script. |
+| 161039549, 161216475 | `9f1827e1` | A step is given up although a host holds it. | [Fixed since](bugs/k33-needless-reloads.md), with a script. |
+| 181264987 | `0c96217f` | The same. | [Fixed since](bugs/k33-needless-reloads.md), with a script. |
+| 161115717 | `9f1827e1` | A worker reloads needlessly. | [Fixed since](bugs/k33-needless-reloads.md), with a script. |
 | 151154670 | `24cf2c05` | Below `--min-workers`, learners can't fetch the log for 100 s, and the job is never steady. | [Fixed](bugs/k16-member-that-is-one-step-behind.md). |
 | 171266426 | `7505487f` | The job waits for a snapshot of which half is written. | [No bug of the runtime](bugs/k31-k34-k37-seeds-that-were-not-traced.md). |
 | 181139902, 181134530 | `0c96217f` | After an excused fork the job waits for another store, or for its last hosts, where the oracle expects two histories. | [No bug of the runtime](bugs/k31-k34-k37-seeds-that-were-not-traced.md). |

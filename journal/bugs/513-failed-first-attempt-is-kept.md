@@ -19,7 +19,7 @@ Without such a host, `join` raises `StateMismatch`, and says how to go on and ho
 **Test.** `tests/test_first_try.py`, `tests/test_first_try_on_a_fleet.py` and scenario 513. The tests for Ctrl-C, an exit with 0 and `--attach` fail without the fix.
 `test_a_first_try_that_is_ended_like_a_preempted_one_is_not_trained_from` is expected to fail.
 
-**Cost.** On one machine the initial state is saved again, and epochs are numbered from the next million. On a fleet, after such a report and the loss of all hosts of that time, an unchanged program with a random initial state needs
+**Cost.** On one machine the initial state is saved again, and epoch numbers [skip far ahead](k29-k30-k32-takeovers.md). On a fleet, after such a report and the loss of all hosts of that time, an unchanged program with a random initial state needs
 the flag too. Each later host hashes its own state once. A host that gets Ctrl-C before step 1 waits for the leader to record that, for 5 s at most.
 
 **What is left.** Two histories look the same. In both, the only host saves its state, gets SIGTERM or SIGKILL before step 1, and is followed by a host whose worker has another initial state.

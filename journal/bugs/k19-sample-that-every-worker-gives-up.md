@@ -30,3 +30,6 @@ That review's script was wrong: it made four different workers give the samples 
 A restarted worker has its host's last rank, and a restarted host is admitted a step late, so sound workers consume those samples first. Two such scripts remain in `open_waits.rs`.
 
 **Review.** A third review read the rule for `global_batch`, `--max-workers 1` and loops that lower a loss scale, and found no sound job that it would end.
+
+**Review of the restarts.** An independent review ran four workers of one host as real processes, which exited after each `abort` and were started again. One faulty worker got no sample blamed, in eight lives with steps of 3 s
+and four with steps of 22 s. Its samples never came back to it, so only the unit test reaches the new rule. A sample that fails everywhere was still blamed, whether or not its workers exited.

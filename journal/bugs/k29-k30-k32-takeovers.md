@@ -1,20 +1,24 @@
 # K29, K30, K32: Three broken promises after several faults around a takeover
 
-**Status:** open. No fix was tried. None of the three loses a committed step.
+**Status:** fixed. None of the three lost a committed step.
 
-**K29: a refused step is committed after all.** Without a store, two hosts of five commit a step behind a partition. A leader on a copy of the ledger refuses that step to the other three, and dies before it commits one.
-When the partition ends, their workers replay the step, and nothing stops the job. A fence with no step of its own doesn't count as a second history, since a disk doesn't say whether it was committed.
-The variant with a store, a power cut and a lost fence has no test of its own; [L11](l11-refused-step-and-a-lost-fence.md) is a relative.
+**K29: a refused step was committed after all.** Without a store, two hosts of five commit a step behind a partition. A leader on a copy of the ledger refuses that step to the other three, and dies before it commits one.
+When the partition ended, their workers replayed the step. A fence with no step of its own counted as a second history only with a store.
 
-**K30: an epoch number is used twice.** Two leaders accept a loss from the same record, and the second sees no trace of the first. Both skip to the same epoch.
-A random skip would make that unlikely. But the skip for a damaged record rests on knowing how far an earlier fence can have skipped, so each skip would have to grow well beyond 32 bits.
-That skip is also multiplied by the number of records that can't be read, which may be millions. With skips of 10^9 two long runs would still collide about once in a hundred times, and larger ones could use up all 64 bits.
+Now it counts without one too, and a host syncs the fence before it tells a worker of the refusal (`CommitRecord::may_have_refused_step_of`, `host/refusals.rs`). The job stops with two histories, and `instep recover` ends that.
+A fence that lacks even the initial state doesn't count, since that stopped a sound job whose `instep init` had been repeated. The two hosts still commit the step while the three are away, which is [L8](l3-l7-l8-minority-and-another-ledger.md).
 
-**K32: a needless wait for `instep recover`.** A takeover gives agreed steps up, and a second blackout damages one host's commit record. The pieces of those steps look like a sign that the ledger is behind,
-so the job waits although two hosts of three are sound. A host could delete such pieces, but they are also the evidence that protects committed steps from a restored ledger.
-A fix that is left to try: a host could say in which term a piece was written, and the leader could ignore one that a fence in its own ledger has given up.
+**K30: an epoch number was used twice.** Two leaders accept a loss from the same record, and the second sees no trace of the first. They have the same evidence, so only chance can keep them apart.
+After an accepted loss or a damaged record, a leader now goes on from one of nine million places, 1,000 apart, which its nonce picks (`recovery/fence.rs`). Two such runs of 10,000 epochs each meet about twice in a million times.
+A block has 10^13 numbers. A leader skips one for each unreadable record as before, but at most 100, so that millions of those don't use the numbers up. Beyond that the same chance protects it.
 
-**Test.** These are expected to fail: `a_step_that_was_refused_beyond_a_partition_is_never_replayed_there` and `pieces_of_steps_that_were_given_up_do_not_stop_a_job_that_has_lost_one_record` in
-`crates/sim/tests/scripts/open_waits.rs`, and `two_leaders_that_accept_a_loss_from_one_record_use_different_epochs` in `coordinator/recovery/tests.rs`.
+**K32: a needless wait for `instep recover`.** A takeover gives agreed steps up, and a second blackout damages one host's commit record. The pieces of those steps looked like a sign that the ledger is behind.
+The ledger now remembers the attempts and snapshots that it has begun for uncommitted steps (`Record::opened`), and a host leaves their pieces out of its answer. Nothing is deleted, and any piece that the ledger doesn't name still counts.
+The job waits as before if the leader died in the moment before it recorded a snapshot, or if more than 1,024 were begun.
 
-**Cost.** None.
+**Test.** Each of these fails without its fix. In `crates/sim/tests/scripts/open_waits.rs`: `a_step_that_was_refused_beyond_a_partition_is_never_replayed_there`,
+`pieces_of_steps_that_were_given_up_do_not_stop_a_job_that_has_lost_one_record` and `nor_do_the_slices_of_a_snapshot_of_such_a_step`. In `coordinator/recovery/tests.rs`: `two_leaders_that_accept_a_loss_from_one_record_use_different_epochs`.
+`hosts_remember_that_refusal_through_a_power_cut_and_recover_ends_the_wait` follows K29 to its end.
+
+**Cost.** After a ledger was restored or copied, a job without a store may stop for a fence whose hosts refused nothing. Epoch numbers have 14 digits or more after an accepted loss, a damaged record or a failed first try on one machine.
+The job's state and the inquiry have one more field. Without a store, a snapshot that is two or more steps ahead of the commits costs one ledger entry.

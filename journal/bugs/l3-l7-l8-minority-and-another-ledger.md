@@ -24,3 +24,6 @@ The first harm needs no mistake by anybody, and the bug needs one. So the rules 
 `a_spot_fleet_loses_nothing_when_a_host_dies_with_the_leader` fails with the first rule, and `a_spot_fleet_loses_nothing_when_most_hosts_are_preempted_at_once` with the second.
 
 **Cost.** None.
+
+**Review.** An independent review ran the first rule again, now that hosts save reserves. It still closes all four cases, and still loses every step of that spot fleet. That harm comes from replacing no copy during the wait.
+So one fix is left to try: the first rule, with a waiting leader that has arriving hosts copy the pieces. It would need an operator after any blackout that costs one disk, from which docs/promises.md says that the job goes on by itself.

@@ -15,3 +15,6 @@ But that step waits for the member in the `flush`, which waits for the commit, w
 **Test.** `a_repair_goes_on_if_one_member_flushes_and_the_others_have_hashed_for_another_membership` in `crates/sim/tests/scripts/lost_data.rs` fails without the fix. The seed passes with it.
 
 **Cost.** The job still stands still for 10 s and takes the snapshot twice, and that `flush` returns `False`, as [documented](../../docs/api.md).
+
+**Review.** An independent review ran 68 variations of the script: four to eight hosts, one to three of them lost, one, all but one or all survivors in a `flush`, steps of 1 s with 64 MB or of 25 s with 15 GB,
+and a takeover during the wait or none. The job went on in each.
