@@ -348,14 +348,6 @@ impl Conductor<'_> {
         self.recorder.record(Event::Error { message });
     }
 
-    /// A process has fallen over after the schedule's end, while the job was left running. The report overlooks such exits,
-    /// since on many machines the others may have stopped their shares by then.
-    pub fn record_late_exit(&self, what: String) {
-        if self.layout.place().1 == 1 {
-            self.recorder.record(Event::Error { message: what });
-        }
-    }
-
     /// Returns whether the job was seen to be sound.
     fn keep_vigil(&mut self) -> Result<bool, Ending> {
         let (began, among_others) = (Instant::now(), self.layout.place().1 > 1);
@@ -369,7 +361,6 @@ impl Conductor<'_> {
             }
             match self.news.recv_timeout(GLANCE) {
                 Ok(News::Status(_, status)) => vigil.observe(&status),
-                Ok(News::Exited(what)) => self.record_late_exit(what),
                 Ok(News::Interrupted) => {
                     // The checker faults only a long wait, so it would pass a job that has just hung.
                     if !among_others {
@@ -385,6 +376,7 @@ impl Conductor<'_> {
 
     /// Lets workers leave and close their histories, which tells the checker that none of them had hung.
     pub fn wind_down(&mut self) {
+        self.recorder.record(Event::Stopping);
         self.progress.tell(self.clock.map(Clock::now), "stopping");
         let can_step = 2 * self.agenda.live_controls() > self.workload.fleet.coordinators as usize;
         let deadline = Instant::now() + if can_step { self.patience() } else { SECOND };

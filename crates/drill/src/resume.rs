@@ -149,12 +149,7 @@ impl Conductor<'_> {
     }
 
     fn wait(&self, at_most: Duration) -> Result<(), Interrupted> {
-        match self.news.recv_timeout(at_most) {
-            Ok(News::Interrupted) => return Err(Interrupted),
-            Ok(News::Exited(what)) => self.record_late_exit(what),
-            _ => {}
-        }
-        Ok(())
+        if matches!(self.news.recv_timeout(at_most), Ok(News::Interrupted)) { Err(Interrupted) } else { Ok(()) }
     }
 
     fn tell(&self, text: &str) {

@@ -99,6 +99,8 @@ impl Account {
     pub fn of(events: &[Record], histories: &[History]) -> Self {
         let mut account = Self::default();
         let (mut launched, mut ends, mut gave_up_us) = (BTreeSet::new(), 0, Vec::new());
+        // Once a machine stops its share after the end, processes on the others may end for that reason.
+        let mut is_stopping = false;
         for Record { t_us, event } in events {
             match event {
                 Event::Launch { machine, machines, capped, .. } => {
@@ -113,6 +115,7 @@ impl Account {
                 Event::Start => account.started_us = account.started_us.or(Some(*t_us)),
                 Event::End => (account.ended_us, ends) = (account.ended_us.or(Some(*t_us)), ends + 1),
                 Event::StoodStill => gave_up_us.push(*t_us),
+                Event::Stopping => is_stopping = account.ended_us.is_some(),
                 Event::Destroyed => account.destroyed_us = account.destroyed_us.or(Some(*t_us)),
                 Event::Resume { label } => account.resume = Some((label.clone(), *t_us)),
                 Event::Fault(applied) => account.add_fault(applied, *t_us),
@@ -123,6 +126,9 @@ impl Account {
                 Event::Error { message } => account.errors.push(message.clone()),
                 Event::Exited { name, how } if account.ended_us.is_none() => {
                     account.errors.push(format!("{name} ended although no fault ended it: {how}"));
+                }
+                Event::Exited { name, how } if !is_stopping && account.destroyed_us.is_none() => {
+                    account.errors.push(format!("{name} ended by itself after the schedule's end: {how}"));
                 }
                 Event::Exited { .. } | Event::Started { .. } | Event::Status(_) => {}
                 Event::Usage { .. } | Event::Cpu { .. } | Event::Store(_) => {}

@@ -162,6 +162,16 @@ fn the_wait_after_the_end_counts_only_if_every_machine_waited_in_vain() {
 }
 
 #[test]
+fn an_exit_after_the_end_is_an_error_until_some_machine_stops_its_processes() {
+    let exit = (25.0, r#""exited","name":"b","how":"killed""#);
+    let errors = |other| Account::of(&events(&[exit, other]), &[]).errors.len();
+    assert_eq!(errors((20.1, r#""end""#)), 1);
+    assert_eq!([errors((24.0, r#""stopping""#)), errors((24.0, r#""destroyed""#))], [0, 0]);
+    // A machine that is interrupted during the run is only preempted.
+    assert_eq!([errors((26.0, r#""stopping""#)), errors((10.0, r#""stopping""#))], [1, 1]);
+}
+
+#[test]
 fn epochs_that_skip_ahead_count_once_each() {
     assert_eq!(score(&[], every_half_second(0.0, 10.0, 1).chain(every_half_second(10.5, 20.0, 1_000_001))).epochs, 2);
 }

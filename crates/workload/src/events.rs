@@ -90,6 +90,8 @@ pub enum Event {
     End,
     /// Since the end, the drill has waited in vain for one more commit, or for a healthy worker to become a member.
     StoodStill,
+    /// This machine begins to stop its processes.
+    Stopping,
     /// After the end, the drill has killed all its processes on this machine, whose disks are never used again.
     Destroyed,
     /// The worker with this label is then started on a new host, with a new ledger, to resume from the store alone.
