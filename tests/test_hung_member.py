@@ -24,7 +24,9 @@ def train(hangs, end=None):
         hang_if("apply", update.step)
         state["w"] += update["w"]
 
-    with instep.join(state, apply, batch=1, samples=3 * LAST if end == "samples" else None) as job:
+    # Members that leave early wait for half of their timeout.
+    timeout = 60 if end == "break" else 600
+    with instep.join(state, apply, batch=1, samples=3 * LAST if end == "samples" else None, timeout=timeout) as job:
         for step in job.steps(LAST if end == "until" else None):
             hang_if("compute", step.number - 1)
             if end == "break" and step.number > LAST:
