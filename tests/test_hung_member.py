@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import instep
-from harness import await_flag, first_to, host_name, log
+from harness import await_flag, first_to, host_name, log, wait_until
 
 LAST = 10
 
@@ -111,19 +111,53 @@ def test_spares_save_the_last_snapshot_if_the_only_member_hangs(cluster, end):
     assert [event.w for event in cluster.events("ended")] == [LAST] * 3
 
 
-def hang_in_the_last_apply_on_two_hosts():
+def hang_in_the_last_apply_on_two_hosts(breaks=False):
     def apply(update):
         if update.step == LAST and host_name() != "host-0":
             await_flag("go")
 
     with instep.join({}, apply, batch=1, timeout=40) as job:
-        for step in job.steps(LAST):
+        for step in job.steps(None if breaks else LAST):
+            if step.number > LAST:
+                break
             step.advance()
 
 
-@pytest.mark.xfail(reason="see journal/bugs/member-that-hangs-at-the-end.md")
 def test_the_last_snapshot_is_saved_if_most_members_hang(cluster):
     cluster.coordinator(store=cluster.store(), min_workers=3)
     first, *_ = [cluster.host(hang_in_the_last_apply_on_two_hosts) for _ in range(3)]
     cluster.finish(first)
     assert cluster.status()["snapshot"] == LAST
+
+
+@pytest.mark.xfail(reason="see journal/bugs/member-that-hangs-at-the-end.md")
+def test_also_if_the_others_leave_by_a_break(cluster):
+    cluster.coordinator(store=cluster.store(), min_workers=3)
+    first, *_ = [cluster.host(hang_in_the_last_apply_on_two_hosts, 1, {"breaks": True}) for _ in range(3)]
+    cluster.finish(first)
+    assert cluster.status()["snapshot"] == LAST
+
+
+def evaluate_while_the_other_leaves(stops_too):
+    with instep.join({}, lambda update: None, batch=1) as job:
+        for step in job.steps(2 * LAST):
+            if step.number > LAST and (stops_too or host_name() == "host-1"):
+                break
+            if step.commit() and (step.number, host_name()) == (LAST, "host-0"):
+                await_flag("go")
+    log("ended", outcome=job.outcome)
+
+
+@pytest.mark.parametrize("stops_too", [True, False])
+def test_a_member_that_evaluates_is_not_stopped_because_the_other_has_left_by_a_break(cluster, stops_too):
+    cluster.coordinator(store=cluster.store(), min_workers=2)
+    args = {"stops_too": stops_too}
+    _, leaver = [cluster.host(evaluate_while_the_other_leaves, 1, args) for _ in range(2)]
+    wait_until(lambda: not leaver.running or "waiting 15 s" in leaver.output(), "a long evaluation")
+    assert "have left their loops" not in cluster.leader().output()
+    cluster.flag("go")
+    if not stops_too:
+        cluster.finish(leaver)
+        cluster.host(evaluate_while_the_other_leaves, 1, args)
+    cluster.finish()
+    assert cluster.events("ended", host="host-0")[0].outcome == (None if stops_too else "finished")

@@ -352,6 +352,8 @@ pub struct Roster {
     pub epoch: Epoch,
     pub alive: BTreeSet<Serial>,
     pub resting: Vec<(Serial, Rest)>,
+    /// A member has ended or left its loop, and has spent half of its `timeout` waiting for the others to end theirs.
+    pub is_end_overdue: bool,
     /// Members that are to leave at the next boundary.
     pub going: Vec<Serial>,
     /// Members that are behind, while the host keeps failing to fetch what they lack.

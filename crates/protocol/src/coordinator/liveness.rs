@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Context;
+use super::finish;
 use super::first_step::{Activity, FirstStep, OVERDUE, Stall};
 use super::fleet::Peer;
 use super::laggards::{LEAST_LAG, Laggards, Runner};
@@ -508,13 +509,12 @@ impl Liveness {
         }
     }
 
-    /// Members that don't end their loops after a stop, or when most others or a spare have ended theirs. No step is running
+    /// Members that don't end their loops after a stop, or when others or a spare have ended theirs. No step is running
     /// that would find them late, and the last snapshot and the end of the job wait for every member.
     fn add_stuck_after_stop(&mut self, cx: &Context, census: Census, proposal: &mut Proposal) {
         let record = &cx.record;
         // After a finish, the others may have begun another loop.
-        let have_most_ended = 2 * census.resting >= record.membership.len() && !record.finished;
-        let do_members_wait = (record.stopped || have_most_ended) && census.resting > 0;
+        let do_members_wait = census.resting > 0 && (record.stopped || (!record.finished && is_ending(cx, census)));
         let do_spares_wait = census.has_ended_spare && !record.finished;
         // A loop ends only once its steps are committed.
         let do_others_wait = (do_members_wait || do_spares_wait) && cx.committed.step >= record.agreed;
@@ -563,6 +563,25 @@ fn activities<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (Work
         Some(_) => (worker, Activity::Waiting),
         None => (worker, Activity::Unknown),
     })
+}
+
+/// Whether the members that rest should end the job without the others, who may hang or may only be evaluating.
+///
+/// | those who rest | when |
+/// | --- | --- |
+/// | at least half | at once |
+/// | the same, but they would desert the job, which can end the others' loops early | after half of a `timeout` |
+/// | fewer, and one has reached the end of its loop | after half of a `timeout` |
+/// | fewer, who have all left early | never, since the job seems to go on |
+fn is_ending(cx: &Context, census: Census) -> bool {
+    let membership = &cx.record.membership;
+    let rests = || membership.crews.iter().flat_map(|crew| resting(cx, crew)).map(|(_, rest)| rest);
+    let is_overdue = cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_end_overdue);
+    if 2 * census.resting >= membership.len() {
+        is_overdue || !finish::is_deserted_by(cx, rests())
+    } else {
+        is_overdue && rests().any(|rest| rest == Rest::Ended)
+    }
 }
 
 /// Whether a member that has been told to leave waits for others in the open attempt.

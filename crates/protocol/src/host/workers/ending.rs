@@ -35,6 +35,11 @@ impl Worker {
         has_ended && is_job_idle && is_safe && self.catch_up_to.is_none()
     }
 
+    /// Whether it has ended or left its loop, and has waited for half of its `timeout` to be released.
+    pub(super) fn is_end_overdue(&self, cx: &Context) -> bool {
+        self.is_done() && !self.released && cx.since(self.rested_at) >= self.introduction.timeout / 2
+    }
+
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
     pub fn stops_before(&self, step: Step) -> bool {
         self.is_done() && self.reached < step

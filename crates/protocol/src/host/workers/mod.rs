@@ -81,6 +81,8 @@ pub struct Worker {
     knows_members_of: Option<Epoch>,
     tenure: Option<Tenure>,
     rest: Option<Rest>,
+    /// When it last began to rest.
+    rested_at: Time,
     /// Its loop has reached its end with the result of this attempt, and it has begun no other loop.
     finished_by: Option<AttemptId>,
     /// It has left its loop early as a member, with the result of this attempt.
@@ -385,6 +387,7 @@ impl Host {
                 }
                 worker.aborts = Aborts::default();
                 worker.checks.handle_rest();
+                worker.rested_at = cx.now;
                 (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
             }
         }
