@@ -440,7 +440,7 @@ pub struct Inquiry {
     /// The newest commit record and the open attempt in its ledger. A host sends its own only if they add something.
     pub newest: RecordId,
     pub attempt: AttemptId,
-    /// The origins of pieces of later steps that its ledger has begun and given up. Such pieces tell it nothing.
+    /// The origins of pieces of later steps that its ledger has begun and given up. Such pieces are reported apart.
     pub given_up: Vec<u64>,
 }
 
@@ -473,6 +473,8 @@ pub struct Inventory {
     /// The step of the newest piece on a disk that has lost its commit record, and the job that the piece names.
     pub last_piece_without_record: Option<Step>,
     pub job_of_last_piece: Option<JobId>,
+    /// The same step if the pieces of [`Inquiry::given_up`] count too.
+    pub last_piece_with_given_up: Option<Step>,
     /// This process has followed a leader, so it knows more than its disk does.
     pub has_followed: bool,
     /// What that leader had agreed, if it is more than the inquirer's ledger has.

@@ -209,6 +209,7 @@ impl Witness {
             synced_snapshot: self.synced_snapshot(),
             last_piece_without_record: self.has_lost_record().then(|| self.last_unknown_piece(inquiry)),
             job_of_last_piece: self.label,
+            last_piece_with_given_up: self.pieces.last().filter(|_| self.has_lost_record()).map(|(step, _)| *step),
             ..Inventory::default()
         }
     }

@@ -124,6 +124,46 @@ fn lose_a_record_after_steps_were_given_up(setup: Setup, steps: u64) {
     });
 }
 
+/// No host ever sees the fence that gives the steps up, and a leader on an earlier copy of the ledger commits them.
+#[test]
+fn pieces_of_steps_that_only_the_ledger_has_given_up_still_outweigh_old_disks() {
+    Setup { finish: Finish::Advance, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let records = job.hold(|request| matches!(request, Request::WriteRecord { .. }));
+        job.run_until("several steps are agreed", |job| job.ledger().agreed.0 > job.ledger().commit.step.0 + 3);
+        let agreed = job.ledger().agreed;
+        let cut = job.isolate_host(0);
+        job.kill_coordinator(0);
+        (1..3).for_each(|host| job.power_off_host(host));
+        job.release(records);
+        job.start_all();
+        let fence = job.intercept("a fence that gives them up", move |request| {
+            matches!(request, Request::Append { item: Item::Checkpoint(state), .. } if state.agreed < agreed)
+        });
+        let (before, old_disks) = (job.back_up_ledger(), [1, 2].map(|host| job.back_up_disk(host)));
+        job.release(fence);
+        job.run_until("the ledger has that fence", |job| job.ledger().agreed < agreed);
+        job.kill_coordinator(0);
+
+        job.end(cut);
+        let rival = job.start_rival(before);
+        job.run_until_committed(agreed.0);
+        job.black_out();
+        job.kill_coordinator(rival);
+        job.restore_disk(1, &old_disks[0]);
+        job.restore_disk(2, &old_disks[1]);
+        job.damage_disk(0, |disk| {
+            (disk.record, disk.promised) = (None, None);
+            disk.pieces.retain(|key, _| key.step <= agreed);
+        });
+        let fenced = job.ledger().commit.id;
+        (0..3).for_each(|host| job.start_host(host));
+        job.start_coordinator(0);
+        job.expect_throughout(secs(30), "no term begins without the steps", |job| job.ledger().commit.id == fenced);
+        job.run_until_waiting_for("has lost its commit record");
+    });
+}
+
 #[test]
 fn a_new_leader_has_the_timeline_of_the_last_steps() {
     Setup { coordinators: 2, min_workers: 3, ..Setup::default() }.play(|job| {

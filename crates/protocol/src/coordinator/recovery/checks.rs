@@ -107,7 +107,9 @@ impl Recovery {
     fn check_pieces_are_known(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
         let known = self.states.values().map(|state| state.agreed).fold(cx.record.agreed.max(commit.step), Ord::max);
         let Some(step) = self.newest_later_piece(commit.job).filter(|step| *step > known.next()) else { return Ok(()) };
-        let holder = self.answers.iter().find(|(_, answer)| answer.last_piece_without_record == Some(step));
+        let holder = self.answers.iter().find(|(_, answer)| {
+            [answer.last_piece_without_record, answer.last_piece_with_given_up].contains(&Some(step))
+        });
         wait(format!(
             "more of the last hosts, with their disks: {} has lost its commit record, and has pieces of steps after \
              {known}. {IF_GONE}",

@@ -222,6 +222,25 @@ impl Recovery {
             peer.beat.synced_snapshot = inventory.synced_snapshot;
         }
         self.answers.insert(host, inventory);
+        self.note_given_up_pieces(cx);
+    }
+
+    /// The ledger's fence may never have been committed, if a witness lacks it. A leader on another ledger may then have
+    /// committed the steps that it gives up, so their pieces count like any others.
+    fn note_given_up_pieces(&mut self, cx: &Context) {
+        let commit = &cx.record.commit;
+        let is_fence = commit.lineage.current().sequence == commit.id.sequence;
+        let lacks_it = |(host, answer): (&HostId, &Inventory)| {
+            commit.quorums.witnesses.contains(&host.disk) && answer.newest.is_some_and(|it| it.term < commit.id.term)
+        };
+        if !is_fence || !self.answers.iter().any(lacks_it) {
+            return;
+        }
+        let newest = |answer: &Inventory| Some((answer.job_of_last_piece, answer.last_piece_with_given_up?));
+        let pieces: Vec<_> = self.answers.values().filter_map(newest).collect();
+        for (job, step) in pieces {
+            self.note_later_piece(cx, job, step);
+        }
     }
 
     /// Results are written at most one step ahead of the agreed one. The host has left out the later pieces of steps
