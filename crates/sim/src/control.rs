@@ -191,7 +191,8 @@ impl Control {
             Packet::Inventory(message, mut knowledge) if current && !reset => {
                 if !knowledge.pieces_without_record.is_empty() {
                     let known = world.ledgers[world.knowledge[self.pid].ledger.0].known_origins();
-                    knowledge.pieces_without_record.retain(|key| !known.contains(&key.origin));
+                    let named = knowledge.pieces_without_record.extract_if(.., |key| known.contains(&key.origin));
+                    knowledge.pieces_named_by_ledger = named.collect();
                 }
                 let LeaderKnowledge { heard, newest_attempt, .. } = &mut world.knowledge[self.pid];
                 *newest_attempt = knowledge.attempt.max(*newest_attempt);

@@ -340,6 +340,7 @@ impl Agent {
             has_left: false,
             has_workers: false,
             pieces_without_record: if has_lost_record { disk.pieces.keys().copied().collect() } else { Vec::new() },
+            pieces_named_by_ledger: Vec::new(),
             attempt: self.host.record().attempt.index,
             has_followed: followed.is_some(),
             job: followed.as_ref().or(on_disk.as_ref()).map(|record| record.job),

@@ -33,13 +33,22 @@ pub struct HostKnowledge {
     pub has_workers: bool,
     /// The pieces on its disk if it had no record, but for those whose origin the leader's own ledger names.
     pub pieces_without_record: Vec<PieceKey>,
+    /// Those others. They count only if the ledger's fence may never have been committed.
+    pub pieces_named_by_ledger: Vec<PieceKey>,
     /// Its link has closed since, or the leader has turned it away.
     pub has_left: bool,
 }
 
 impl HostKnowledge {
-    fn has_piece_after(&self, step: Step) -> bool {
-        self.pieces_without_record.iter().any(|key| key.step > step)
+    fn has_piece_after(&self, step: Step, is_fence_in_doubt: bool) -> bool {
+        let named = self.pieces_named_by_ledger.iter().filter(|_| is_fence_in_doubt);
+        self.pieces_without_record.iter().chain(named).any(|key| key.step > step)
+    }
+
+    /// Whether it has a record of that fence's job, and only from earlier terms.
+    fn has_missed(&self, fence: &CommitRecord) -> bool {
+        let terms = self.records.iter().filter(|record| record.job == fence.job).map(|record| record.id.term);
+        terms.max().is_some_and(|term| term < fence.id.term)
     }
 }
 
@@ -176,7 +185,12 @@ impl World {
             let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
             // A disk that every set of witnesses names must have had a record. If it has none, it counts as away.
             let is_named = |disk: &DiskId| newest.quorums.all().all(|set| set.contains(disk));
-            let has_later_pieces = |host: &HostKnowledge| host.has_piece_after(leader.agreed_at_claim.next());
+            let is_fence_in_doubt = in_ledger.filter(|own| is_fence(own)).is_some_and(|own| {
+                let heard = own.quorums.witnesses.iter().filter_map(|disk| leader.heard_at_fence.get(disk));
+                heard.filter(|host| !host.has_left).any(|host| host.has_missed(own))
+            });
+            let has_later_pieces =
+                |host: &HostKnowledge| host.has_piece_after(leader.agreed_at_claim.next(), is_fence_in_doubt);
             let is_ledger_behind = !is_newest(in_ledger) || leader.heard_at_fence.values().any(has_later_pieces);
             let hosts =
                 || leader.heard_at_fence.iter().filter(|(disk, host)| !host.records.is_empty() || !is_named(disk));
@@ -186,7 +200,8 @@ impl World {
                 is_ledger_behind,
             };
             let known = leader.agreed_at_claim.max(newest.step);
-            let has_unknown_pieces = leader.heard_at_fence.values().any(|host| host.has_piece_after(known.next()));
+            let has_unknown_pieces =
+                leader.heard_at_fence.values().any(|host| host.has_piece_after(known.next(), is_fence_in_doubt));
             // The store may lose a record between the leader's listing and its fence, which can't tell it anything.
             let was_stored = stored.is_some()
                 && leader.listed_at_fence == Some(newest.id.sequence)

@@ -202,9 +202,11 @@ mod tests {
     #[test]
     fn epochs_skip_past_whatever_a_damaged_fence_may_have_skipped_to() {
         let after_loss = skip_epochs(Epoch(200), true, 0);
-        assert_eq!([skip_epochs(Epoch(200), false, 0), after_loss], [Epoch(200), Epoch(EPOCHS_IN_A_BLOCK)]);
+        assert_eq!([skip_epochs(Epoch(200), false, 0), after_loss], [Epoch(200), Epoch(10_000_000_000_000)]);
+        // Such a fence may have skipped further, for unseen terms and at random.
+        let furthest = Epoch(after_loss.0 + EPOCHS_IN_A_BLOCK / 2 + EPOCHS_FOR_A_TERM);
         for has_lost_records in [false, true] {
-            assert!(skip_epochs(Epoch(200), has_lost_records, 1) > epoch_limit(after_loss));
+            assert!(skip_epochs(Epoch(200), has_lost_records, 1) > epoch_limit(furthest));
         }
     }
 
