@@ -1,6 +1,6 @@
 # K29, K30, K32: Three broken promises after several faults around a takeover
 
-**Status:** fixed. None of the three lost a committed step.
+**Status:** fixed. None of the three lost a committed step, but the first fix of K32 could (see Review).
 
 **K29: a refused step was committed after all.** Without a store, two hosts of five commit a step behind a partition. A leader on a copy of the ledger refuses that step to the other three, and dies before it commits one.
 When the partition ended, their workers replayed the step. A fence with no step of its own counted as a second history only with a store.
@@ -21,4 +21,12 @@ The job waits as before if the leader died in the moment before it recorded a sn
 `hosts_remember_that_refusal_through_a_power_cut_and_recover_ends_the_wait` follows K29 to its end.
 
 **Cost.** After a ledger was restored or copied, a job without a store may stop for a fence whose hosts refused nothing. Epoch numbers have 14 digits or more after an accepted loss, a damaged record or a failed first try on one machine.
-The job's state and the inquiry have one more field. Without a store, a snapshot that is two or more steps ahead of the commits costs one ledger entry.
+The job's state, the inquiry and its answer have one more field. Without a store, a snapshot that is two or more steps ahead of the commits costs one ledger entry.
+
+**Review.** An independent review found that the fix of K32 could lose committed steps. A leader puts a fence that gives steps up in its ledger and dies, and a leader on a copy of that ledger commits them.
+If one host then lost its record and the others came back with old disks, the first ledger overlooked the pieces, and a step was committed twice. Such pieces now count again while the ledger's newest record is a fence that a witness lacks
+(`Recovery::note_given_up_pieces`), so K32's wait remains if the second blackout comes before the witnesses have synced the fence. `pieces_of_steps_that_only_the_ledger_has_given_up_still_outweigh_old_disks` fails without that.
+
+For K29 the review found no needless stop in scripts with two lost ledgers and cut-off hosts, or with a full, stalled or hung disk during a takeover. For K30 a script accepted 20 losses in a row, and by reading,
+every place that keeps or parses an epoch has 64 bits. The page's tile now wraps a long number. Epochs pass 2^53 after 900 losses or failed first tries, or after 9 starts with 100 unreadable records each.
+The pages and the metric then show them rounded, and nothing depends on those. The numbers run out after 1.8 million losses.

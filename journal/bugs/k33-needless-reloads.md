@@ -16,3 +16,6 @@ The sixth seed, 129146849, was [an error of the oracle](k31-k34-k37-seeds-that-w
 **Test.** Both scripts in `crates/sim/tests/scripts/needless_reloads.rs` fail without their fix.
 
 **Cost.** A removed worker gets its first step one local round trip later.
+
+**Review.** An independent review read both fixes, and found no fault. A removed worker can't be left without steps, since every verdict that holds them back also makes it report its position when it next asks for one.
+The rival's lineage is taken only if it has every step of the record and of the ledger. The review wrote no script for them, and both were in [its sweeps](../sweeps.md#on-8ef3f401).
