@@ -105,3 +105,31 @@ def test_a_wrapped_interrupt_is_one_and_a_function_that_takes_a_frame_is_no_hand
     crash_after_six_steps(cluster)
     assert cluster.host(replay_and_fail, 2, {"is_interrupted": is_interrupted}).wait() == 1
     assert verdict in cluster.operate("recover")
+
+
+def replay_after_ctrl_c(is_interrupted):
+    """The program joins while it handles an earlier Ctrl-C. Its handler of SIGTERM looks the signal up."""
+
+    def handle(number, frame):
+        number = signal.Signals(number)
+        raise Preempted(number.name)
+
+    def apply(update):
+        if update.step == 4:
+            signal.raise_signal(signal.SIGTERM) if is_interrupted else fail_at(inspect.currentframe())
+        state["count"] += 1
+
+    state = {"count": 0}
+    signal.signal(signal.SIGTERM, handle)
+    try:
+        raise LookupError if is_interrupted else KeyboardInterrupt
+    except (KeyboardInterrupt, LookupError):
+        with instep.join(state, apply, batch=1) as job:
+            list(job.steps(10))
+
+
+@pytest.mark.parametrize(("is_interrupted", "verdict"), [(True, "would go on after step 6"), (False, "would be lost")])
+def test_a_handler_may_look_its_signal_up_and_an_earlier_interrupt_is_none(cluster, is_interrupted, verdict):
+    crash_after_six_steps(cluster)
+    assert cluster.host(replay_after_ctrl_c, 2, {"is_interrupted": is_interrupted}).wait() == 1
+    assert verdict in cluster.operate("recover")

@@ -29,3 +29,4 @@ That costs such a worker one more hash of the whole state there, and one in its 
 
 **Review.** An independent review saw that test fail on the earlier code. It changed or borrowed the state after a `break`, after a replay up to a loop's end, and among nine workers. No sound program was refused. But if the next loop had no step left either,
 the check at its end took the change for a drift, and undid it. That check now compares with the hash from the earlier loop's end, and raises `UsageError` (`test_a_change_between_two_loops_that_have_no_step_left_is_an_error_too`, which fails without that).
+A later review read that check for a sound program that it would refuse (a borrowed state, a replay between the loops, a drift before the first loop's end), and found none. It ran no new case.

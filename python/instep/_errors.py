@@ -102,11 +102,15 @@ def wrong_program(message: str) -> UsageError:
     return WrongProgram(message)
 
 
-def is_from_signal(error: BaseException) -> bool:
-    """Whether Ctrl-C or a signal handler has raised it, or an earlier error that has led to it."""
+def is_from_signal(error: BaseException, handled: BaseException | None = None) -> bool:
+    """Whether Ctrl-C or a signal handler has raised it, or an earlier error that has led to it.
+
+    `handled` is the error that the program was handling already, which is the context of all later ones.
+    """
     chain = [error]
     for each in chain:
-        chain += [it for it in (each.__cause__, each.__context__) if it is not None and id(it) not in map(id, chain)]
+        earlier = (it for it in (each.__cause__, each.__context__) if it is not None and it is not handled)
+        chain += [it for it in earlier if id(it) not in map(id, chain)]
     return any(isinstance(each, KeyboardInterrupt) or _is_from_handler(each) for each in chain)
 
 
@@ -117,7 +121,7 @@ def _is_from_handler(error: BaseException) -> bool:
         arguments = [values.get(name) for name in names]
         if rest is not None and isinstance(values.get(rest), tuple):
             arguments += values[rest]
-        has_number = any(type(each) is int and each in signal.valid_signals() for each in arguments)
+        has_number = any(type(each) in (int, signal.Signals) and each in signal.valid_signals() for each in arguments)
         if has_number and any(map(inspect.isframe, arguments)):
             return True
     return False

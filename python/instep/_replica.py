@@ -1,6 +1,7 @@
 """The user's state and `apply`, in the form that the native module calls."""
 
 import json
+import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
@@ -36,7 +37,6 @@ class Replica:
     """One worker's copy of the state."""
 
     new_update = Update
-    is_interrupt = staticmethod(is_from_signal)
     _origins: Origins
     """It is known once the state has been read, which `join` does first."""
 
@@ -63,6 +63,9 @@ class Replica:
 
     def current(self) -> Any:
         return self._state if isinstance(self._state, dict) else self._state.state_dict()
+
+    def is_interrupt(self, error: BaseException) -> bool:
+        return is_from_signal(error, sys.exc_info()[1])
 
     def portable(self, value: Any, name: str) -> tuple[str, Array, Array | Layout | None]:
         return _state.portable(value, name, self._classes)
