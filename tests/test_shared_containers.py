@@ -389,7 +389,6 @@ def first_value_from_a_cache():
     return state, lambda step: state.update(sum=(zeros() if step == 5 else state["sum"]) + step)
 
 
-@pytest.mark.xfail(reason="a load refills the array that it finds, since the program may go on with it")
 def test_a_load_does_not_write_into_a_constant_without_a_name(cluster):
     check_against_a_plain_loop(cluster, first_value_from_a_cache)
 

@@ -1,24 +1,30 @@
 # A load parted a constant of the program from the state, or wrote into it
 
-**Status:** partly fixed. It is fixed for a dict state and a constant that `apply`'s code names at `join`. No fix is possible for other constants.
+**Status:** partly fixed. It is fixed for an entry's first value, and for a constant that `apply`'s code names at `join` and adds to a dict state.
 
 **How it showed.** `apply` appended one array of zeros, a constant of the program, to a list in each step. After a snapshot and a kill, no worker got the saved hashes, and each was given up with `StateMismatch`.
 An independent review found the reverse too. The state began as `{"w": start}`, and `apply` replaced that entry and went on reading `start`. A load wrote the weights into `start`, and the job finished with a wrong model.
 
 **Cause.** Which arrays share memory is hashed. On a worker that had loaded, the earlier entries were in new memory, and only the later ones were the constant. And a load refilled whatever it found in a place.
 
-**Fix.** At `join`, `_constants.py` follows the variables and attributes that `apply`'s code names, through the program's own functions and small containers. The state records which places hold such an object, by its name,
-once `apply` has stored it, or has replaced it while the variable still has it. A load puts the worker's own object into those places, and writes no other entry into it.
+**Fix.** At `join`, `_constants.py` follows the variables and attributes that `apply`'s code names. If `apply` adds such an object, the state records its places by its name, and a load puts the worker's own object there.
+The state also records which entries have lost their first value, and a load gives those new memory. It still refills one that the program seems to move along with the entry: `apply`'s code assigns to its variable, or an object of a library holds it.
+That choice is not hashed. If a named variable moves along although the code didn't show it, the first such step after a load raises `UsageError`.
 
-**Test.** The cases `constant_array_in_many_places`, `constants_by_way_of_the_state`, `constants_as_first_values` and `stored_and_changed_by_its_own_name` in `tests/test_shared_containers.py` fail without the fix.
+**Test.** In `tests/test_shared_containers.py`: `constant_array_in_many_places`, `constants_*`, `stored_and_changed_by_its_own_name` and `test_a_load_does_not_write_into_a_constant_without_a_name`. Also `tests/test_ties_and_logging.py`.
 
-**Cost.** Those names are hashed, so renaming such a variable makes the log since the last snapshot unusable. The objects that `apply` named at `join` are not freed before the job is closed, unless they were in the state.
-A program that trains an array by its own name, and replaces its entry by a copy in each step, no longer has that array refilled. docs/api.md never allowed that.
+**Cost.** Renaming a constant that `apply` adds makes the log since the last snapshot unusable. The objects that `apply` named at `join` are not freed before the job is closed, unless they were in the state.
+A load holds the old and the new memory of replaced entries, up to 15.8 GB more if `apply` replaces everything. A program that moves a replaced entry along where neither its code nor its variables show it no longer has it refilled, and gets no error. docs/api.md never allowed that.
 
-**Left.** A constant that is made after `join`, is reached only through a library such as a cache, is in a container of over 1,000 items, or is stored in an object with `state_dict`. Two tests are expected to fail:
-`test_a_log_can_be_replayed_with_a_constant_array_that_was_made_after_join` and `test_a_load_does_not_write_into_a_constant_without_a_name`.
+**Review.** An independent review found that the first fix failed ordinary programs. It hashed the name of every variable that still had a replaced first value, so a job failed if one worker kept the first weights to log the distance from them.
+That part is undone, and the list of replaced entries takes its place. It needs no name, and so also protects a first value from a cache, and one in an object. The price is what the list below says of first values, which the first fix had mended if they had names.
 
-**Attempts.** After each `apply`, the state was given a copy of every array to which the program also referred. That mended the first test. But a sound program that looks a late entry up once, and then updates it by its own name, ended with wrong values.
+**Left,** each with an expected failure:
+- A load on a running worker writes into a constant without a name that `apply` has added and the job has since replaced. A first value is still written if it only seems to move along, as in a dict of which `apply` assigns another item.
+- The log can't be replayed if `apply` stores a first value, or an array without a name, in several places at different steps.
+- Hashes differ if only some workers have a second name for a constant that `apply` adds.
 
-**Why no fix is possible.** The argument for [containers](shared-dicts-and-lists.md) holds for arrays: a tie, a constant and a copy would all have to be saved alike. As for writing, a new worker sees an array in the state to which something
-else refers, and a snapshot in which that entry has been replaced. If the reference is a constant, the array must be left alone. If `apply` moves it along with the entry, the array must be refilled. Without a name there is nothing by which the snapshot could say which.
+**Attempts.** Giving new memory to every array that was not in the state at `join` mended the first. But `added_entry_that_is_looked_up_once`, which is sound, then ended with wrong values.
+Recording which added entries have been replaced by another value might tell the two apart, and has not been tried.
+For the second, the state was given a copy of every array to which the program also referred, after each `apply`. That broke the same kind of program.
+For the third, no names were recorded. `stored_and_changed_by_its_own_name` then ended with wrong values, and `constant_array_in_many_places` could not be replayed.

@@ -1,6 +1,6 @@
 # A dict or a list in two places of the state was not restored as one, or not as two
 
-**Status:** partly fixed. A tie to a container that an earlier step has made or moved is lost if a load comes before `apply` next changes it. No fix is possible for that.
+**Status:** partly fixed. A tie to a container that an earlier step has made or moved, or to a new one that equals another in the state, is lost if a load comes before `apply` next changes it. No fix is possible for that.
 
 **How it showed.** The state began as `{"weights": p, "average": p}`, `apply` replaced the average, and no worker could load it again. In the reverse case, `apply` set `state["active"] = state["stages"][1]`
 and counted through it. After a resume those were two dicts, and the job finished with wrong counts. So did ties in an object with `state_dict`, in `extra_state`, and in a hand-written optimizer.
@@ -13,11 +13,16 @@ and `extra_state`, and the plain dicts and lists in a hand-written optimizer's a
 
 **Test.** `tests/test_shared_containers.py`. The cases `untied*`, `tied_*` and `made_for_two_places`, the test with PyTorch, and the one with two joins fail without the fix.
 
-**Cost.** The saved tree has a key `ties`. Each `apply` walks the containers twice, which took 2.7 ms for 400 dicts with 1,200 arrays. An object's `state_dict` is called twice more in each step.
-A container that `apply` replaces is freed only when it returns. If `apply` makes a container for two places, and only some workers keep a reference of their own to it, their hashes differ.
+**Cost.** The saved tree has a key `ties`. Each `apply` walks the containers twice, which took 2 to 6 ms for 400 dicts with 1,200 arrays. An object's `state_dict` is called twice more in each step.
+A container that `apply` replaces is freed only when it returns.
 
 **Review.** An independent review found that a worker which had joined twice recorded other ties than a new one, so that its steps could not be replayed. The record no longer depends on a worker's own `join`.
 It then compared workers that had loaded, forwards and backwards, with one that had not, in 1,600 random programs. The differences that are left come from the case below, or from constants without a name. Read-only arrays and padding held.
+
+A second review found that the fix failed ordinary programs. It told a new container from a constant by its reference count, so a job failed if one worker kept a record for its log that `apply` had put in two places
+(`tests/test_ties_and_logging.py`). A new container now counts unless the state had an equal one, which may be a load's copy of the same constant. That gives up the tie of such a container until it is changed.
+Of 600 random programs, 566 had other hashes on a worker that logs; now none of 1,000 has, also after a load forwards or backwards. Reference counts still enter an object's record at `join`, which is copied from one worker like the values.
+Eleven kinds of callable held (on Python 3.11 only), as did AdamW, SGD, a hand-written optimizer, three schedulers and tied embeddings through a resume, a kill and a rejoin. The adapter copies no tensor for the record, unless a `state_dict` of the program's own does.
 
 **Attempts** for the rest, which `test_a_container_of_an_earlier_step_that_has_just_been_tied_is_still_tied` shows. Recording every tie mended that test. So did recording each tie to a container to which nothing but the state refers.
 With either, the sound program `constant_that_is_made_late` got other hashes after a load than without one.

@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from ._tensors import Layout, is_torch, locked_owner
+from ._tensors import Layout, is_torch
 
 Path = tuple[str, ...]
 """The keys and indices that lead to an entry."""
@@ -22,9 +22,9 @@ Path = tuple[str, ...]
 class Origins:
     def __init__(self, state: Any, *, follows_apply: bool) -> None:
         self._at_join = {path: Layout.of(array) for path, array in _arrays(state, ())}
-        is_any_locked = any(locked_owner(array) is not None for _, array in _arrays(state, ()))
-        is_followed = follows_apply and isinstance(state, dict) and (len(self._at_join) > 1 or is_any_locked)
-        self._set_kept(set(self._at_join) if is_followed else set())
+        self._set_kept(set(self._at_join) if follows_apply and isinstance(state, dict) else set())
+        self.just_replaced: set[Path] = set()
+        """The entries that were kept until the last step, and that it has given another object."""
 
     def _set_kept(self, paths: set[Path]) -> None:
         self._kept = paths
@@ -50,15 +50,19 @@ class Origins:
     @contextlib.contextmanager
     def watching(self, current: Callable[[], Any]) -> Iterator[None]:
         """Notes what `apply` replaces. Nothing that the loop does counts, since it may differ among workers."""
+        self.just_replaced = set()
         if not self._kept:
             yield
             return
         # They are held meanwhile, so that no new array can get one of their addresses.
         before = _find_all(current(), self._kept)
+        # A detached tensor keeps its memory even if its `data` is replaced.
+        memory = {path: array.detach() if is_torch(array) else array for path, array in before.items()}
         yield
         after = _find_all(current(), self._kept)
-        kept = {path for path in before.keys() & after.keys() if _is_same_memory(before[path], after[path])}
+        kept = {path for path in before.keys() & after.keys() if _is_same_memory(memory[path], after[path])}
         if kept != self._kept:
+            self.just_replaced = {path for path in before.keys() - kept if after.get(path) is not before[path]}
             self._set_kept(kept)
 
 
@@ -87,7 +91,7 @@ def _arrays(value: Any, path: Path) -> Iterator[tuple[Path, Any]]:
 
 
 def _find_all(state: Any, paths: set[Path]) -> dict[Path, Any]:
-    """The arrays at those paths. A tensor is detached, so that it keeps its memory even if its `data` is replaced."""
+    """The arrays at those paths."""
     containers: dict[Path, dict[str, Any]] = {}
     found = {}
     for path in paths:
@@ -97,5 +101,5 @@ def _find_all(state: Any, paths: set[Path]) -> dict[Path, Any]:
                 containers[path[:depth]] = dict(_children(value))
             value = containers[path[:depth]].get(key)
         if _is_array(value):
-            found[path] = value.detach() if is_torch(value) else value
+            found[path] = value
     return found

@@ -7,7 +7,6 @@ from typing import Any, Protocol
 
 from . import _native, _state
 from ._classes import Classes
-from ._constants import find_constants
 from ._context import ApplyContext
 from ._errors import StateMismatch, UnsupportedType, changed_state, is_from_signal
 from ._origins import Origins
@@ -82,10 +81,10 @@ class Replica:
     def _follow_ties(self) -> Ties:
         state = self._state
         if isinstance(state, dict):
-            return Ties(lambda: state, [], find_constants(self._apply, state))
+            return Ties(lambda: state, [], self._apply)
         # An adapter names the parts of its state in which the program can make ties, and the objects that hold them.
         current, owners = getattr(state, "_instep_ties", (state.state_dict, [state]))
-        return Ties(current, owners, {})
+        return Ties(current, owners, self._apply)
 
     def ties_json(self) -> str:
         """The state's `"ties"`, or nothing."""
@@ -106,7 +105,7 @@ class Replica:
     def apply(self, update: Update) -> None:
         self._as_joined = None
         self.applied = update.step - 1
-        with self._context.entered(), self._origins.watching(self.current), self._ties.watching():
+        with self._context.entered(), self._ties.watching(self._origins), self._origins.watching(self.current):
             self._apply(update)
         self.applied = update.step
 

@@ -76,7 +76,10 @@ class Entry:
         """A new value of this entry's kind."""
         if self.kind == "torch":
             tensor = to_torch(array, self.device)
-            return tensor if self.array_class is np.ndarray else tensor.as_subclass(self.array_class)
+            tensor = tensor if self.array_class is np.ndarray else tensor.as_subclass(self.array_class)
+            if type(self.old) is type(tensor) and self.old.dtype == tensor.dtype and self.old.is_leaf:
+                tensor.requires_grad_(self.old.requires_grad)
+            return tensor
         return array if self.array_class is np.ndarray else array.view(self.array_class)
 
 

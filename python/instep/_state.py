@@ -107,6 +107,7 @@ def restore(
         name, array = next(remaining)
         entry = Entry(name, node["array"], _with_own_type(array, node.get("dtype")), old_value)
         entry.priority = _CONSTANT_PRIORITY if path in targets.constant_at else origins.priority(path, old_value)
+        entry.may_keep_memory = not targets.is_left_alone(path, old_value)
         if "class" in node:
             entry.array_class = classes.find(node["class"])
         entries.append(entry)

@@ -11,26 +11,31 @@ So it lists those of the containers that no load can part from a constant:
 | `constants` | The places of each constant of the program (`_constants.py`), by its name. |
 | `kept` | Places whose container `apply` has never replaced. A load keeps that very object, or it is no constant. |
 | `of_kept` | The places of each such container that has several. |
-| `changed` | The places of each container that is no constant: `apply` has made it for them, or changed it there. |
+| `made` | For each new container that one step has put in several places, those that still have it. |
+| `changed` | The places of each container that `apply` has changed while it was shared, so that it is no constant. |
+| `replaced` | Places whose first array or container `apply` has replaced. A load writes nothing into that object. |
+
+What else refers to an entry must not change the record, since one worker may keep entries for its log.
 """
 
 import collections
 import contextlib
 import json
 import sys
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from ._classes import copied
-from ._constants import Variable
+from ._constants import Variable, Variables
+from ._errors import changed_state
 from ._origins import Origins, Path, _is_array
-from ._tensors import Layout
+from ._tensors import is_torch
 
 _NESTED = (dict, list, tuple)
-_Keys = tuple[Any, ...]
+_SAMPLED_ELEMENTS = 16
 
 
 @dataclass(frozen=True)
@@ -38,31 +43,38 @@ class _Record:
     joined: list[list[Path]]
     kept: list[Path]
     of_kept: list[list[Path]]
+    made: list[list[Path]]
     changed: list[list[Path]]
+    replaced: list[Path]
     constants: dict[str, list[Path]]
     """A name stays once it is here, since a worker that joins again may have that constant in its state."""
 
     def groups(self) -> list[list[Path]]:
-        return [*self.changed, *self.of_kept, *self.joined]
+        return [*self.changed, *self.of_kept, *self.joined, *self.made]
 
 
 class Ties:
-    def __init__(self, current: Callable[[], Any], owners: Sequence[object], variables: dict[str, Variable]) -> None:
+    def __init__(self, current: Callable[[], Any], owners: Sequence[object], apply: object) -> None:
         """`owners` are the objects whose `state_dict` makes up the state. There are none if it is restored in place."""
         self._current = current
         self._owners = owners
-        self._variables = variables
+        self._apply = apply
         state = current()
-        self._homes = _homes(state, variables)
-        """The keys that led to each variable's object at `join`. It is taken for a constant once it leaves a place."""
-        self._known_constants = variables.keys() - self._homes.keys()
+        self._variables = {} if owners else Variables(apply, state).constants
+        self._homes = _homes(state, self._variables)
+        """The places of each variable's object at `join`. They are this worker's own, and are never recorded."""
+        self._known_constants = self._variables.keys() - self._homes.keys()
+        self._replaced_before_load: set[Path] = set()
+        self._left_alone: list[Variable] = []
+        """The variables that have a first value which the last load has taken out of the state."""
         # An object may adopt the containers that it is given, so only those that nothing else refers to are safe.
-        held = self._held_outside(state, ()) if owners else set()
+        # Workers may differ in this as they do in their values: all begin with one worker's state and record.
+        held = self._held_outside(state) if owners else set()
         places = _places(state) if isinstance(state, dict) else {}
         joined = _groups(places, {})
         self._shared_at_join = [places[paths[0]] for paths in joined]
         kept = sorted(path for path, container in places.items() if path and id(container) not in held)
-        self._set(_Record(joined, kept, [], [], {}))
+        self._set(_Record(joined, kept, [], [], [], [], {}))
 
     def _set(self, record: _Record) -> None:
         self._record = record
@@ -73,76 +85,82 @@ class Ties:
     def load(self, tree: Any) -> None:
         """Takes over what the job's state records."""
         saved = tree.get("ties", {}) if isinstance(tree, dict) else {}
-        groups = {key: list(map(_as_paths, saved.get(key, []))) for key in ("joined", "of_kept", "changed")}
+        groups = {key: list(map(_as_paths, saved.get(key, []))) for key in ("joined", "of_kept", "made", "changed")}
         constants = {name: _as_paths(paths) for name, paths in saved.get("constants", {}).items()}
+        kept, replaced = (_as_paths(saved.get(key, [])) for key in ("kept", "replaced"))
         self._known_constants |= self._record.constants.keys()
-        self._set(_Record(kept=_as_paths(saved.get("kept", [])), constants=constants, **groups))
+        self._replaced_before_load = set(self._record.replaced)
+        self._set(_Record(kept=kept, replaced=replaced, constants=constants, **groups))
 
     @contextlib.contextmanager
-    def watching(self) -> Iterator[None]:
-        """Notes what `apply` does to containers."""
+    def watching(self, origins: Origins) -> Iterator[None]:
+        """Notes what `apply` does to containers. `origins` watches the arrays, inside this context."""
         record = self._record
         state = self._current()
-        at_home = self._at_home(state)
         # They are held meanwhile, so that no new container can get one of their addresses.
         earlier, shared = _containers(state)
-        earlier |= {id(value): value for value in self._attributes()}
         before = _places(state, None if record.groups() else self._ways_to_kept)
         contents = {address: _contents(earlier[address]) for address in shared}
         same = _same_in_the_job(record.groups(), before) if self._owners else {}
+        self._left_alone = [each for each in self._left_alone if each.is_still_there()]
         yield
         state = self._current()
-        shared = _containers(state)[1]
-        changed = self._made_by_apply(state, shared - earlier.keys(), earlier)
-        changed |= {id(before[path]) for paths in record.changed for path in paths if path in before}
+        self._check_left_alone(state)
+        containers, shared = _containers(state)
+        made = self._made_by_apply([containers[address] for address in shared - earlier.keys()], earlier.values())
+        changed = {id(before[path]) for paths in record.changed for path in paths if path in before}
         changed |= {address for address, old in contents.items() if not _is_same(old, _contents(earlier[address]))}
         after = _places(state, None if shared or record.groups() else self._ways_to_kept)
         groups = _groups(after, same)
         kept = {path for path in record.kept if path in after and after[path] is before.get(path)}
+        # A load refills no container of an object.
+        replaced = origins.just_replaced.union(() if self._owners else record.kept).difference(kept)
+        still_made = [rest for paths in record.made if len(rest := _stayers(paths, before, after, same)) > 1]
+        just_made = [paths for paths in groups if id(after[paths[0]]) in made]
         new = _Record(
             joined=[rest for paths in record.joined if (rest := _stayers(paths, before, after, same))],
             kept=[path for path in record.kept if path in kept],
             of_kept=[paths for paths in groups if not kept.isdisjoint(paths)],
+            made=sorted([*just_made, *(paths for paths in still_made if id(after[paths[0]]) not in made)]),
             changed=[paths for paths in groups if any(id(after[path]) in changed for path in paths)],
-            constants=self._places_of_constants(state, self._leavers(at_home, state)),
+            replaced=sorted(replaced.union(record.replaced)) if replaced else record.replaced,
+            constants=self._places_of_constants(state),
         )
         if new != record:
             self._set(new)
+        if replaced:
+            self._forget_old_entries()
 
     def _own_constants(self) -> dict[str, Variable]:
         names = {*self._known_constants, *self._record.constants}
         return {name: self._variables[name] for name in self._variables.keys() & names}
 
-    def _at_home(self, state: Any) -> list[tuple[str, _Keys]]:
-        homes = ((name, keys) for name, homes in self._homes.items() for keys in homes)
-        return [(name, keys) for name, keys in homes if _is_in(_look_up(state, keys), self._variables[name].value)]
-
-    def _leavers(self, at_home: list[tuple[str, _Keys]], state: Any) -> set[str]:
-        """The variables that still have an object which `apply` has just replaced in the state."""
-        names = {name for name, _ in set(at_home).difference(self._at_home(state))} - self._record.constants.keys()
-        # The others have followed the state, and their old arrays must be freed.
-        for name in [name for name in names if not self._variables[name].is_still_there()]:
+    def _forget_old_entries(self) -> None:
+        """If a variable has followed the state, its old arrays must be freed."""
+        for name in [name for name in self._homes if not self._variables[name].is_still_there()]:
             del self._variables[name], self._homes[name]
-        return names & self._variables.keys()
 
-    def _places_of_constants(self, state: Any, new: set[str]) -> dict[str, list[Path]]:
-        constants: dict[str, list[Path]] = {name: [] for name in (*self._record.constants, *new)}
+    def _check_left_alone(self, state: Any) -> None:
+        moved = [each for each in self._left_alone if not each.is_still_there()]
+        entries = {id(item) for each in _containers(state)[0].values() for item in _children(each)} if moved else ()
+        for variable in moved:
+            if id(variable.look_up()) in entries:
+                raise changed_state(
+                    f"`apply` replaces an entry of the state and also keeps it as {variable.name}, which still had its "
+                    "first value after a load\nhint: look up in the state any entry that `apply` replaces"
+                )
+
+    def _places_of_constants(self, state: Any) -> dict[str, list[Path]]:
+        constants: dict[str, list[Path]] = {name: [] for name in self._record.constants}
         followed = {
             name: each for name, each in self._variables.items() if name in constants or name not in self._homes
         }
         names = {id(variable.value): name for name, variable in followed.items()}
-        # A load may have put a view of such an array in a second place, before it was taken for a constant.
-        arrays = (name for name in sorted(followed.keys() & self._homes.keys()) if _is_array(followed[name].value))
-        layouts = {Layout.of(followed[name].value): name for name in arrays}
         containers = _containers(state)[0].values() if names else []
-        if layouts or any(not names.keys().isdisjoint(map(id, _children(each))) for each in containers):
+        if any(not names.keys().isdisjoint(map(id, _children(each))) for each in containers):
             for path, container in _paths(state):
                 for key, item in _items(container):
-                    name = names.get(id(item))
-                    if name is None and layouts and _is_array(item) and (name := layouts.get(Layout.of(item))):
-                        value = followed[name].value
-                        name = name if type(item) is type(value) and item.dtype == value.dtype else None
-                    if name is not None and followed[name].is_still_there():
+                    if (name := names.get(id(item))) is not None and followed[name].is_still_there():
                         constants.setdefault(name, []).append((*path, str(_as_loaded(key))))
         return {name: sorted(paths) for name, paths in constants.items()}
 
@@ -150,16 +168,16 @@ class Ties:
         values = (value for owner in self._owners for value in getattr(owner, "__dict__", {}).values())
         return [value for value in values if isinstance(value, _NESTED)]
 
-    def _made_by_apply(self, state: Any, new: set[int], earlier: Collection[int]) -> set[int]:
-        """Those of the new containers to which only the state refers, so that they are no constants."""
-        if not new:
-            return set()
-        made = new - self._held_outside(state, earlier)
+    def _made_by_apply(self, new: list[Any], earlier: Iterable[Any]) -> set[int]:
+        """Those of the new containers that equal no earlier one, which may be a load's copy of the same constant."""
+        lengths = set(map(len, new))
+        known = {_sample(each) for each in earlier if len(each) in lengths} if new else set()
+        made = {id(each) for each in new if _sample(each) not in known}
         # A `state_dict` that copies makes new containers in every call, of constants too.
-        return made & _containers(self._current())[1] if self._owners else made
+        return made & _containers(self._current())[1] if made and self._owners else made
 
-    def _held_outside(self, state: Any, known: Collection[int]) -> set[int]:
-        """The containers that the program can reach without the state, but for those that are `known`."""
+    def _held_outside(self, state: Any) -> set[int]:
+        """The containers that the program can reach without the state."""
         containers = _containers(state)[0]
         references = collections.Counter(id(item) for each in containers.values() for item in _children(each))
         references.update(map(id, self._attributes()))
@@ -167,7 +185,7 @@ class Ties:
         containers[0] = []
         others = {address: sys.getrefcount(containers[address]) - references[address] for address in containers}
         held = [address for address in containers if others[address] > others[0] and address != id(state)]
-        return set(_containers([containers[address] for address in held if address not in known])[0])
+        return set(_containers([containers[address] for address in held])[0])
 
     def choose_containers(self, old: Any, origins: Origins) -> "Targets":
         """Decides which places get which of the containers in `old`, when the job's state is loaded."""
@@ -178,17 +196,16 @@ class Ties:
         groups: list[list[Path]] = []
         grouped: set[Path] = set()
         for name, constant in constants.items():
-            # The job may have gone back to before it first left a place.
-            homes = [tuple(str(_as_loaded(key)) for key in keys) for keys in self._homes.get(name, [])]
-            tied = next((group for group in record.groups() if not set(group).isdisjoint(homes)), homes)
-            paths = record.constants.get(name, tied)
+            paths = record.constants.get(name, [])
             targets.add_constant(paths, constant)
             grouped.update(paths)
+        grouped |= self._protect_first_values(old, targets)
         for paths in (*record.groups(), *([path] for path in record.kept)):
             if grouped.isdisjoint(paths):
                 groups.append(paths)
                 grouped.update(paths)
         places = _places(old) if groups else {}
+        places = {path: it for path, it in places.items() if not targets.is_left_alone(path, it)}
         at_home = kept.union(*record.joined)
         reserved = originals | {id(places[path]) for path in kept if path in places}
 
@@ -203,6 +220,29 @@ class Ties:
             targets.add_group(paths, None if best is None else places[best])
         return targets
 
+    def _protect_first_values(self, old: Any, targets: "Targets") -> set[Path]:
+        """An entry that `apply` replaces may hold a constant. Returns the places that get their first value back."""
+        replaced = set(self._record.replaced)
+        self._left_alone = []
+        if not replaced and not self._replaced_before_load:
+            return set()
+        targets.replaced = replaced | self._replaced_before_load
+        targets.followed = set() if self._owners else Variables(self._apply, old).followed()
+        put_back: set[Path] = set()
+        for name, homes in self._homes.items():
+            variable = self._variables[name]
+            if name in self._own_constants() or id(variable.value) in targets.followed or not variable.is_still_there():
+                continue
+            if replaced.issuperset(homes):
+                self._left_alone.append(variable)
+                targets.add_constant([], variable.value)
+            # The job may have gone back to before it left a place.
+            elif back := [path for path in homes if path not in replaced and path in self._replaced_before_load]:
+                paths = next((group for group in self._record.groups() if not set(group).isdisjoint(back)), back)
+                targets.add_constant([*paths, *(path for path in homes if path not in replaced)], variable.value)
+                put_back.update(paths)
+        return put_back
+
 
 class Targets:
     """The containers that a load fills. None is filled for two places that are apart in the job."""
@@ -211,6 +251,9 @@ class Targets:
         self._taken = taken
         self._constants = constants
         self.constant_at: dict[Path, Any] = {}
+        self.replaced: set[Path] = set()
+        self.followed: set[int] = set()
+        """The objects that the program may replace along with their entries, and reads until then."""
         self._group_of: dict[Path, Path] = {}
         self._chosen: dict[Path, Any] = {}
         self._given = set(constants)
@@ -224,18 +267,26 @@ class Targets:
             self._taken.add(id(old))
 
     def add_constant(self, paths: list[Path], constant: Any) -> None:
+        self._constants.add(id(constant))
         self.constant_at |= dict.fromkeys(paths, constant)
         self._given.discard(id(constant))
         if paths:
             self.add_group(paths, constant)
         self._given.add(id(constant))
 
+    def is_left_alone(self, path: Path, old: Any) -> bool:
+        """Whether `old` may be a constant that nobody has named, so that a load must not write into it."""
+        is_constant_here = path in self.constant_at or path[:-1] in self.constant_at
+        return path in self.replaced and id(old) not in self.followed and not is_constant_here
+
     def old_value(self, path: Path, old: Any) -> Any:
         """What a load may refill for a place. That is a constant only where the job has it, or a container of it."""
         group = self._group_of.get(path, path)
         if group in self._chosen:
             return self._chosen[group]
-        if id(old) not in self._constants or path[:-1] in self.constant_at:
+        if isinstance(old, dict | list) and self.is_left_alone(path, old):
+            return copied(old)
+        if id(old) not in self._constants or path[:-1] in self.constant_at or self.is_left_alone(path, old):
             return old
         # A container that `apply` has replaced may have handed on its arrays.
         return copied(old) if isinstance(old, dict | list) else None
@@ -252,33 +303,14 @@ class Targets:
         return target
 
 
-def _homes(state: Any, variables: dict[str, Variable]) -> dict[str, list[_Keys]]:
+def _homes(state: Any, variables: dict[str, Variable]) -> dict[str, list[Path]]:
     names = {id(variable.value): name for name, variable in variables.items()}
-    homes: dict[str, list[_Keys]] = {}
-    found: list[tuple[_Keys, Any, tuple[int, ...]]] = [((), state, ())] if names else []
-    for keys, value, parents in found:
-        if id(value) in names:
-            homes.setdefault(names[id(value)], []).append(keys)
-        if isinstance(value, _NESTED) and id(value) not in parents:
-            found += [((*keys, key), item, (*parents, id(value))) for key, item in _items(value)]
+    homes: dict[str, list[Path]] = {}
+    for path, container in _paths(state) if names else []:
+        for key, item in _items(container):
+            if id(item) in names:
+                homes.setdefault(names[id(item)], []).append((*path, str(_as_loaded(key))))
     return homes
-
-
-def _look_up(value: Any, keys: _Keys) -> Any:
-    for key in keys:
-        if isinstance(value, dict):
-            value = dict.get(value, key)
-        else:
-            value = value[key] if isinstance(value, list | tuple) and key in range(len(value)) else None
-    return value
-
-
-def _is_in(entry: Any, value: Any) -> bool:
-    """Whether an entry of the state is that object, or a view of it."""
-    if entry is value or not (_is_array(entry) and _is_array(value)):
-        return entry is value
-    ours, theirs = Layout.of(entry), Layout.of(value)
-    return ours.device == theirs.device and ours.start < theirs.end and theirs.start < ours.end
 
 
 def _as_paths(saved: list[list[str]]) -> list[Path]:
@@ -370,6 +402,16 @@ def _contents(value: Any) -> list[Any]:
         return [repr(value)]
     named = sorted(((repr(_as_loaded(key)), item) for key, item in _items(value)), key=lambda pair: pair[0])
     return [str(len(named)), *(part for name, item in named for part in (name, *_contents(item)))]
+
+
+def _sample(container: Any) -> tuple[str, ...]:
+    """Equal containers have equal samples. It reads only the start of an array."""
+    return tuple(part if isinstance(part, str) else repr(_start_of(part)) for part in _contents(container))
+
+
+def _start_of(array: Any) -> Any:
+    elements = array.detach().flatten() if is_torch(array) else np.asarray(array).flat
+    return tuple(array.shape), elements[:_SAMPLED_ELEMENTS].tolist()
 
 
 def _is_same(before: list[Any], after: list[Any]) -> bool:
