@@ -148,5 +148,7 @@ These come from reading, and no failure is known to follow from them.
 - Spares that have the state wait until the last snapshot of members that have left has all of its copies (111913086: 20 s at 16 GB). They could go on at once.
 
 ## The full sweep
+- The oracle's bound on a snapshot's age, 2,048 steps, is too tight for steps of 1 ms with a slow store ([seed 810001783](sweeps.md#on-8ef3f401)).
+- The oracle excuses a fork if any takeover on one side could not know of the other, even if that one committed nothing and a later one had evidence ([second readings](second-readings-takeovers.md#two-later-changes)).
 - In two [older seeds](sweeps.md#what-the-last-round-left-open) the job waited without naming a command after two ledgers were in use. They were not traced, and the sweeps since `05eda2c` have shown no such wait.
 - A store may release a snapshot's log for two later snapshots that no disk has named. If all their records are then lost, the oracle may take the wait for a hang.

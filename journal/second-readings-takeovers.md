@@ -26,5 +26,5 @@ Another independent review, which wrote neither, read these.
 
 | commit | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |
-| `e22da2af`, a piece that the ledger names | Yes. It demanded the needless wait of K32. | It was **weaker.** It also left those pieces out if the fence that gave their steps up was never committed, and so excused [a step that was committed twice](bugs/k29-k30-k32-takeovers.md). It is **tightened:** they count while a witness that has answered lacks the ledger's fence. |
+| `e22da2af`, a piece that the ledger names | Yes. It demanded the needless wait of K32. | It was **weaker.** It also left those pieces out if the fence that gave their steps up was never committed, and so shared [the runtime's mistake](bugs/k29-k30-k32-takeovers.md). It is **tightened:** they count while a witness that has answered lacks the ledger's fence. No run has shown the difference, since the oracle excuses that bug's fork either way, by reading for the sake of the uncommitted fence. Only the script's own assertion guards it. |
 | `a6785f3c`, the unit test's block of epochs | Yes, as a result of the fix: a block of a million has no room for a random place. | Not quite. It compared the constant with itself, and took the start of the block for the furthest that a damaged fence can have skipped. It is **tightened** to the documented 10^13, and to the furthest place. |

@@ -1,7 +1,15 @@
 # Long sweeps
 
 A seed shows its failure only on the commit of its sweep, since almost any change gives it another run. [The README](../README.md#known-issues) lists what is open.
-The sections after the first three are history: "open" there means that a seed had not been traced at the time.
+The sections after the first four are history: "open" there means that a seed had not been traced at the time.
+
+## On `8ef3f401`
+50,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
+**None failed in the everyday sweep, from 720,000,000, and none in the full one, from 721,000,000.** They did not find [the bug in the fix of K32](bugs/k29-k30-k32-takeovers.md), which a review did.
+On `ac71cb56`, which mends that, none failed of 5,000 full seeds from 723,000,000, nor of 5,000 from 722,000,000 with `--faults SecondLedger,LedgerBack,Blackout,DiskLoss,SwapDisk,Isolate`.
+
+Full seed 810001783 failed on `0a07411a`, with "the snapshot is 2212 steps old". By its trace nothing grows: 13 snapshots are committed in 60 s, about 1,600 steps apart, since the job takes 400 steps a second and a snapshot is due after 4 s.
+The store answers in about 150 ms, and at the failure commits were 770 steps behind, which the window of 1,024 allows. The oracle's bound of 2,048 steps has no room for both. That is an error of the oracle, and it is **not corrected.**
 
 ## On `be907a1`
 100,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
