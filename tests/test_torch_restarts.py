@@ -123,3 +123,13 @@ def test_a_trunk_with_its_own_optimizer_may_be_thawed_after_backward(thawed_in):
                 trunk.requires_grad_(True)
             step.commit()
         assert job.committed == 6
+
+
+def test_such_a_trunk_may_also_be_frozen_after_backward():
+    trunk, _ = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 1))
+    with instep.torch.join(model, [torch.optim.SGD(each.parameters()) for each in model], batch=1) as job:
+        for step in job.steps(6):
+            model(torch.ones(3)).sum().backward()
+            if step.number == 3:
+                trunk.requires_grad_(False)
+            assert step.commit()

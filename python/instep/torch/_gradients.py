@@ -180,9 +180,9 @@ class Gradients:
             self._passes.check(self._thawed())
 
     def _thawed(self) -> list[bool]:
-        """One that the step has thawed, but no pass has reached, was frozen as far as those passes go."""
+        """The flags as the passes have found them. The loop may have frozen or thawed a parameter since."""
         return [
-            each.parameter.requires_grad and (each.firings > 0 or each.index not in self._began_frozen)
+            each.firings > 0 or (each.parameter.requires_grad and each.index not in self._began_frozen)
             for each in self._all
         ]
 
