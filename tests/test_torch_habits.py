@@ -12,7 +12,7 @@ from torch.nn.functional import softplus
 
 import instep
 import instep.torch
-from harness import log
+from harness import local_rank, log
 
 
 def weights(model):
@@ -305,3 +305,33 @@ def test_a_hook_of_the_optimizer_may_read_and_change_buffers():
             compute(model)
             step.commit()
     torch.testing.assert_close(model.state_dict(), plain.state_dict(), rtol=0, atol=0)
+
+
+def train_and_report_norms(until):
+    def build(reports):
+        torch.manual_seed(0)
+        model = torch.nn.utils.parametrizations.spectral_norm(torch.nn.Linear(20, 20))
+        optimizer = torch.optim.SGD(model.parameters(), 1.0)
+        # In training mode, to read the weight is to take a step of the power iteration.
+        optimizer.register_step_post_hook(lambda *_: print(model.weight.norm()) if reports else None)
+        return model, optimizer
+
+    plain, optimizer = build(reports=True)
+    for _ in range(until):
+        plain(torch.ones(20)).sin().sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    model, optimizer = build(reports=local_rank() == 0)
+    with instep.torch.join(model, optimizer, batch=1, on_apply=lambda _: None) as job:
+        for step in job.steps(until):
+            model(torch.ones(20)).sin().sum().backward()
+            step.commit()
+    log("ended", is_plain=all(map(torch.equal, model.parameters(), plain.parameters())))
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_hook_may_report_a_spectrally_normalised_weight_on_one_worker(cluster, workers):
+    host = cluster.host(train_and_report_norms, workers, {"until": 12}, min_workers=workers)
+    cluster.finish(host)
+    assert len(cluster.events("ended")) == workers
+    assert workers > 1 or cluster.events("ended")[0].is_plain

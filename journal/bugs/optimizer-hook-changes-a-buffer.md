@@ -13,3 +13,7 @@ A scheduler's change, as to a pruning mask, was lost at the next reset.
 **Test.** `tests/test_torch_habits.py::test_a_hook_of_the_optimizer_may_read_and_change_buffers`, which fails without the fix.
 
 **Cost.** One more copy of the buffers in each step. Such a change must now be the same on every worker, as one to a parameter must.
+
+**Review.** An independent review compared BatchNorm, both forms of spectral normalisation, a quantisation observer and a hook that averages buffers with a plain loop, across two members, a restart and a replay.
+All bits were the same (`tests/test_torch_common_optimizers.py`). But a hook that printed a spectrally normalised weight on one worker now ended the job with `StateMismatch`, since reading that weight moves its singular vectors.
+Those are now carried over to that worker's next step, as after an evaluation, so a restart just there may drop the move. `test_a_hook_may_report_a_spectrally_normalised_weight_on_one_worker` fails without that.

@@ -14,3 +14,5 @@ being built, and Python can't resize a tuple to which anything else refers. Sear
 **Cost.** The process's other threads pause for the whole search.
 
 **Attempts.** `itertools.tee` in place of a list that is cleared leaked. Its blocks are among the listed objects, so they formed a cycle that each search made larger.
+
+**Review.** An independent review read the fix, looking for bytecode or a collection that could run while the list is held, and found none. It ran no new case.

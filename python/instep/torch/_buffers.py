@@ -20,8 +20,9 @@ from .._tensors import Layout
 from ._wire import BUFFER, CHANGED, tensor_like
 
 _LEAST = torch.iinfo(torch.int64).min
-# Those of layers such as BatchNorm, and of both forms of `spectral_norm`.
-_STATISTICS = ("running_mean", "running_var", "num_batches_tracked", "_u", "_v", "weight_u", "weight_v")
+# Those of both forms of `spectral_norm`, and of layers such as BatchNorm.
+_SINGULAR_VECTORS = ("_u", "_v", "weight_u", "weight_v")
+_STATISTICS = (*_SINGULAR_VECTORS, "running_mean", "running_var", "num_batches_tracked")
 _FINAL_SHAPE = "hint: give it a tensor of its final shape and type before join(), or register it with persistent=False"
 
 
@@ -62,18 +63,28 @@ class Buffers:
                 state[key] = shadow_of.get(id(value), value).detach()
         return state
 
-    def adopt(self) -> None:
+    def adopt(self, *, is_load: bool) -> None:
         """Makes the model's buffers the state."""
-        self._carried.clear()
+        for name in list(self._carried):
+            if is_load or _differ(self._live(name), self._shadows[name]):
+                del self._carried[name]
         for name, shadow in self._shadows.items():
             shadow.copy_(self._live(name).detach())
 
     def keep_changes(self) -> None:
-        """Makes whatever has changed since `reset` part of the state."""
+        """Makes whatever has changed since `reset` part of the state.
+
+        Merely reading a spectrally normalised weight moves its singular vectors, and one worker alone may do that for a
+        report. They are therefore carried over to its next step, as after an evaluation.
+        """
         for name, shadow in self._shadows.items():
             live = self._live(name)
-            shadow.copy_(live.detach())
-            if live is not self._own[name]:
+            is_carried = name.rpartition(".")[2] in _SINGULAR_VECTORS and _differ(live, shadow)
+            if is_carried:
+                self._carried[name] = live.detach().clone()
+            else:
+                shadow.copy_(live.detach())
+            if is_carried or live is not self._own[name]:
                 self._write({name: shadow})
 
     def reset(self) -> None:

@@ -150,9 +150,9 @@ class Training:
         # The state holds shadows of the buffers, which must stay apart from them.
         adopt_layouts(self.model, state["model"], with_buffers=False)
         self.model.load_state_dict(state["model"])
-        self.buffers.adopt()
+        self.buffers.adopt(is_load=True)
         for name, optimizer in self._innermost.items():
-            load_optimizer(optimizer, state[name], refilled)
+            load_optimizer(optimizer, state[name], refilled, self._last_pass(optimizer))
         # They were those of a step that is not this state's last, and that the job may have given up.
         self.grad_norm, self.skipped = None, False
         self.guard.remember()
@@ -185,7 +185,7 @@ class Training:
                     self._on_apply(update)
                 if odd := self._names ^ _names_in(self.model):
                     raise UsageError(_OTHER_STRUCTURE.format(name=min(odd)))
-                self.buffers.adopt()
+                self.buffers.adopt(is_load=False)
                 self.buffers.reset()
                 if self._read_stepped() != self.stepped:
                     raise UsageError(_OTHER_PARAMETERS)
