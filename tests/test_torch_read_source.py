@@ -369,10 +369,58 @@ class PassingStatisticsOn(Descent):
         NORMS.clear()
 
 
-@pytest.mark.xfail(reason="default arguments are not watched, and a call with an unknown name may steer")
-@pytest.mark.parametrize("name", ["CountingInADefault", "PassingStatisticsOn"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "CountingInADefault",
+        pytest.param("PassingStatisticsOn", marks=pytest.mark.xfail(reason="a call with an unknown name may steer")),
+    ],
+)
 def test_so_does_one_whose_source_is_still_misread(name):
     check_resumes(functools.partial(build, [name]))
+
+
+class WithStateInDefaults(Descent):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+
+        def rate(index, parameter, counts={"t": 0}, momenta={}, *, total=torch.zeros(()), warmup=Warmup()):  # noqa: B006, B008
+            counts["t"] += 1
+            if index not in momenta:
+                momenta[index] = torch.zeros_like(parameter)
+            momenta[index].mul_(0.9).add_(parameter.grad)
+            total.add_(parameter.grad.norm())
+            return 1 / counts["t"] + momenta[index].norm() + total + warmup.next()
+
+        self.rate = rate
+
+
+class WithCachesInDefaults(Descent):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+
+        def ones(size, cache={}, warned=set(), sizes=[]):  # noqa: B006
+            sizes.append(size)
+            if f"size {size}" not in warned:
+                warned.add(f"size {size}")
+                print(sizes)
+            if size not in cache:
+                cache[size] = torch.ones(size)
+            return cache[size]
+
+        self.ones = ones
+
+    def rate(self, index, parameter):
+        return self.ones(parameter.numel()).mean()
+
+    def in_the_loop(self):
+        self.ones(20 + RANK)
+
+
+@pytest.mark.parametrize("saved_after", [0, 1, 2])
+@pytest.mark.parametrize("name", ["WithStateInDefaults", "WithCachesInDefaults"])
+def test_default_arguments_count_like_global_variables(name, saved_after):
+    check_resumes(functools.partial(build, [name]), saved_after)
 
 
 def train_in_a_job(until, killed_in=None):

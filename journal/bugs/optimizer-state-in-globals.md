@@ -16,7 +16,7 @@ Shampoo, SAM and Lookahead with loggers, progress bars and caches, and the Adafa
 
 **Cost.** If the loop also changes such a value, that is now an error. A global workspace that a step overwrites and then reads is saved, and must be the same on every worker.
 
-**What is left.** These are not saved: another library's objects, loggers, flags, a dict's entry that is written once under another key than a parameter, default arguments,
+**What is left.** These are not saved: another library's objects, loggers, flags, a dict's entry that is written once under another key than a parameter,
 and a container with more than 1,000 items at `join`, or a NumPy array with more than 65,536, that the source doesn't show the step changing. `InALibrarysObject` is expected to fail. A counter that both the step and the loop raise is still
 refused if any code returns it or passes it on, so `test_a_step_and_the_loop_may_call_one_function_that_counts_its_calls` is expected to fail too.
 
@@ -29,3 +29,4 @@ In a job whose workers are restarted before that, it is never reached. The same 
 
 **Review.** An independent review ran about 25 more optimizers, with `torch.compile`, decorators, ranks that differ and no source. It found [wrong models and refused programs](misread-optimizer-source.md), and mended them.
 A job of be907a1 is refused, with a stock optimizer or such a one, since the saved format has been raised.
+A second review made default arguments count like global variables. `CountingInADefault` and `WithStateInDefaults` in `tests/test_torch_read_source.py` fail without that, and a cache in a default stays each worker's own.

@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import torch
 
-from ._variables import instructions
+from ._variables import default_name, instructions
 from ._writes import CONTAINER_WRITES, Writes, changed_in_place
 
 _REPORT_WORDS = (
@@ -88,6 +88,7 @@ class Flows:
         bodies = {each: each.body if isinstance(each.body, list) else [ast.Return(each.body)] for each in scopes}
         self.writes = Writes([(scope.name, bodies[each], scope.name_of) for each, scope in scopes.items()])
         self._note_arguments(scopes)
+        self._note_defaults(scopes)
         named = {name for each, scope in scopes.items() for name in scope.names_in([each])}
         for each, scope in scopes.items():
             assigned = self._read(bodies[each], scope)
@@ -146,6 +147,15 @@ class Flows:
                     self._arguments += [(f"{prefix}{name}", value, scope) for name, value in passed]
                     for name, value in passed:
                         self.writes.note_alias(f"{prefix}{name}", value, scope.name_of)
+
+    def _note_defaults(self, scopes: dict[_Definition, _Scope]) -> None:
+        """A parameter may stand for its default, which lasts from call to call as a global variable does."""
+        for each, scope in scopes.items():
+            for node in () if isinstance(each, ast.Module) else ast.walk(each.args):
+                if isinstance(node, ast.arg):
+                    default = default_name(scope.name, node.arg)
+                    self._depend({scope.prefix + node.arg}, {default})
+                    self.writes.aliases[scope.prefix + node.arg].add(default)
 
     def _read(self, statements: Sequence[ast.stmt], scope: _Scope) -> set[str]:
         """Returns the names that the statements assign."""
@@ -307,7 +317,7 @@ def read_without_source(function: types.FunctionType) -> set[str]:
     if function.__name__.startswith("__") and function.__name__ != "__call__":
         return set()
     return {
-        each.argval
+        default_name(function.__code__.co_name, each.argval) if each.opname == "LOAD_FAST" else each.argval
         for each, following in itertools.pairwise(instructions(function.__code__))
         if each.opname.startswith("LOAD_") and isinstance(each.argval, str)
         if not (following.opname in ("LOAD_METHOD", "LOAD_ATTR") and following.argval in _COLLECTING)

@@ -357,7 +357,8 @@ class Helpers:
         }
         seen = set(self._paths)
         for path, owner, names in reach.places:
-            if id(owner) in self._paths or isinstance(owner, (torch.nn.Module, *_NEVER_HELPERS[:-2])):
+            is_known = id(owner) in self._paths and type(owner) is not types.FunctionType
+            if is_known or isinstance(owner, (torch.nn.Module, *_NEVER_HELPERS[:-2])):
                 continue
             holders: dict[str, Variables] = {}
             variables = []

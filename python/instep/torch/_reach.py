@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from ._objects import Program, is_logger
 from ._values import instance_dict
-from ._variables import cells_of, instructions, variable_of
+from ._variables import cells_of, defaults_of, instructions, variable_of
 
 _MOST_ITEMS = 1000
 """A longer container is taken for data, and is not searched for objects and functions."""
@@ -103,6 +103,6 @@ class Reach:
                 self._visit_attribute(self._place(path, sys.modules[name]), instruction.argval)
             elif instruction.opcode in dis.hasname:
                 self._attributes.add(instruction.argval)
-        for variable in cells_of(function):
+        for variable in (*cells_of(function), *defaults_of(function)):
             self._visit_attribute(place, variable)
         return self._visit(f"{path}.__wrapped__", wrapped)

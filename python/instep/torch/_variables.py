@@ -36,6 +36,8 @@ class Variables:
             setattr(self.owner, name, value)
         elif cell := cells_of(self.owner).get(name):
             cell.cell_contents = value
+        elif name in defaults_of(self.owner):
+            _set_default(self.owner, name, value)
         else:
             vars(self.owner)[name] = value
 
@@ -82,11 +84,33 @@ def cells_of(owner: object) -> dict[str, types.CellType]:
     return dict(zip(owner.__code__.co_freevars, owner.__closure__ or (), strict=True))
 
 
+def default_name(function: str, parameter: str) -> str:
+    """The name under which a default argument counts as a variable of its function."""
+    return f"the default of {function}({parameter})"
+
+
+def defaults_of(owner: object) -> dict[str, Any]:
+    """A function's default arguments, by `default_name`, with the positional ones first."""
+    if type(owner) is not types.FunctionType:
+        return {}
+    code, values = owner.__code__, owner.__defaults__ or ()
+    names = code.co_varnames[code.co_argcount - len(values) : code.co_argcount]
+    found = dict(zip(names, values, strict=False)) | (owner.__kwdefaults__ or {})
+    return {default_name(code.co_name, name): value for name, value in found.items()}
+
+
+def _set_default(function: Any, name: str, value: object) -> None:
+    values = list((defaults_of(function) | {name: value}).values())
+    count = len(function.__defaults__ or ())
+    function.__defaults__ = tuple(values[:count]) or None
+    function.__kwdefaults__ = dict(zip(function.__kwdefaults__ or (), values[count:], strict=True)) or None
+
+
 def variable_of(owner: object, name: str) -> Any:
     if cell := cells_of(owner).get(name):
         with contextlib.suppress(ValueError):
             return cell.cell_contents
-    return instance_dict(owner).get(name)
+    return defaults_of(owner).get(name, instance_dict(owner).get(name))
 
 
 def updated_globals(functions: Iterable[object], has_module: Callable[[str], bool]) -> dict[str, set[str]]:
