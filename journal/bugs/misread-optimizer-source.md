@@ -24,8 +24,11 @@ These sound programs were refused, or their workers had different states:
 | One rank collects norms for `add_histogram`, a plot or a queue. | More names count as reports. |
 | One rank imports a module that has a variable with a counter's name. | Another file counts only if it names the counter as an attribute or imports it. |
 
-**Test.** `tests/test_torch_read_source.py`, where the case for each row fails without the fix. Two cases that are left are expected to fail.
+**Test.** `tests/test_torch_read_source.py`, where the case for each row fails without the fix. One case that is left is expected to fail.
 
 **Cost.** A large container that the step updates is walked in every step. Without a source, statistics that the step reads are state, so the loop must leave them alone.
 Reports are still known by their names. Statistics that go to a call with another name, such as `callback(norms)`, are state too.
 So is a statistic that has the name of a value that steers.
+
+**Review.** An independent review ran Muon, SOAP, Shampoo, Lion, Sophia, Prodigy, a schedule-free optimizer, LAMB, RAdam and Lookahead, in short forms of their usual sources, and the Adafactor of `transformers`.
+None was misread, but [three were refused for other reasons](common-optimizers-are-refused.md).

@@ -107,6 +107,8 @@ class Helpers:
         )
         self._unsaved_tensors = self._find_unsaved_tensors()
         """By identity, those that only a closure or a trainer held at `join`, each with its count of writes then."""
+        self.last_pass = self._values()
+        """That of the last save or load. The entries of the optimizer's `state` continue it, to share its objects."""
 
     @property
     def objects(self) -> list[object]:
@@ -127,7 +129,7 @@ class Helpers:
         return self._paths.get(id(value)) in self._outsiders or is_logger(value)
 
     def state_dict(self) -> dict[str, Any]:
-        values = self._values()
+        values = self.last_pass = self._values()
         attributes = {}
         for slot in sorted(self._saved):
             value = self._get(slot)
@@ -143,7 +145,7 @@ class Helpers:
         return {"attributes": attributes, "made": values.made, "modules": modules}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        values = self._values()
+        values = self.last_pass = self._values()
         values.remake(state["made"])
         for slot in self._saved - state["attributes"].keys():
             first = self._copy(self._at_join.get(slot, ABSENT), slot)

@@ -7,7 +7,8 @@ from typing import Any
 
 import torch
 
-from ._values import Unsavable, Values
+from ._guard import leaves
+from ._values import _KIND, Unsavable, Values
 
 Loaded = dict[int, tuple[Any, Any]]
 """Each saved container that has been loaded, and what stands for it, by the address of the saved one."""
@@ -33,17 +34,24 @@ def is_custom(optimizer: torch.optim.Optimizer) -> bool:
     return not type(optimizer).__module__.startswith("torch.optim.")
 
 
-def save_optimizer(optimizer: torch.optim.Optimizer) -> dict[str, Any]:
-    """Merely reading `optimizer.state[parameter]` adds an empty entry, which must not change the state's hash."""
+def save_optimizer(optimizer: torch.optim.Optimizer, objects: Values | None) -> dict[str, Any]:
+    """Merely reading `optimizer.state[parameter]` adds an empty entry, which must not change the state's hash.
+
+    Args:
+        objects: For a hand-written optimizer, what encodes the entries that hold objects of the program's classes.
+    """
     saved = optimizer.state_dict()
     entries = sorted(saved["state"].items(), key=lambda entry: str(entry[0]))
     state = {key: entry for key, entry in entries if not isinstance(entry, dict) or entry}
-    if is_custom(optimizer):
+    if objects is not None:
         values = Values(parameters_of(optimizer))
         for key, entry in state.items():
-            # The library saves a few more types as they are, and names any other in its error.
-            with contextlib.suppress(Unsavable):
+            try:
                 state[key] = values.encode(entry)
+            except Unsavable:
+                # The library saves a few more types as they are, and names any other in its error.
+                with contextlib.suppress(Unsavable):
+                    state[key] = {_KIND: "objects", "entry": objects.encode(entry)}
     return saved | {"state": state}
 
 
@@ -60,13 +68,21 @@ def plain_entries(optimizer: torch.optim.Optimizer) -> dict[int, Any]:
     return found
 
 
-def load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any], made: Loaded) -> None:
+def load_optimizer(
+    optimizer: torch.optim.Optimizer, saved: dict[str, Any], made: Loaded, objects: Values | None
+) -> None:
     parameters = parameters_of(optimizer)
     values = Values(parameters)
     olds = {index: optimizer.state.get(parameter) for index, parameter in enumerate(parameters)}
+
+    def decode(entry: Any, old: Any) -> Any:
+        if objects is not None and isinstance(entry, dict) and entry.get(_KIND) == "objects":
+            return objects.decode(entry["entry"], old)
+        return values.decode(entry, old)
+
     # A first step makes the entries in the order of the parameters, and a sum over them rounds differently in another.
     keys = sorted(saved["state"], key=lambda key: key if isinstance(key, int) else len(parameters))
-    saved = saved | {"state": {key: values.decode(saved["state"][key], olds.get(key)) for key in keys}}
+    saved = saved | {"state": {key: decode(saved["state"][key], olds.get(key)) for key in keys}}
     with _in_place(optimizer, saved), _hiding_what_cannot_be_cast(optimizer):
         optimizer.load_state_dict(saved)
     for index, parameter in enumerate(parameters):
@@ -169,12 +185,18 @@ def _in_place(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> contex
     def refill(_: object) -> None:
         for group, loaded, values in zip(groups, optimizer.param_groups, saved["param_groups"], strict=True):
             # The saved tensors are the group's own, refilled, wherever those fit.
-            tensors = {key: value for key, value in values.items() if isinstance(value, torch.Tensor)}
-            replace_items(group, loaded | tensors)
+            tensors = {key: value for key, value in values.items() if _has_tensors(value)}
+            # A `__setstate__` may add defaults for old checkpoints, which a worker that has not loaded lacks.
+            kept = {key: value for key, value in loaded.items() if key in values or key in group}
+            replace_items(group, kept | tensors)
         replace_items(state, dict(optimizer.state))
         optimizer.param_groups, optimizer.state = groups, state
 
     return optimizer.register_load_state_dict_post_hook(refill, prepend=True)
+
+
+def _has_tensors(value: object) -> bool:
+    return any(isinstance(leaf, torch.Tensor) for _, leaf in leaves("", value))
 
 
 def replace_items(target: dict[Any, Any], items: dict[Any, Any]) -> None:

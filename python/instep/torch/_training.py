@@ -28,8 +28,10 @@ from ._freezing import Freezing
 from ._guard import Guard
 from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, plain_entries, save_optimizer
 from ._schedulers import check_all_are_saved, held_but_left_out, step_scheduler
+from ._settings import Settings
 from ._usage import Usage
-from ._wire import GRADIENT, USED, gradient_type, tensor_like
+from ._values import Values
+from ._wire import GRADIENT, SETTINGS, USED, gradient_type, tensor_like
 
 T = TypeVar("T")
 
@@ -92,6 +94,7 @@ class Training:
         custom = [layer for layer in layers if is_custom(layer)]
         others = [*layers, *schedulers, *(part for _, part in sorted(extra_state.items()))]
         self._custom = [Attributes(layer, model, others) for layer in custom]
+        self._helpers = {id(layer): each.helpers for layer, each in zip(custom, self._custom, strict=True)}
         users |= _by_name("custom optimizer", self._custom)
         self._reported_times = self._find_reported_times(custom)
         for layer in custom:
@@ -125,11 +128,14 @@ class Training:
 
     def state_dict(self) -> dict[str, Any]:
         with keeping_marks():
-            optimizers = {name: save_optimizer(optimizer) for name, optimizer in self._innermost.items()}
             parts = {name: part.state_dict() for name, part in self._parts.items()}
+            optimizers = {name: save_optimizer(it, self._last_pass(it)) for name, it in self._innermost.items()}
         state = {"model": self.buffers.model_state()} | optimizers | parts
         state |= {name: with_blanks(state[name], times) for name, times in self._reported_times.items() if times}
         return with_placeholders(state) if self._custom else state
+
+    def _last_pass(self, optimizer: torch.optim.Optimizer) -> Values | None:
+        return self._helpers[id(optimizer)].last_pass if is_custom(optimizer) else None
 
     def _own_containers(self) -> dict[str, Any]:
         """The part of `state_dict` whose dicts and lists the program's own classes keep, under the same keys."""
