@@ -1,6 +1,6 @@
 # Three wrong PyTorch loops look like sound ones
 
-**Status:** open. No complete fix is possible. A partial one for attributes has not been tried.
+**Status:** partly fixed. No complete fix is possible.
 
 **How it showed.** By reading, and then in `tests/test_torch_unseen.py`, where each has a case that is expected to fail.
 
@@ -15,6 +15,13 @@ saved data. Such an evaluation [was once an error](../review-users-loop.md#a-sec
 **A GAN that doesn't freeze.** If it trains its halves in alternate steps, the error comes only in the second kind of step, or [in the fourth step](509-gan-that-freezes-its-generator.md), after one or two wrong ones.
 If both losses reach both optimizers and nothing is cleared, it never comes. In each of those steps one `backward` reaches two optimizers and both are stepped, exactly as in a sound loop with Muon and AdamW.
 
-**Review.** An independent review agreed with the arguments for statistics and for the GAN. The one for attributes covers only a kill between step 2 and step 3. A value that is still there
-when step 3 begins could be submitted with that step and kept in the state, as `_freezing.py` does for `requires_grad`. That would suit the settings of PyTorch's own layers, such as a dropout
-rate. It would not suit every attribute, since modules also keep caches and each worker's statistics in them.
+**Review.** An independent review agreed with the arguments for statistics and for the GAN. The one for attributes covers only a kill between step 2 and step 3, so a second review made the partial fix.
+
+**Partial fix.** Each step submits the modules' `training`, dropout rates and momenta that it has found changed when it began (`torch/_settings.py`). A worker that has missed steps takes
+those values. One that joins just after a change follows the other members one step later. `tests/test_torch_settings.py` fails without it.
+
+**Cost.** It takes 16 bytes a setting in each step. Take a loop that sets a value in several steps in a row, and puts it back only after the last one's `advance`. If every worker is restarted just there,
+the job now keeps the changed value. The runtime has seen the same as of a loop that never puts it back, which is the more common.
+
+**What is left.** A restart of every worker just after a change loses it, and two tests of that are expected to fail. Attributes with other names are not saved. A module's number may be a setting, or the size of a cache
+that only this process has filled. Both change in one step and then stay, but a joiner must get the first, and would read past its own cache if it got the second.
