@@ -417,8 +417,21 @@ class WithCachesInDefaults(Descent):
         self.ones(20 + RANK)
 
 
+class WithAGlobalAsADefault(Descent):
+    """It reads the dict under one name, and updates it under the other."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.before = lambda index, last=LAST: last.get(index, 1.0)
+
+    def rate(self, index, parameter):
+        before = self.before(index)
+        LAST[index] = parameter.grad.norm().item()
+        return before + LAST[index]
+
+
 @pytest.mark.parametrize("saved_after", [0, 1, 2])
-@pytest.mark.parametrize("name", ["WithStateInDefaults", "WithCachesInDefaults"])
+@pytest.mark.parametrize("name", ["WithStateInDefaults", "WithCachesInDefaults", "WithAGlobalAsADefault"])
 def test_default_arguments_count_like_global_variables(name, saved_after):
     check_resumes(functools.partial(build, [name]), saved_after)
 

@@ -357,6 +357,10 @@ class Helpers:
             if isinstance(each, Variables)
             for name in each.read()
         }
+        # A dict is watched under one name, and may be updated under another, as a default argument is.
+        named = [(name, variable_of(owner, name)) for _, owner, names in reach.places for name in names]
+        updated = {id(value) for name, value in named if name in self._flows.updated}
+        self._flows.updated |= {name for name, value in named if id(value) in updated and isinstance(value, dict)}
         seen = set(self._paths)
         for path, owner, names in reach.places:
             is_known = id(owner) in self._paths and type(owner) is not types.FunctionType
