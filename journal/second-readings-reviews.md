@@ -20,3 +20,7 @@ takes the hash from a snapshot of the step, and the rule then orders no reload. 
 An independent review read "a mended program resumes with --mended after an error for a changed state" and accepts it. The three tests ran a second program on a job that had this error, which can't be told
 from the same program run again. They only add the flag, and keep every assertion. `tests/test_changed_state_reruns.py` demands the error without the flag, and with the wrong step. In
 `test_torch_optimizers.py` the flag is also given where no error may have been saved, so that test no longer shows that such a run needs none.
+
+An independent review read "the reference no longer demands an infinity where a float sum overflows midway" (6dac7f81) and accepts it. The old reference demanded infinity for max + max - max, against D10.
+The new one still fixes every bit, uses none of the crate's code, and gives the old bits wherever the old sum was finite. It does repeat the runtime's method of a second, scaled sum, but
+`a_float_sum_that_fits_is_exact_even_if_a_part_of_it_does_not_and_keeps_its_small_terms` checks it against values that were worked out by hand.

@@ -29,3 +29,5 @@ A later review ran one job of three workers nine times, with `samples=` of 0, 1,
 Every sample was counted once, and every mean was right. But if the last member had left, and the spares finished and exited while another worker was aside or between two loops, status never called the job finished.
 The last sample now finishes it all the same (`test_the_last_sample_finishes_a_job_without_members_although_a_worker_is_still_aside`, which fails without that).
 The review also found that spares [waited for a hung sole member](member-that-hangs-at-the-end.md).
+
+A fourth review read that rule, found no fault, and saw its test fail without it.

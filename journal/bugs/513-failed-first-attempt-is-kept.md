@@ -39,3 +39,5 @@ stopped with an error, so both cases of `test_the_state_of_a_first_host_that_is_
 It found that a worker which alone had had the notice, or had it before its host, counted as a failed try since it exits with 0. A sound job with a random initial state was then refused.
 Such an exit is now a preemption (`test_so_is_that_of_one_whose_worker_alone_has_had_the_notice` and `test_also_if_that_worker_had_attached`, which fail without that).
 A program that only joins and closes, to save its weights, still counts as a try that has exited; a loop with `until=0` doesn't.
+
+A further review gave that notice to a worker in `aside`, to one that waited for its first step, and to one behind a shell script. Each counted as preempted, and one that then raised an error as a failed try.

@@ -17,3 +17,6 @@ Three simpler ways were not taken. Scaling every sum loses the bits of subnormal
 three types, groups of hosts, subnormal and infinite terms, and random cuts.
 
 **Cost.** Each partial and each result of a `sum` in bfloat16, float32 or float64 is read once more. A shard in which one is not finite is summed twice, and its partials take twice the bytes. Means cost nothing more.
+
+**Review.** An independent review summed 300,001 huge, subnormal, infinite and NaN terms of each of the four float types, beside a mean and an integer sum, on six workers of three hosts for 30 steps.
+One worker was killed in mid-step. All members, the retried step and the replays had the same bits, and true infinities and NaN stayed. The test on real processes was seen to fail without the fix.

@@ -16,7 +16,8 @@ plus their time to hash the whole state if they must. A worker that was only slo
 **Cost.** A member that evaluates in the loop's body for longer than that, after the last step of one of several loops, must join again. One that is removed before it has hashed the last result is no witness for it, as if it had been killed.
 
 **Review.** An independent review let one member or all work for 15 to 24 s after a loop's last step, in 27 jobs: with and without a store, spares and `advance`, before a `flush`, a second loop or a second `join`, and with a drift in that step.
-No state was wrong or lost. But when one of two members left by `break` while the other evaluated, the other was removed and the job counted as deserted. Below `--min-workers` its loop then ended as `"stopped"`,
+No state was wrong or lost, though after a drift without a store the slow member [missed the end](../end-of-a-loop.md#a-worker-that-was-away), and was told so.
+But when one of two members left by `break` while the other evaluated, the other was removed and the job counted as deserted. Below `--min-workers` its loop then ended as `"stopped"`,
 where it used to go on with a replacement. Members that would desert the job now first wait for half of their `timeout` (`is_ending` in `coordinator/liveness.rs`, with one more field in the roster).
 So does a minority that has reached its loop's end, which used to wait in vain. `test_a_member_that_evaluates_is_not_stopped_because_the_other_has_left_by_a_break` and
 `test_the_last_snapshot_is_saved_if_most_members_hang` fail without that. An evaluation that is longer still is taken for a hang.

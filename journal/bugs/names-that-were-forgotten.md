@@ -19,3 +19,5 @@ forgotten after ten minutes without a dial, which is usual for a connection that
 **Review.** An independent review let a name's lookups fail and gave its last address to another job's coordinator, as happens when containers stop and start. The handshake proves only the token, so a new host joined
 that job, and a waiting `instep init` created it. While a name's last lookup has failed, a host now accepts only a coordinator that has the host's job, and a command accepts none.
 `test_the_last_address_of_a_deleted_name_does_not_lead_into_another_job` fails without that.
+
+A second review read that rule for a host without a job and a coordinator that has yet to read its ledger, which are both only tried again. It saw the test fail without the rule.

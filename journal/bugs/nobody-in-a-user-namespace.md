@@ -22,3 +22,5 @@ The last three tests of `tests/test_other_users.py` fail without that.
 - No user could attach a worker that can't see its agent, also before this fix. The agent's process id is then 0, which the library's type for credentials can't hold.
 
 `instep export` from a store or a directory makes no connection, and no longer asks such a user for a token. That has no test.
+
+A second review read these four fixes, found no fault, and saw their tests fail without them.

@@ -17,3 +17,5 @@ likewise gave a whole answer 1.5 s, and then said that the coordinator was silen
 **Review.** An independent review slowed one connection to four bytes a second, while new ones were fast. The host never replaced it, and the job stood still. Fewer than 1,024 bytes between two checks now pass only
 24 times on a connection, which is 12 s for a host and 36 s for a command (`crates/net/src/progress.rs`). `test_a_host_replaces_a_connection_that_only_trickles` fails without that.
 Under TLS, bytes are seen only in records of up to 16 KiB, so a long message needs about 11 KB/s to count as arriving.
+
+A second review read that rule, and saw its test fail without it. A sound connection that has used up its 24 checks is still kept while whole messages come.

@@ -14,3 +14,6 @@ The stale worker gets its error at the next agreed step, as it always has. Until
 
 **Cost.** The roster has one more field. To change these settings in a job that has not ended, a worker that is aside must first be ended or evicted.
 A worker that comes while every earlier one is dead or paused is still the first of another run.
+
+**Review.** An independent review ran six jobs whose workers close the job and join again with twice the `global_batch`, while one or all of them evaluate in `aside` or in the loop's body.
+None was refused or hung. The first worker with the new setting waited only until the last had ended its old loop. The first test was seen to fail without the rule.
