@@ -280,7 +280,7 @@ impl World {
         self.tally.add("snapshots", u64::from(is_new && record.snapshot != before.snapshot));
         self.tally.add("hashes saved ahead of a commit", u64::from(is_new && record.result_hash != before.result_hash));
         self.tally.add("stores changed", u64::from(is_new && record.is_closing));
-        self.oracle.records.opens(&state);
+        self.oracle.records.opens(self.now, &state);
         let is_routine = match item {
             Item::Entry(entry) => match &entry.body {
                 Body::Agree { proposal, .. } => proposal.is_none(),

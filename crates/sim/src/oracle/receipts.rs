@@ -12,6 +12,7 @@
 //! | loads a snapshot | the snapshot's step |
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::commit::CommitRecord;
@@ -24,6 +25,9 @@ use super::records::Origin;
 use super::{Application, Applied, Harm, Oracle, Promise, Seen, Violation, broken_as, demand};
 use crate::storage::Storage;
 use crate::worker::{State, name};
+
+/// How long an admitted learner waits for a saved hash before it may reload, as docs/promises.md says.
+const NEWCOMER_WAITS_FOR_HASH: Duration = Duration::from_secs(10);
 
 /// An attempt that some worker has applied.
 pub struct Agreed {
@@ -294,10 +298,11 @@ impl Oracle {
     }
 
     /// Whether nothing was left to compare the worker's state after this attempt with. That excuses one load.
-    fn take_unknown_result(&mut self, worker: WorkerId, attempt: AttemptId) -> bool {
+    fn take_unknown_result(&mut self, now: Time, worker: WorkerId, attempt: AttemptId) -> bool {
         // One member's hash of a step that had several is no evidence against a newcomer.
-        let is_unconfirmed =
-            self.records.was_admitted_without_hash(attempt, worker) && self.attempts[&attempt].members.len() > 1;
+        let admitted = self.records.admitted_without_hash_at(attempt, worker);
+        let has_waited = admitted.is_some_and(|at| now >= at + NEWCOMER_WAITS_FOR_HASH);
+        let is_unconfirmed = has_waited && self.attempts[&attempt].members.len() > 1;
         (self.records.has_unknown_result(attempt) || is_unconfirmed)
             && self.history(worker).unknown_results.insert(attempt)
     }
@@ -335,13 +340,13 @@ impl Oracle {
             let sending = self.history(worker).sending.filter(|_| !took_part);
             let is_unchecked = sending.is_some_and(|Sending { term, is_checked, .. }| {
                 self.records.has_new_term_after(had.step, term)
-                    || (!is_checked && self.take_unknown_result(worker, had.attempt))
+                    || (!is_checked && self.take_unknown_result(now, worker, had.attempt))
             });
             let has_cause = is_unchecked
                 || self.records.is_dropped(had.attempt, had.step)
                 || self.take_tie(worker, had.step)
                 || (took_part && self.is_unconfirmed(had))
-                || (self.is_disputed(had) && (took_part || self.take_unknown_result(worker, had.attempt)));
+                || (self.is_disputed(had) && (took_part || self.take_unknown_result(now, worker, had.attempt)));
             demand!(
                 has_cause,
                 Progress as NeedlessReload,

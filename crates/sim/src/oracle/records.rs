@@ -7,7 +7,7 @@ use std::sync::Arc;
 use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::record::{Cause, Dispute, Record};
-use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step, WorkerId};
+use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step, Time, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ledger::LedgerId;
@@ -71,8 +71,8 @@ pub struct Records {
     undecided_results: FxHashSet<AttemptId>,
     /// Those of whose results a leader has said that it has only one member's hash.
     unconfirmed_results: FxHashSet<AttemptId>,
-    /// Those after which a ledger has had this newcomer, only one veteran, and no hash of the result.
-    unhashed_admissions: FxHashSet<(AttemptId, WorkerId)>,
+    /// Those after which a ledger has had this newcomer, only one veteran, and no hash of the result; and since when.
+    unhashed_admissions: FxHashMap<(AttemptId, WorkerId), Time>,
     /// The last step that each term kept from before.
     kept: Vec<(Ballot, Option<Step>)>,
     /// For the hash of each initial state, the term that last saved it.
@@ -117,7 +117,7 @@ impl Records {
     }
 
     /// A ledger's entries add up to this.
-    pub fn opens(&mut self, state: &Record) {
+    pub fn opens(&mut self, now: Time, state: &Record) {
         if let Some(job) = state.job {
             let origin = Origin { job, ballot: state.commit.ballot(), parent: state.last_agreed };
             self.origins.entry(state.attempt).or_insert(origin);
@@ -134,7 +134,9 @@ impl Records {
                 self.undecided_results.insert(state.last_agreed);
             }
             if !has_hash && !has_snapshot && veterans == 1 {
-                self.unhashed_admissions.extend(state.newcomers.iter().map(|worker| (state.last_agreed, *worker)));
+                for worker in &state.newcomers {
+                    self.unhashed_admissions.entry((state.last_agreed, *worker)).or_insert(now);
+                }
             }
             if state.cause == Some(Cause::Unconfirmed) {
                 self.unconfirmed_results.insert(state.last_agreed);
@@ -150,8 +152,8 @@ impl Records {
         self.unconfirmed_results.contains(&attempt)
     }
 
-    pub fn was_admitted_without_hash(&self, attempt: AttemptId, worker: WorkerId) -> bool {
-        self.unhashed_admissions.contains(&(attempt, worker))
+    pub fn admitted_without_hash_at(&self, attempt: AttemptId, worker: WorkerId) -> Option<Time> {
+        self.unhashed_admissions.get(&(attempt, worker)).copied()
     }
 
     pub fn origin(&self, attempt: AttemptId) -> Origin {
