@@ -1,6 +1,7 @@
 //! When bytes that some hosts move are progress for every worker's `timeout`.
 
 use super::Context;
+use crate::HostId;
 
 /// Whether the job is waiting for a transfer that is moving.
 ///
@@ -8,21 +9,23 @@ use super::Context;
 /// | --- | --- |
 /// | writes | an agreed step or a snapshot is being saved |
 /// | downloads | it has too few members to take a step |
+/// | the downloads of `reader` | that host [reads the saved data](super::unconfirmed_result) |
 ///
 /// Other traffic, such as a learner's download beside a member that hangs, must not keep a timeout from ending.
-pub fn is_job_advancing(cx: &Context, is_taking_snapshot: bool) -> bool {
+pub fn is_job_advancing(cx: &Context, is_taking_snapshot: bool, reader: Option<HostId>) -> bool {
     let awaits_writes = cx.committed.step < cx.record.agreed || is_taking_snapshot;
-    let awaits_downloads = !cx.record.can_step();
-    let mut hosts = cx.fleet.heard(cx.now).map(|peer| peer.beat.advancing);
-    hosts.any(|host| (awaits_writes && host.writes) || (awaits_downloads && host.downloads))
+    cx.fleet.heard(cx.now).any(|peer| {
+        let awaits_downloads = !cx.record.can_step() || reader == Some(peer.info().id);
+        (awaits_writes && peer.beat.advancing.writes) || (awaits_downloads && peer.beat.advancing.downloads)
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Step;
     use crate::membership::HostInfo;
     use crate::message::{Advancing, Hello};
-    use crate::{HostId, Step};
 
     #[test]
     fn only_bytes_that_the_job_waits_for_are_progress() {
@@ -32,7 +35,7 @@ mod tests {
             (cx.record.deal.hands, cx.record.agreed) = (vec![Default::default(); members], Step(agreed));
             [(true, false), (false, true)].map(|(downloads, writes)| {
                 cx.fleet.get_mut(HostId::default()).unwrap().beat.advancing = Advancing { downloads, writes };
-                is_job_advancing(&cx, is_taking_snapshot)
+                is_job_advancing(&cx, is_taking_snapshot, None)
             })
         };
         assert_eq!(is_advancing(1, 0, false), [false, false]);

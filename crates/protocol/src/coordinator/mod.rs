@@ -289,7 +289,10 @@ impl Coordinator {
             self.cx.fleet.drop_silent(self.cx.now, &self.cx.record, &mut self.cx.out);
             let holdup = self.holdup().filter(|_| self.is_leader());
             let ping = ToHost::Ping { leading: matches!(self.role, Role::Leading(_)) };
-            let is_advancing = |leader: &Leader| advancing::is_job_advancing(&self.cx, leader.snapshots.is_taking());
+            let is_advancing = |leader: &Leader| {
+                let reader = leader.result_hashes.awaited_reader(&self.cx.record).map(|worker| worker.host);
+                advancing::is_job_advancing(&self.cx, leader.snapshots.is_taking(), reader)
+            };
             if holdup.is_some() && matches!(&self.role, Role::Leading(leader) if is_advancing(leader)) {
                 self.cx.send_to_all(ToHost::Progress);
             }

@@ -175,7 +175,8 @@ impl ResultHashes {
             self.trial_read = None;
             return;
         }
-        self.trial_read.take_if(|read| !is_alive(cx, read.worker));
+        // The read goes on if only the worker is lost, since its host may hold a snapshot of the only copy.
+        self.trial_read.take_if(|read| !cx.fleet.is_heard(cx.now, read.worker.host));
         let has_stalled = self.trial_read.as_mut().is_some_and(|read| read.has_stalled(cx, downloads));
         if has_stalled || is_beyond_rebuilding(cx, downloads) {
             (self.is_one_hash_enough, self.trial_read, self.added_in) = (true, None, None);
@@ -283,9 +284,4 @@ impl ResultHashes {
         (is_uncommitted || follows_snapshot || is_in_snapshot || is_awaited || is_late)
             .then_some(ResultHash { attempt: self.attempt, hash })
     }
-}
-
-fn is_alive(cx: &Context, worker: WorkerId) -> bool {
-    let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
-    cx.fleet.is_heard(cx.now, worker.host) && roster.is_some_and(|roster| roster.alive.contains(&worker.serial))
 }

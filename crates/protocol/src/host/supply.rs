@@ -58,6 +58,8 @@ pub struct Supply {
     /// The states of workers that try a snapshot since the log has a gap. What has arrived of their steps is kept: to
     /// download it again after each failure would count as progress, for ever.
     blocked: BTreeSet<Step>,
+    /// The steps after this one are not to be let go in this pass.
+    pinned_after: Option<Step>,
     prefetched: bool,
     /// Steps that could not be fetched, which a snapshot may get a worker past.
     gaps: BTreeSet<Step>,
@@ -275,6 +277,11 @@ impl Supply {
         cx.out.push_back(Action::Fetch { what, pieces, peers });
     }
 
+    /// Keeps the steps after `state` that are here, for this pass.
+    pub fn pin_after(&mut self, state: Step) {
+        self.pinned_after = Some(state);
+    }
+
     /// A worker is loading or applying what it was given, which keeps the lease as a download does.
     pub fn note_progress(&mut self, now: Time) {
         self.progressed = now;
@@ -318,12 +325,13 @@ impl Supply {
         asked.append(&mut self.blocked);
         asked.extend(self.image.as_ref().map(|(manifest, _)| manifest.step));
         let reach = 2 * depth(&cx.record);
+        let pinned_after = self.pinned_after.take();
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         let is_wanted = |step: &Step| {
             let nearest = asked.range(..*step).next_back();
             let is_asked = nearest.is_some_and(|from| step.0 <= from.0 + reach || step.0 + reach > cx.committed.step.0);
             // The leader may have any host save a step that is not committed yet.
-            is_asked || *step > cx.committed.step
+            is_asked || *step > cx.committed.step || pinned_after.is_some_and(|state| *step > state)
         };
         self.steps.retain(|step, _| is_wanted(step));
         self.interrupted.retain(|step, _| is_wanted(step));

@@ -11,6 +11,10 @@ use crate::{AttemptId, Step, Time};
 
 /// The leader repeats its request several times within this, for as long as it waits for the answer.
 const REQUEST_LASTS: Duration = ms(2_000);
+/// A log of up to this size stays in memory until it is replayed. The steps that are not committed may take as much.
+const MOST_KEPT_BYTES: u64 = 512 << 20;
+/// What a step counts as at least, since each has buffers of its own.
+const LEAST_STEP_BYTES: u64 = 512 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct TrialRead {
@@ -18,24 +22,42 @@ pub struct TrialRead {
     request: Option<(AttemptId, Time)>,
     /// The state that a worker would have by now.
     reached: Option<Step>,
+    /// The step of the snapshot, if the log after it is kept. Its sources may be lost once the worker has dropped its state.
+    kept_after: Option<Step>,
     is_answered: bool,
 }
 
 impl TrialRead {
     pub fn handle_request(&mut self, now: Time, attempt: AttemptId) {
-        let reached = self.reached.filter(|_| self.request.is_some_and(|(earlier, _)| earlier == attempt));
-        *self = Self { request: Some((attempt, now)), reached, is_answered: false };
+        if self.request.is_none_or(|(earlier, _)| earlier != attempt) {
+            *self = Self::default();
+        }
+        (self.request, self.is_answered) = (Some((attempt, now)), false);
     }
 
     /// Reads on, and tells the leader once nothing is missing.
     pub fn advance(&mut self, cx: &mut Context, supply: &mut Supply) {
         let Some((attempt, asked)) = self.request else { return };
-        if attempt != cx.record.last_agreed || cx.since(asked) >= REQUEST_LASTS || cx.record.must_replay() {
+        if attempt != cx.record.last_agreed || cx.record.hash_after(cx.record.agreed).is_some() {
             *self = Self::default();
             return;
         }
+        if cx.since(asked) < REQUEST_LASTS && !cx.record.must_replay() {
+            self.read(cx, supply, attempt);
+        } else {
+            self.reached = None;
+        }
+        if let Some(state) = self.kept_after {
+            supply.pin_after(state);
+        }
+    }
+
+    fn read(&mut self, cx: &mut Context, supply: &mut Supply, attempt: AttemptId) {
         // Asking in every pass keeps the snapshot in memory for the load that follows.
         let Some(Feed::Load(snapshot)) = supply.next(cx, None) else { return };
+        if self.reached.is_none() {
+            self.kept_after = Some(snapshot.step).filter(|state| is_worth_keeping(cx, *state));
+        }
         let mut reached = self.reached.unwrap_or_default().max(snapshot.step);
         while reached < cx.record.agreed
             && let Some(Feed::Apply(step)) = supply.next_for(cx, Some(reached), false)
@@ -47,4 +69,10 @@ impl TrialRead {
             cx.send(ToLeader::TrialReadDone(attempt));
         }
     }
+}
+
+/// Whether the committed steps after `state` fit in memory.
+fn is_worth_keeping(cx: &Context, state: Step) -> bool {
+    let steps = (state.0..cx.committed.step.0).filter_map(|before| cx.committed.logged(Step(before + 1)));
+    steps.map(|step| step.bytes().max(LEAST_STEP_BYTES)).fold(0, u64::saturating_add) <= MOST_KEPT_BYTES
 }

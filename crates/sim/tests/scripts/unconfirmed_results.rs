@@ -1,8 +1,11 @@
 //! A result that only one of its step's members has hashed, because the others were lost first.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use instep_protocol::local::Finish;
 use instep_protocol::message::{ToHost, ToLeader};
-use instep_sim::script::{Request, Script, Setup, ms, secs};
+use instep_sim::script::{Request, Route, Script, Setup, ms, secs};
 
 const LARGE: u64 = 64 << 20;
 const REPLAYS: &str = "only one member has hashed the last step's result";
@@ -286,6 +289,85 @@ fn a_survivor_that_leaves_by_break_saves_no_drifted_state() {
         job.start_all();
         job.run_until_committed(9);
     });
+}
+
+#[test]
+fn the_last_snapshot_is_saved_although_the_survivor_is_lost_while_its_host_reads() {
+    let losses: [fn(&mut Script); 3] =
+        [|job| job.kill_worker(0, 0), |job| job.kill_host(0), |job| job.power_off_host(0)];
+    for finish in [Finish::Commit, Finish::Advance] {
+        for (lose, drifts) in losses.into_iter().flat_map(|lose| [(lose, false), (lose, true)]) {
+            Setup { finish, last_step: Some(6), state_bytes: LARGE, ..with_store(2) }.play(|job| {
+                apply_unconfirmed(job, drifts);
+                let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 0 }));
+                kill_the_others(job, 2);
+                job.run_until_waiting_for("to read the saved data");
+                job.run_for(ms(200));
+                lose(job);
+                job.run_for(secs(1));
+                job.release(fetches);
+                job.start_all();
+                job.run_until("the job has finished", |job| job.ledger().finished && job.snapshot() == Some(6));
+            });
+        }
+    }
+}
+
+#[test]
+fn the_workers_timeout_does_not_run_while_the_saved_data_is_being_read() {
+    for last_step in [None, Some(6)] {
+        Setup { last_step, state_bytes: 16 << 30, ..with_store(2) }.play(|job| {
+            job.make_all_wait_for_release();
+            apply_unconfirmed(job, false);
+            job.make_line_thin(Route::Store, 100 << 20, ms(0));
+            kill_the_others(job, 2);
+            job.damage_disk(0, |disk| disk.pieces.clear());
+            job.run_until_waiting_for("to read the saved data");
+            let reports = Rc::new(Cell::new(0));
+            let seen = reports.clone();
+            job.hold(move |request| {
+                let is_progress = matches!(request, Request::ToHost { host: 0, message: ToHost::Progress, .. });
+                seen.set(seen.get() + u32::from(is_progress));
+                false
+            });
+            for _ in 0..20 {
+                job.run_for(secs(3));
+                assert!(job.waiting_for().contains("to read the saved data"));
+                assert!(reports.take() > 0, "the worker was told of no progress");
+            }
+            job.expect_within(secs(900), "it goes on", |job| job.committed() >= 9 || job.snapshot() == Some(6));
+        });
+    }
+}
+
+/// The other members hang in the step after `steps`. Their disks are lost once the survivor has dropped its state.
+fn lose_the_log_during_the_replay(steps: u64) {
+    let setup =
+        Setup { hosts: 5, state_bytes: 16 << 30, compute: ms(20), steady: true, timings: 2, ..Setup::default() };
+    // Several steps share a segment, so that a long log is no reason for a snapshot.
+    Setup { finish: Finish::Advance, disk_delay: ms(100), ..setup }.play(|job| {
+        job.run_until_committed(steps);
+        let agreed = job.ledger().agreed;
+        job.run_until("the next step is agreed", |job| job.ledger().agreed > agreed);
+        (1..5).for_each(|host| _ = job.pause_worker(host, 0));
+        job.run_until("the survivor must replay", |job| job.ledger().must_replay());
+        assert_eq!(job.snapshot(), Some(0));
+        (1..5).for_each(|host| job.lose_disk(host));
+        job.start_all();
+        job.run_until_committed(job.ledger().agreed.0 + 5);
+    });
+}
+
+#[test]
+fn a_host_keeps_the_log_that_it_has_read_until_its_worker_has_replayed_it() {
+    lose_the_log_during_the_replay(30);
+}
+
+/// An open bug: journal/bugs/log-lost-during-a-replay.md.
+#[test]
+#[should_panic(expected = "a host or a store that holds")]
+fn so_it_does_if_the_log_is_long() {
+    lose_the_log_during_the_replay(1_100);
 }
 
 /// An open bug: journal/bugs/drift-that-nobody-else-has-hashed.md.

@@ -281,8 +281,12 @@ impl Taking {
         let saved = record.hash_after(step).filter(|_| record.commit.snapshot.is_some());
         let known = saved.or(self.remembered_hash).or(newest.hash.filter(|_| step == record.agreed));
         if let Some(audit) = self.proof.answers().filter(|_| known.is_none() && step == record.agreed)
-            && reported.sole_voter(cx, audit).is_some()
+            && let Some(voter) = reported.sole_voter(cx, audit)
         {
+            // Nobody would read the saved data, and this snapshot would keep any other from being taken.
+            if is_gone(cx, voter.host) {
+                return Err(Failure::Other("the only worker that has hashed that step's result is gone".into()));
+            }
             // A step that is coming must first show whether the loop has changed the state, which a replay would undo.
             let is_step_coming = !newest.is_held_back && newest.comparison == Comparison::Shares;
             if !is_step_coming && reported.poll_unconfirmed(cx, audit) {
