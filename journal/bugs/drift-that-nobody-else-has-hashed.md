@@ -25,6 +25,10 @@ Its script with hosts that are away is expected to fail.
 **Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise up to half a second, one more read of the log, one restore, and the next step's
 computation. A spare with a large state that `--min-workers` needs just then waits 10 s for a saved hash, and reloads.
 A survivor that has left by `break` can't replay, so that step gets no snapshot. A program whose log can't be replayed now stops at this point, where its survivor used to go on.
-A sound survivor's reload is an exception to the second sentence of D7, without which D16 can't hold. There are two new messages, and a retry has a new cause.
+A sound survivor's reload [breaks the second sentence of D7](healthy-lone-survivor-reloads.md), and D16 can't hold without it. There are two new messages, and a retry has a new cause.
 
 **Attempts that failed.** Comparing that spare with the survivor's unsaved hash ended its wait, but a sound spare was then charged with the survivor's drift. That was undone.
+
+**Review.** An independent review found three faults in the fix. If the survivor or its host was lost during the read, a snapshot waited for ever and kept any other from being taken, so the job never finished. The read now
+outlasts the worker, and the snapshot is given up with the host. The workers' `timeout` ran during the read, and no longer does while bytes arrive. Both have scripts. The third is [a log that is lost during the replay](log-lost-during-a-replay.md).
+It also [read the three replaced tests](../second-readings-unconfirmed.md).
