@@ -27,6 +27,8 @@ pub struct Control {
     reading: Option<u64>,
     /// The last one that it sent.
     inquiry: Option<Inquiry>,
+    /// The last request for a trial read that it sent, and to whom.
+    trial_read: Option<(Vec<HostId>, AttemptId)>,
     /// Its last claim, which it reads again while it recovers.
     claim: Option<Page>,
 }
@@ -59,7 +61,14 @@ impl Control {
     pub fn new(process: Process, copies: u32) -> Self {
         let (address, seed) = (format!("control-{}", process % PAIR), process as u64);
         let config = Config { address, copies, shared_ledger: true, seed, ..Config::default() };
-        Self { machine: Coordinator::new(config), now: Time::ZERO, reading: None, inquiry: None, claim: None }
+        Self {
+            machine: Coordinator::new(config),
+            now: Time::ZERO,
+            reading: None,
+            inquiry: None,
+            trial_read: None,
+            claim: None,
+        }
     }
 
     pub fn is_leader(&self) -> bool {
@@ -75,13 +84,10 @@ impl Control {
                 // Nothing is decided by a trace.
                 Action::Send(_, ToHost::Trace(_)) => {}
                 Action::Send(hosts, message) => {
-                    if let ToHost::Inquiry(inquiry) = &message {
-                        // A timer repeats it for ever, although the wire loses nothing.
-                        if self.inquiry.replace(inquiry.clone()).as_ref() == Some(inquiry) && is_waiting {
-                            continue;
-                        }
+                    let is_repeated = self.note_request(&hosts, &message);
+                    if !(is_repeated && is_waiting) {
+                        outputs.push(Output::Send(hosts, Keyed::new(message)));
                     }
-                    outputs.push(Output::Send(hosts, Keyed::new(message)));
                 }
                 Action::Append { position, after, item } => {
                     if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
@@ -94,6 +100,18 @@ impl Control {
             }
         }
         outputs
+    }
+
+    /// Returns whether this repeats a request. A timer does that for ever, although the wire loses nothing.
+    fn note_request(&mut self, hosts: &[HostId], message: &ToHost) -> bool {
+        match message {
+            ToHost::Inquiry(inquiry) => self.inquiry.replace(inquiry.clone()).as_ref() == Some(inquiry),
+            ToHost::TrialRead(attempt) => {
+                let request = (hosts.to_vec(), *attempt);
+                self.trial_read.replace(request.clone()) == Some(request)
+            }
+            _ => false,
+        }
     }
 
     /// Returns whether there was one.

@@ -145,6 +145,9 @@ impl Site {
             }
             Action::Send(link, message) => return Some((link, message)),
             Action::Tell(_, message) => {
+                // The only member that is left replays a step whose result nobody else has hashed.
+                let must_replay = self.machine.record().must_replay() && self.team().count() == 1;
+                self.worker.allow_reload(must_replay);
                 for answer in self.worker.hear(message, self.flaw, facts) {
                     self.machine.handle_worker(NOW, SERIAL, answer);
                 }

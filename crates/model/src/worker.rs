@@ -29,6 +29,8 @@ struct Memory {
     computed: Option<Samples>,
     /// It has called `commit` with those gradients.
     contributed: bool,
+    /// It may be told to load the state again.
+    may_reload: bool,
 }
 
 /// The process during one move.
@@ -55,6 +57,11 @@ impl Worker {
         let mut process = Modelled { memory: &mut self.memory, flaw: None, facts, sent: Vec::new() };
         assert!(self.machine.poll_commit(&mut process).expect(SOUND).is_pending());
         process.sent
+    }
+
+    /// No state is ever wrong here, so a reload is an error unless this allows it.
+    pub fn allow_reload(&mut self, is_allowed: bool) {
+        self.memory.may_reload = is_allowed;
     }
 
     /// Runs the user's loop up to its next call of `commit`, and returns what it sends.
@@ -102,7 +109,7 @@ impl Process for Modelled<'_> {
     fn note_missed_end(&mut self, _: JobEnd, _: Step) {}
 
     fn note_drift(&mut self, step: Step) {
-        unreachable!("the step after {step} was not the next to be replayed");
+        assert!(self.memory.may_reload, "the step after {step} was not the next to be replayed");
     }
 
     fn load(&mut self, snapshot: Snapshot<Buffer>) -> Result<(), Error> {
