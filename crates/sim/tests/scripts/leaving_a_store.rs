@@ -24,6 +24,13 @@ fn lose_everything_saved(job: &mut Script, hosts: usize) {
     job.run_until_waiting_for("instep store");
 }
 
+/// The command would return only once the new store has a snapshot, so it is interrupted when its fence is committed.
+fn give_the_store_up(job: &mut Script, url: String) {
+    job.begin_decision(DecisionKind::Store(Some(url)), true);
+    job.run_until("the decision is carried out", |job| job.has_logged("decision is carried out"));
+    job.interrupt_decision();
+}
+
 fn hold_puts(job: &mut Script) -> Hold {
     job.hold(|request| matches!(request, Request::Put { .. }))
 }
@@ -36,7 +43,7 @@ fn members_keep_their_state_when_the_leader_restarts_before_the_new_store_has_a_
                 lose_everything_saved(job, 4);
                 let (committed, url) = (job.ledger().commit.step, job.store_id().url());
                 let puts = hold_puts(job);
-                assert!(matches!(job.decide(DecisionKind::Store(Some(url)), true), Answer::Done(_)));
+                give_the_store_up(job, url);
                 for _ in 0..2 {
                     job.run_for(secs(2));
                     let leader = job.leader().unwrap();
@@ -59,7 +66,7 @@ fn members_that_have_the_only_state_keep_it_through_a_pause() {
             lose_everything_saved(job, 2);
             let (committed, url) = (job.ledger().commit.step, job.store_id().url());
             let puts = hold_puts(job);
-            assert!(matches!(job.decide(DecisionKind::Store(Some(url)), true), Answer::Done(_)));
+            give_the_store_up(job, url);
             let pauses = [0, 1].map(|host| job.pause_host(host));
             job.discard(puts);
             job.start_host(2);
