@@ -14,6 +14,7 @@ use crate::message::{Answer, Decision, DecisionKind};
 
 /// The client repeats its command several times a second.
 const LAPSE: Duration = ms(3_000);
+const NEW_SNAPSHOT: &str = "running members, to save a snapshot in the new place";
 
 #[derive(Clone, Debug, Default)]
 pub struct Decisions {
@@ -83,6 +84,11 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
     }
 }
 
+/// The operator may destroy the old place as soon as `instep store` returns.
+fn is_new_place_filled(cx: &Context) -> bool {
+    cx.record.commit.snapshot.is_none() || Protection::of(cx).allows_commit(cx)
+}
+
 fn options_of(url: &str) -> Option<&str> {
     url.split_once('?').map(|(_, options)| options)
 }
@@ -96,7 +102,14 @@ impl Coordinator {
     pub(super) fn handle_decision(&mut self, decision: Decision) -> Answer {
         let cx = &mut self.cx;
         if let Some((_, answer)) = cx.decisions.concluded.as_ref().filter(|(id, _)| *id == decision.id) {
-            return answer.clone();
+            // Recovery concludes a change of the store with its fence, when the new place may have nothing else yet.
+            let is_moved = matches!((&decision.kind, answer), (DecisionKind::Store(_), Answer::Done(_)));
+            return match &self.role {
+                Role::Standby(_) | Role::Claiming if is_moved => Answer::NotLeader(self.leader_address()),
+                Role::Recovering(_) if is_moved => Answer::Waiting("the leader".into()),
+                Role::Leading(_) if is_moved && !is_new_place_filled(cx) => Answer::Waiting(NEW_SNAPSHOT.into()),
+                _ => answer.clone(),
+            };
         }
         let leader = match &self.role {
             Role::Standby(_) | Role::Claiming => return Answer::NotLeader(self.leader_address()),
@@ -144,10 +157,8 @@ impl Coordinator {
                 };
                 let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
                 let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
-                // The operator may destroy the old place as soon as the command returns.
-                let is_filled = committed.snapshot.is_none() || Protection::of(cx).allows_commit(cx);
-                awaited = "running members, to save a snapshot in the new place";
-                (is_filled && !is_changing && !is_store_failing).then_some(Answer::Done(done))
+                awaited = NEW_SNAPSHOT;
+                (is_new_place_filled(cx) && !is_changing && !is_store_failing).then_some(Answer::Done(done))
             }
             (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(nothing_is_lost(cx))),
             _ => None,

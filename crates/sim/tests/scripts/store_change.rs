@@ -348,3 +348,22 @@ fn workers_on_one_machine_do_not_wait_for_one_that_waits_for_their_snapshot() {
         job.settle();
     });
 }
+
+/// The job has no store, and its starting leader waits for a host. So it is recovery that carries the command out.
+#[test]
+fn the_new_store_is_enough_once_a_command_that_accepts_a_loss_has_returned() {
+    Setup { hosts: 2, store_delay: ms(20), ..Setup::default() }.play(|job| {
+        job.run_steps(10);
+        job.lose_disk(1);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_for(secs(5));
+        let (store, confirmed) = (job.new_store(), job.committed());
+        let answer = job.decide(change_to(Some(store)), true);
+        assert!(matches!(&answer, Answer::Done(report) if report.contains("goes on after step")), "{answer:?}");
+        job.lose_disk(0);
+        job.start_all();
+        job.expect_within(secs(20), "the job goes on from the store", |job| job.committed() > confirmed + 3);
+        job.settle();
+    });
+}
