@@ -78,6 +78,9 @@ Those that can give a wrong model in silence are among the known issues.
   then erases the evidence, should the store lose the fence too and another leader commit those steps.
 - The oracle doesn't know two things that follow from a reserve, and objects to them in scripts: `instep recover` may go on from one whose agreed steps a term in between has dropped,
   and a job that has just been given a store may go on from one that is only on a disk. No sweep has shown either.
+  An independent review reproduced them in 18 and 5 scripts, as "not the job's state" and "reported unsaved". With only those two rules lifted, all ran on, and the oracle confirmed every state and sample.
+  The first is the exception that [the promises](../docs/promises.md#steps-that-are-agreed-and-not-yet-committed) state. In the second the steps are on the disk that has the job's only snapshot.
+- Nor does it know that a member which has drifted and is then removed hashes its state only at the newest step, as any learner does. It says that the drift has passed its window. In all 8 such scripts no wrong step followed.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 - When the hosts of a finished job return, `status` can advise `instep recover` for about a millisecond, if another host had failed to fetch their last snapshot meanwhile.
 
@@ -86,7 +89,6 @@ Those that can give a wrong model in silence are among the known issues.
   takes it back. The old move found it out before.
 - Between two stores, all bytes pass through the leader while steps wait, and a new leader or a new command begins the copy again.
   S3 could copy on the server. The limit on bytes in flight and the time at the real size are not measured.
-- With `--accept-data-loss`, the command returns once the fence is in the new store, which is before a snapshot is. So keep the hosts' disks until `survives` names the store.
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
 
 ## The check from outside

@@ -33,3 +33,10 @@ A second review played about 750 scripts with one or two workers on a host, stat
 | Another host had kept a reserve from long ago, so a starting leader asked for no newer one, and `instep recover` gave up all steps since. | It asks unless a saved reserve is as new. |
 | A member that had a notice of its own left its loop, and its host saved nothing. | A worker that waits for its release is copied from too. |
 | The disk hung after the last slice, and the host never exited. | It waits 8 s for the description to be written. |
+
+A third review found two more, and each has a script in `removed_member.rs` that fails without its fix.
+
+| case | fix |
+| --- | --- |
+| The others were lost while a commit record was on its way, and new hosts came. A spare that returned was never told what is committed, became a member, and saved nothing. | While no member is left and a piece is lost, hosts are sent the last committed record. |
+| The ledger named a newer reserve whose disk was lost, so a state from before the job's snapshot was not saved. | That reserve gives way while its disk is away, and counts again when it is back. |

@@ -18,10 +18,19 @@ fence consider the reserves that hosts report (`recovery/reserve.rs`). A reserve
 `the_fence_of_a_recovery_takes_over_a_reserve_that_only_its_host_knows_of` and `a_reserve_of_a_step_that_is_only_agreed_outlasts_a_move_to_a_store`.
 So does `test_the_last_hosts_snapshot_outlasts_the_ledger` in `tests/test_lone_host.py`, on real processes.
 
-**Cost.** One small write for each reserve. No format or message has changed.
+**Cost.** One small write for each reserve.
 
 **Limit.** The host must live until that write is done, a moment after the ledger names the reserve. A reserve whose slices are spread over several disks, with all of them on none, is still known only to the ledger.
 
-**What is open.** A removed member's reserve from before the job's snapshot may have drifted, and only the ledger keeps the members' hash of it. So if the ledger is lost too and that host restarts, `instep recover`
-doesn't take it, and offers to go back to the beginning. `a_reserve_from_before_the_snapshot_outlasts_the_ledger` in `crates/sim/tests/scripts/removed_member.rs` shows that, and is expected to fail.
-A fix that has not been tried is to record in the description that the state was compared with that hash.
+**A reserve from before the job's snapshot** may have drifted, and only the ledger kept the members' hash of it. So it was still lost with the ledger. Its description now says whether it has been compared
+with that hash (`Reserve::is_compared`), and each snapshot's manifest has the newest 256 of the ledger's hashes, for a host that never heard them. That adds up to 6 KB to a commit record without a store.
+In `removed_member.rs`, `a_reserve_from_before_the_snapshot_outlasts_the_ledger`, `a_reserve_that_has_been_compared_needs_no_other_record_of_the_hash` and
+`a_reserve_is_compared_with_the_hash_on_another_disk_if_the_ledger_is_lost` fail without that.
+
+**What is left.** A reserve that was never compared does not count once the job has dropped its hash: after 2,048 newer ones, or 256 if the ledger is lost too. The hash is never kept if a spare is missed only
+after more than 128 steps. A job whose host was sound and one whose host had drifted then have the same ledger and other disks, and nothing says which of two states is right, so no rule can take the first and refuse the second.
+A larger bound only moves the case, since a host may be away for any time. `a_reserve_that_was_never_compared_outlasts_any_absence_of_its_host` is expected to fail.
+
+**Review.** An independent review played about 4,500 random scripts of waves, restarts, restored ledgers, notices, recoveries and moves to a store, half of them with a drift, and 400 with steps that were only agreed.
+It found [two ways to recover a drifted state](drifted-reserve.md), [two in which no reserve was saved](removed-member-saves-no-reserve.md), and [a command that returned too early](store-command-returns-too-early.md).
+None recovered another job's state or steps that an operator had given up. The oracle's other objections are [explained](../open-findings.md#recovery).

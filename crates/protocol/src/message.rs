@@ -722,7 +722,7 @@ pub enum ToHost {
     TurnedAway(String),
     /// The snapshot of this step can't get its copies, so workers whose loops have ended need not stay for it.
     SkipSnapshot(Step),
-    /// The newest committed record, while the one after it waits for a second host.
+    /// The newest committed record, while the one after it waits for a second host, or for hosts that are lost.
     LastCommitted(Arc<CommitRecord>),
     /// A starting leader asks the host to save a [`Reserve`], as the snapshot with this id.
     SaveReserve(u64),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -25,6 +25,10 @@ const MOST_OPENED: usize = 1_024;
 
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
 const FAREWELLS: usize = 2048;
+/// A spare that is cut off stops being a listener well within this time.
+const SPARE_MISSED_WITHIN_MS: u64 = 2_000;
+/// So that a few lost spares of a job with very short steps don't displace all other hashes.
+const MOST_HASHES_FOR_A_SPARE: u64 = 128;
 /// Evicted workers whose ids are kept: four times the largest job.
 const EVICTIONS: usize = 2048;
 /// Epochs whose reasons are kept for `instep status`.
@@ -194,7 +198,8 @@ pub struct Record {
     /// For each host that was removed, the last attempt that was agreed before.
     pub farewells: VecDeque<(HostId, AttemptId)>,
     /// Without a store, the members' hashes of the last two results before each such removal. A host that was cut off may
-    /// offer one of those states as a [`Reserve`] long after the log has lost its hash.
+    /// offer one of those states as a [`Reserve`] long after the log has lost its hash. So may a spare that has stopped
+    /// following, for which those of the last two seconds are kept.
     pub farewell_hashes: VecDeque<ResultHash>,
     /// The workers that an operator has evicted, newest last. Their hosts may not have heard of it yet.
     pub evicted: VecDeque<WorkerId>,
@@ -342,7 +347,8 @@ impl Record {
     /// As [`Self::hash_after`], for a state that `attempt` has led to, which may be from before the log.
     pub fn hash_of_result(&self, step: Step, attempt: AttemptId) -> Option<u64> {
         let is_ours = attempt == self.last_agreed || self.step(step).is_some_and(|it| it.attempt == attempt);
-        let kept = || self.farewell_hashes.iter().rfind(|it| it.attempt == attempt).map(|it| it.hash);
+        let in_snapshot = self.commit.snapshot.iter().flat_map(|snapshot| &snapshot.farewell_hashes);
+        let kept = || in_snapshot.chain(&self.farewell_hashes).rfind(|it| it.attempt == attempt).map(|it| it.hash);
         self.hash_after(step).filter(|_| is_ours).or_else(kept)
     }
 
@@ -416,6 +422,7 @@ impl Record {
             Body::Propose(proposal) => self.open(Some(proposal), None),
             Body::Retry { cause, proposal } => self.open(proposal.as_ref(), Some(cause.clone())),
             Body::Agree { step, proposal, listeners, typical_ms } => {
+                self.keep_farewell_hashes(step, listeners);
                 self.advance(step);
                 self.listeners.clone_from(listeners);
                 self.typical_ms = *typical_ms;
@@ -449,9 +456,6 @@ impl Record {
         self.reserve.take_if(|reserve| step.step <= reserve.snapshot.step);
         // A host may have saved it before any hash of its step was known.
         self.reserve.take_if(|it| step.step == it.snapshot.step.next() && step.state_hash != it.snapshot.state_hash);
-        if self.commit.store.is_none() && self.farewells.back().is_some_and(|(_, last)| *last == self.last_agreed) {
-            self.keep_farewell_hashes(step);
-        }
         self.agreed = step.step;
         self.last_agreed = step.attempt;
         self.cursor = step.cursor.clone();
@@ -500,12 +504,30 @@ impl Record {
         self.evicted.drain(..self.evicted.len().saturating_sub(EVICTIONS));
     }
 
-    /// `next` is the first step after a host's removal. That host may or may not have applied the one before.
-    fn keep_farewell_hashes(&mut self, next: &AgreedStep) {
-        let before = self.step(Step(self.agreed.0.saturating_sub(1))).zip(self.step(self.agreed));
-        let before = before.map(|(before, last)| ResultHash { attempt: before.attempt, hash: last.state_hash });
-        let last = ResultHash { attempt: self.last_agreed, hash: next.state_hash };
-        self.farewell_hashes.extend(before.into_iter().chain([last]));
+    /// How many of the newest results a host may have been left with, if `next` is agreed with these listeners.
+    fn steps_left_behind(&self, next: &AgreedStep, listeners: &[HostInfo]) -> u64 {
+        // A new leader doesn't know who was listening. Each term has a range of indices of its own.
+        let is_first_of_term = next.attempt.index >> 32 != self.last_agreed.index >> 32;
+        let staying: FxHashSet<HostId> = listeners.iter().map(|host| host.id).collect();
+        if is_first_of_term || self.listeners.iter().any(|host| !staying.contains(&host.id)) {
+            return (2 + SPARE_MISSED_WITHIN_MS / u64::from(self.typical_ms.max(1))).min(MOST_HASHES_FOR_A_SPARE);
+        }
+        // A removed member may or may not have applied its last step.
+        if self.farewells.back().is_some_and(|(_, last)| *last == self.last_agreed) { 2 } else { 0 }
+    }
+
+    fn keep_farewell_hashes(&mut self, next: &AgreedStep, listeners: &[HostInfo]) {
+        let count = if self.commit.store.is_none() { self.steps_left_behind(next, listeners) } else { 0 };
+        let newest_kept = self.farewell_hashes.back().map(|it| it.attempt.index);
+        let earlier = (self.agreed.next().0.saturating_sub(count)..self.agreed.0).map(Step).filter_map(|step| {
+            let of_snapshot = self.commit.snapshot.as_ref().filter(|it| it.step == step).map(|it| it.attempt);
+            let attempt = self.step(step).map(|it| it.attempt).or(of_snapshot)?;
+            Some(ResultHash { attempt, hash: self.hash_after(step)? })
+        });
+        let last = (count > 0 && self.agreed > Step(0))
+            .then_some(ResultHash { attempt: self.last_agreed, hash: next.state_hash });
+        let new = Vec::from_iter(earlier.chain(last).filter(|it| Some(it.attempt.index) > newest_kept));
+        self.farewell_hashes.extend(new);
         self.farewell_hashes.drain(..self.farewell_hashes.len().saturating_sub(FAREWELLS));
     }
 

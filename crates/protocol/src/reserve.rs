@@ -43,6 +43,8 @@ pub struct Reserve {
     /// Under `advance` it may be of a step that is only agreed. These are the attempts of the steps before that one, from
     /// the last that was in a commit record. If it is older than the job's snapshot, this has that snapshot's attempt instead.
     earlier: Vec<AttemptId>,
+    /// Its state has been found to have the members' hash of that step, which the job may have forgotten since.
+    pub is_compared: bool,
 }
 
 /// A reserve as its host keeps it on the disk, for a ledger that doesn't name it.
@@ -78,20 +80,25 @@ impl Reserve {
     /// This reserve of a host as it can take the place of the snapshot of `commit`. The caller must know it to be on that
     /// record's history, since the host may not have heard of the snapshot that its own leads to.
     pub fn beside(&self, commit: &CommitRecord) -> Option<Self> {
-        let reserve = Self::before_snapshot_of(commit, &self.snapshot).unwrap_or_else(|| self.clone());
+        let earlier =
+            newer_snapshots_attempt(commit, &self.snapshot).map_or_else(|| self.earlier.clone(), |it| vec![it]);
+        let reserve = Self { earlier, ..self.clone() };
         reserve.in_place_of(commit).map(|_| reserve)
     }
 
-    fn before_snapshot_of(commit: &CommitRecord, snapshot: &Arc<Manifest>) -> Option<Self> {
-        let newer = commit.snapshot.as_ref().filter(|it| it.step > snapshot.step)?;
-        Some(Self { snapshot: snapshot.clone(), earlier: vec![newer.attempt] })
+    /// Notes that it has the members' hash, if `record` shows that.
+    pub fn compared_with(mut self, record: &Record) -> Self {
+        let Manifest { step, attempt, state_hash, .. } = *self.snapshot;
+        self.is_compared |= record.hash_of_result(step, attempt) == Some(state_hash);
+        self
     }
 
     /// As [`Self::beside`] the ledger's commit record, unless its step is not agreed in that ledger.
     pub fn for_ledger(&self, record: &Record) -> Option<Self> {
         let Manifest { step, attempt, .. } = *self.snapshot;
         let is_agreed = step <= record.commit.step || record.step(step).is_some_and(|it| it.attempt == attempt);
-        self.beside(&record.commit).filter(|_| is_agreed && !self.is_refuted_by(record))
+        let reserve = self.beside(&record.commit).filter(|_| is_agreed && !self.is_refuted_by(record))?;
+        Some(reserve.compared_with(record))
     }
 
     /// Whether `record` shows that a host which had seen no hash of this step may have saved a drifted state. The members
@@ -100,8 +107,9 @@ impl Reserve {
         let Manifest { step, attempt, state_hash, .. } = *self.snapshot;
         match record.hash_of_result(step, attempt) {
             Some(hash) => hash != state_hash,
+            None if self.is_compared => false,
             None if attempt == record.last_agreed => record.dispute != Dispute::None,
-            None => record.has_dropped_hash_of(attempt),
+            None => record.commit.has_snapshot_after(step) || record.has_dropped_hash_of(attempt),
         }
     }
 
@@ -112,14 +120,14 @@ impl Reserve {
     }
 
     pub fn new(record: &Record, snapshot: Arc<Manifest>) -> Self {
-        if let Some(old) = Self::before_snapshot_of(&record.commit, &snapshot) {
-            return old;
+        if let Some(newer) = newer_snapshots_attempt(&record.commit, &snapshot) {
+            return Self { snapshot, earlier: vec![newer], is_compared: false }.compared_with(record);
         }
         let position = record.commit.position();
         let steps = record.pending.iter().map(|step| (step.step, step.attempt));
         let steps = [(position.step, position.attempt)].into_iter().chain(steps);
         let earlier = steps.filter(|(step, _)| *step < snapshot.step).map(|(_, attempt)| attempt).collect();
-        Self { snapshot, earlier }
+        Self { snapshot, earlier, is_compared: false }.compared_with(record)
     }
 
     /// Makes it count in the generation that an accepted loss begins. The caller has checked that none of its steps is given up.
@@ -160,6 +168,11 @@ impl Reserve {
         }
         Some(record)
     }
+}
+
+/// The attempt of the snapshot of `commit`, if that is of a later step than `snapshot`.
+fn newer_snapshots_attempt(commit: &CommitRecord, snapshot: &Manifest) -> Option<AttemptId> {
+    commit.snapshot.as_ref().filter(|it| it.step > snapshot.step).map(|it| it.attempt)
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::audit::BLOCK_BYTES;
+use crate::commit::ResultHash;
 use crate::cursor::{Cursor, Pace};
 use crate::local::Finish;
 use crate::piece::{
@@ -243,7 +244,12 @@ pub struct Manifest {
     pub replicas: Vec<Replicas>,
     /// A slice's object has the slice's own number, unless its first put failed. Then the number is listed here.
     pub rewritten: BTreeMap<u32, u32>,
+    /// The newest of [`Record::farewell_hashes`], so that they outlast the ledger.
+    pub farewell_hashes: Vec<ResultHash>,
 }
+
+/// A manifest is part of every commit record, so it has fewer hashes than the ledger: about 6 KB.
+const HASHES_IN_MANIFEST: usize = 256;
 
 impl Manifest {
     /// What is known of a snapshot of `step` before its slices are copied.
@@ -256,7 +262,10 @@ impl Manifest {
             }
             _ => (record.last_agreed, record.cursor.clone()),
         };
-        Self { owner: record.commit.owner(), id, step, attempt, cursor, pace: record.pace, ..Self::default() }
+        let too_old = record.farewell_hashes.len().saturating_sub(HASHES_IN_MANIFEST);
+        let kept = record.farewell_hashes.iter().skip(too_old).filter(|_| record.commit.store.is_none());
+        let (owner, farewell_hashes) = (record.commit.owner(), kept.copied().collect());
+        Self { owner, id, step, attempt, cursor, pace: record.pace, farewell_hashes, ..Self::default() }
     }
 
     /// The id of a new snapshot. It shows the generation, since a disk knows no more of a snapshot than its id and step.

@@ -225,7 +225,8 @@ impl Host {
         };
         self.own_reserve = match saving.completed(&self.cx, begun).filter(is_proved) {
             Some(manifest) => {
-                let reserve = Reserve::new(&self.cx.record, Arc::new(manifest));
+                let mut reserve = Reserve::new(&self.cx.record, Arc::new(manifest));
+                reserve.is_compared |= matches!(proof, Proof::SavedHash(_));
                 let kept = KeptReserve { reserve, lineage: self.cx.record.commit.lineage.clone() };
                 self.cx.out.push_back(Action::KeepReserve(Box::new(kept.clone())));
                 self.cx.kept_reserve = Some(kept);

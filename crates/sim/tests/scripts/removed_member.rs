@@ -298,9 +298,7 @@ fn a_disk_that_hangs_after_the_reserves_last_slice_does_not_keep_its_host() {
     });
 }
 
-/// Known issue: journal/bugs/reserve-lost-with-the-ledger.md. Only the ledger had the hash that shows the state to be sound.
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_reserve_from_before_the_snapshot_outlasts_the_ledger() {
     six_hosts(Finish::Commit).play(|job| {
         job.run_steps(30);
@@ -315,4 +313,155 @@ fn a_reserve_from_before_the_snapshot_outlasts_the_ledger() {
         job.start_coordinator(0);
         expect_recovery_from(job, step);
     });
+}
+
+/// The worker of `host` applies a step, wrongly if it `drifts`, and the host is cut off before it hears of the members' hash
+/// of that step. Returns the step.
+fn isolate_after_a_step(job: &mut Script, host: usize, drifts: bool) -> u64 {
+    job.run_steps(6);
+    let before = job.applied_on(host)[0];
+    if drifts {
+        job.make_drift(host, 0);
+    }
+    job.run_until("the worker has applied a step", |job| job.applied_on(host)[0] > before);
+    job.isolate_host(host);
+    job.applied_on(host)[0].0
+}
+
+fn leave_with_a_reserve(job: &mut Script, host: usize) {
+    job.give_notice(host);
+    job.run_until("it has saved its state", |job| job.disk(host).reserve.is_some());
+    job.power_off_host(host);
+}
+
+fn lose_the_ledger(job: &mut Script) {
+    job.black_out();
+    job.restore_ledger(LedgerBackup::EMPTY);
+    job.start_coordinator(0);
+}
+
+/// The oracle objects if the job goes on from a drifted state.
+#[test]
+fn the_reserve_of_a_spare_that_was_cut_off_is_recovered_unless_it_has_drifted() {
+    for (drifts, has_notice) in [(true, true), (true, false), (false, true), (false, false)] {
+        for (compute, does_leader_restart) in [(secs(1), false), (ms(20), false), (secs(1), true)] {
+            Setup { spares: 1, compute, state_bytes: 16 << 20, ..six_hosts(Finish::Commit) }.play(|job| {
+                let step = isolate_after_a_step(job, 6, drifts);
+                if does_leader_restart {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                }
+                if has_notice {
+                    leave_with_a_reserve(job, 6);
+                }
+                await_newer_snapshots(job, 2);
+                (0..6).for_each(|host| job.lose_disk(host));
+                job.end_all_faults();
+                job.start_all();
+                job.run_for(secs(25));
+                job.kill_host(6);
+                expect_recovery_from(job, if drifts { 0 } else { step });
+            });
+        }
+    }
+}
+
+/// The job goes on with a new ledger, and only then does the removed host come back.
+#[test]
+fn a_reserve_is_compared_although_the_ledger_was_lost_while_its_host_was_away() {
+    for drifts in [true, false] {
+        Setup { compute: secs(1), ..six_hosts(Finish::Commit) }.play(|job| {
+            let step = isolate_after_a_step(job, 0, drifts);
+            leave_with_a_reserve(job, 0);
+            await_newer_snapshots(job, 2);
+            lose_the_ledger(job);
+            (1..6).for_each(|host| job.start_host(host));
+            await_newer_snapshots(job, 2);
+            (1..6).for_each(|host| job.lose_disk(host));
+            job.end_all_faults();
+            job.start_host(0);
+            job.run_for(secs(10));
+            expect_recovery_from(job, if drifts { 0 } else { step });
+        });
+    }
+}
+
+/// Host 0 has saved its state unasked, and never hears the members' hash. Of all that knew it, one disk is left.
+#[test]
+fn a_reserve_is_compared_with_the_hash_on_another_disk_if_the_ledger_is_lost() {
+    for drifts in [true, false] {
+        Setup { compute: secs(1), ..six_hosts(Finish::Commit) }.play(|job| {
+            let step = isolate_after_a_step(job, 0, drifts);
+            leave_with_a_reserve(job, 0);
+            await_newer_snapshots(job, 2);
+            lose_the_ledger(job);
+            (2..6).for_each(|host| job.lose_disk(host));
+            expect_recovery_from(job, if drifts { 0 } else { step });
+        });
+    }
+}
+
+/// The spare falls behind, so it hears the members' hash of its state, and nobody else keeps that.
+#[test]
+fn a_reserve_that_has_been_compared_needs_no_other_record_of_the_hash() {
+    Setup { spares: 1, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(30);
+        job.cut(&[Node::Host(6)], &[0, 1, 2, 3, 4, 5].map(Node::Host));
+        await_newer_snapshots(job, 2);
+        (0..6).for_each(|host| job.lose_disk(host));
+        job.run_until("the reserve is described on the disk", |job| job.disk(6).reserve.is_some());
+        let step = job.applied_on(6)[0].0;
+        lose_the_ledger(job);
+        expect_recovery_from(job, step);
+    });
+}
+
+/// Known issue: journal/bugs/reserve-lost-with-the-ledger.md. Each takeover adds hashes, and a snapshot has only the last 256.
+#[test]
+#[should_panic(expected = "is lost")]
+fn a_reserve_that_was_never_compared_outlasts_any_absence_of_its_host() {
+    Setup { timings: 1, compute: ms(20), ..six_hosts(Finish::Commit) }.play(|job| {
+        let step = isolate_after_a_step(job, 0, false);
+        leave_with_a_reserve(job, 0);
+        while job.ledger().farewell_hashes.len() < 300 {
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.run_steps(40);
+        }
+        await_newer_snapshots(job, 2);
+        lose_the_ledger(job);
+        (2..6).for_each(|host| job.lose_disk(host));
+        expect_recovery_from(job, step);
+    });
+}
+
+/// Host 0 was removed before the job's snapshot. Host 1 outlives the wave, saves a newer reserve, and then goes too.
+#[test]
+fn an_older_state_is_saved_while_the_disk_of_a_newer_reserve_is_away() {
+    for is_disk_lost in [true, false] {
+        six_hosts(Finish::Commit).play(|job| {
+            job.run_steps(30);
+            let cut = cut_from_peers(job);
+            job.run_until_members(5);
+            await_newer_snapshots(job, 2);
+            job.run_steps(10);
+            let pause = job.pause_host(0);
+            (2..6).for_each(|host| job.lose_disk(host));
+            job.run_until("host 1 has saved a reserve", |job| job.disk(1).reserve.is_some());
+            let (older, newer) = (job.applied_on(0)[0].0, job.committed());
+            if is_disk_lost {
+                job.lose_disk(1)
+            } else {
+                job.kill_host(1)
+            }
+            job.end(pause);
+            job.end(cut);
+            job.run_for(secs(25));
+            if !is_disk_lost {
+                job.start_host(1);
+                job.run_for(secs(10));
+            }
+            expect_recovery_from(job, if is_disk_lost { older } else { newer });
+        });
+    }
 }

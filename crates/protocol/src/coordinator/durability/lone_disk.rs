@@ -19,7 +19,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::copies::{needed_replicas, replica_hosts};
+use super::copies::{counts, needed_replicas, replica_hosts};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::coordinator::explain::some_of;
@@ -69,24 +69,37 @@ fn has_live_member(cx: &Context) -> bool {
     })
 }
 
+/// Whether every slice is on the disk of a host that is here.
+fn is_here(cx: &Context, snapshot: &Manifest) -> bool {
+    let is_heard = |host: &HostId| cx.fleet.on_disk_of(*host).any(|peer| cx.since(peer.heard) < GONE);
+    snapshot.replicas.iter().all(|hosts| hosts.iter().any(is_heard))
+}
+
+/// The step of the ledger's reserve, unless its disk is away.
+pub fn step_of_reserve_here(cx: &Context) -> Option<Step> {
+    cx.record.reserve.as_ref().filter(|it| is_here(cx, &it.snapshot)).map(|it| it.snapshot.step)
+}
+
 /// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it, or if it
 /// is older than the job's own. The workers that it was copied from may be gone by now.
 pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>) -> Option<Body> {
     let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
         || cx.record.commit.snapshot_id() == Some(saved.id);
     // A newer reserve gives way only while its disk is away. Its host offers it again when it is back.
-    let is_here = |host: &HostId| cx.fleet.on_disk_of(*host).any(|peer| cx.since(peer.heard) < GONE);
     let newer = cx.record.reserve.as_ref().filter(|reserve| reserve.snapshot.step > saved.step);
-    let has_newer = newer.is_some_and(|it| it.snapshot.replicas.iter().all(|hosts| hosts.iter().any(is_here)));
-    let is_usable = || saved.replicas.iter().all(|hosts| hosts.iter().any(is_here));
+    let may_replace = newer.is_none_or(|newer| !is_here(cx, &newer.snapshot) && is_here(cx, saved));
     let lone = || Wait::of(cx).map(|wait| wait.lone.info().id.disk);
     let is_due = if cx.record.commit.has_snapshot_after(saved.step) {
-        cx.record.reserve.as_ref().is_none_or(|reserve| reserve.snapshot.step < saved.step)
+        !is_named && may_replace && step_of_reserve_here(cx) < Some(saved.step)
     } else {
-        let may_replace = newer.is_none() || (!has_newer && is_usable());
         !is_named && may_replace && lone().is_some_and(|disk| lacks_a_piece(cx, disk))
     };
-    is_due.then(|| Body::Reserve(Reserve::new(&cx.record, saved.clone())))
+    is_due.then(|| {
+        let mut reserve = Reserve::new(&cx.record, saved.clone());
+        // Such a snapshot is ordered only with the members' hash, which perhaps only its host remembers.
+        reserve.is_compared |= cx.record.commit.has_snapshot_after(saved.step);
+        Body::Reserve(reserve)
+    })
 }
 
 /// The step before the newest, if members have not applied the newest because its record waits for a second host.
@@ -104,7 +117,13 @@ pub fn step_of_waiting_members(cx: &Context) -> Option<Step> {
 /// A record that was on its way when the other hosts went stays so, and a welcome carries only that one.
 pub fn send_last_committed(cx: &mut Context) {
     let is_in_flight = ![RecordId::default(), cx.record.commit.id].contains(&cx.committed.id);
-    if is_in_flight && Wait::of(cx).is_some() {
+    // New hosts don't end that wait if a piece is lost. A spare that returns must learn that it is behind, to save its state.
+    let is_lost = |replicas: &Replicas| !replicas.iter().any(|host| counts(cx, *host));
+    let has_lost_state = || {
+        let commit = &cx.record.commit;
+        commit.store.is_none() && cx.record.membership.is_empty() && needed_replicas(commit).any(is_lost)
+    };
+    if is_in_flight && (Wait::of(cx).is_some() || has_lost_state()) {
         let id = Some(cx.committed.id);
         let untold = cx
             .fleet

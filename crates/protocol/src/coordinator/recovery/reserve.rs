@@ -5,6 +5,7 @@
 //! A ledger that is old or empty can't name it, so `instep recover` also considers what the hosts say that they have saved.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use super::{ASK_EVERY, REDIAL, Recovery};
 use crate::commit::CommitRecord;
@@ -73,17 +74,14 @@ impl Recovery {
     /// The reserves that the hosts have saved on the history of `commit`, whether or not a ledger names them.
     pub(super) fn hosts_reserves(&self, cx: &Context, commit: &CommitRecord) -> Vec<Reserve> {
         let newest = self.newest_state(cx, commit);
-        // One from before the job's snapshot can be compared only with a hash that a lost ledger may have had.
-        let is_sound = |reserve: &Reserve| {
-            let Manifest { step, attempt, .. } = *reserve.snapshot;
-            let is_unchecked = commit.has_snapshot_after(step) && newest.hash_of_result(step, attempt).is_none();
-            !is_unchecked && !reserve.is_refuted_by(newest)
-        };
+        // The ledger may be older than `commit`, or empty.
+        let on_disks = Record { commit: Arc::new(commit.clone()), ..Record::default() };
+        let is_sound = |reserve: &Reserve| !reserve.is_refuted_by(newest) && !reserve.is_refuted_by(&on_disks);
         let saved = self.answers.values().filter_map(|answer| {
             let ReserveStatus::Saved(reserve) = &answer.reserve else { return None };
             reserve.beside(commit).filter(|_| self.is_on_history(cx, answer, commit, Some(reserve.snapshot.step)))
         });
-        saved.filter(is_sound).collect()
+        saved.map(|it| it.compared_with(newest).compared_with(&on_disks)).filter(is_sound).collect()
     }
 
     /// The newest state of this job that the hosts or the ledger have.

@@ -60,6 +60,10 @@ pub fn resume(
         (state.configured, state.limits) = (ledger.configured, ledger.limits);
     }
     state.listeners.clear();
+    // A ledger that is old or empty lacks the hashes that the snapshot has.
+    let newest_kept = state.farewell_hashes.back().map(|it| it.attempt.index);
+    let in_snapshot = commit.snapshot.iter().flat_map(|snapshot| &snapshot.farewell_hashes);
+    state.farewell_hashes.extend(in_snapshot.filter(|it| Some(it.attempt.index) > newest_kept));
     state.note_evicted(ledger.evicted.iter().copied());
     let changed_after = ledger.changed_after.filter(|it| *it == state.last_agreed).or(state.changed_after);
     Record {

@@ -74,7 +74,7 @@ impl Sources {
         let snapshot = commit.snapshot.as_ref()?;
         let is_lost = |replicas: &Replicas| !replicas.iter().any(|host| copies::counts(cx, *host));
         let is_snapshot_lost = snapshot.replicas.iter().any(is_lost);
-        let reserved = cx.record.reserve.as_ref().map(|reserve| reserve.snapshot.step);
+        let reserved = lone_disk::step_of_reserve_here(cx);
         let is_wanted = |step: &Step| match step.cmp(&snapshot.step) {
             Ordering::Greater => true,
             Ordering::Equal => is_snapshot_lost,
@@ -98,10 +98,11 @@ impl Sources {
     }
 }
 
-/// What the hosts remember of a step before the job's snapshot. One that has seen its hash is preferred.
+/// What the hosts remember of a step before the job's snapshot. The state may have drifted, so the members' hash must be known.
 fn old_state(cx: &Context, step: Step) -> Option<&AppliedStep> {
     let offered = cx.fleet.awake(cx.now).filter_map(|(_, roster)| roster.old_state.as_ref());
-    offered.filter(|it| it.step == step).max_by_key(|it| it.hash.is_some())
+    let has_hash = |it: &&AppliedStep| it.hash.is_some() || cx.record.hash_of_result(it.step, it.attempt).is_some();
+    offered.filter(|it| it.step == step).find(has_hash)
 }
 
 /// The workers outside the membership that wait with the state after `step`, by host.
