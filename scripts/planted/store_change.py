@@ -38,7 +38,7 @@ STORE_CHANGE = [
     ),
     scripted(
         "change-is-done-before-the-snapshot",
-        [Edit(DECISIONS, "(is_filled && ", "((is_filled || true) && ")],
+        [Edit(DECISIONS, "(is_new_place_filled(cx) && ", "((is_new_place_filled(cx) || true) && ")],
         "a_first_store_commits_no_step_and_the_command_does_not_return_until_it_has_a_snapshot",
     ),
     scripted(
