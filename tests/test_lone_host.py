@@ -1,11 +1,28 @@
 """A job without a store, of which all hosts but one are lost without warning."""
 
+import os
 import shutil
+import signal
 
 from chronicle import kill, newest_receipt, step_on, stop_and_check, train
-from harness import wait_until
+from harness import first_to, flagged, log, wait_until
 
 ARGS = {"size": 50_000, "ballast": 3 << 20}
+
+
+def train_and_stop_the_coordinator(pid, **args):
+    """After the flag `stop`, stops the coordinator once, before this worker has submitted anything for its step.
+
+    So this host has heard of every commit. A coordinator that outlived the other hosts could instead remove them one by
+    one, and move a whole snapshot to this disk, which would then have no reason to save another.
+    """
+
+    def on_step(_):
+        if flagged("stop") and first_to("stop-taken"):
+            os.kill(pid, signal.SIGSTOP)
+            log("stopped")
+
+    train(on_step=on_step, **args)
 
 
 def test_the_last_host_is_killed_while_it_waits_for_a_second_and_no_step_is_lost(cluster):
@@ -31,15 +48,14 @@ def test_the_last_host_is_killed_while_it_waits_for_a_second_and_no_step_is_lost
 
 def test_the_last_host_saves_the_state_although_the_coordinator_restarts_with_the_wave(cluster):
     coordinator = cluster.coordinator(copies=2)
-    last, *others = [cluster.host(train, 1, ARGS) for _ in range(5)]
+    last = cluster.host(train_and_stop_the_coordinator, 1, ARGS | {"pid": coordinator.pid})
+    others = [cluster.host(train, 1, ARGS) for _ in range(4)]
     step_on(cluster, members=5)
     first = newest_receipt(cluster)
     cluster.wait_status(lambda status: status["snapshot"] > first and status["copies"] == 2, "a snapshot", 90)
 
-    # Steps end a moment before the coordinator does, so that the last host has heard of every commit.
-    for host in others:
-        host.pause()
-    cluster.status()
+    cluster.flag("stop")
+    cluster.wait_events("stopped")
     kill(coordinator, *others)
     coordinator.start()
     wait_until(lambda: "host has saved a snapshot" in coordinator.output(), "the last host's snapshot")
@@ -55,14 +71,14 @@ def test_the_last_host_saves_the_state_although_the_coordinator_restarts_with_th
 
 def test_the_last_host_saves_the_state_on_its_notice_although_it_hears_no_coordinator(cluster):
     coordinator = cluster.coordinator(copies=2)
-    last, *others = [cluster.host(train, 1, ARGS) for _ in range(5)]
+    last = cluster.host(train_and_stop_the_coordinator, 1, ARGS | {"pid": coordinator.pid})
+    others = [cluster.host(train, 1, ARGS) for _ in range(4)]
     step_on(cluster, members=5)
     first = newest_receipt(cluster)
     cluster.wait_status(lambda status: status["snapshot"] > first and status["copies"] == 2, "a snapshot", 90)
 
-    for host in others:
-        host.pause()
-    cluster.status()
+    cluster.flag("stop")
+    cluster.wait_events("stopped")
     kill(coordinator, *others)
     last.terminate()
     slots = last.dir / "pieces"
