@@ -14,6 +14,7 @@ use instep_protocol::local::{ARENA_TENSORS, Introduction};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Hello, Sink, ToHost, ToLeader};
 use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
+use instep_protocol::record::Cause;
 use instep_protocol::tensor::{DType, Op, Shape, Signature};
 use instep_protocol::{AttemptId, HostId, JobId, Serial, Step, Time, encode};
 
@@ -130,6 +131,15 @@ impl Site {
         self.machine.record().membership.crews.iter().map(|crew| crew.host.id.disk as usize)
     }
 
+    /// Whether the only member that is left of several must replay their step, because nobody else has hashed its result.
+    /// No two hashes ever differ here, so a dispute is no such reason.
+    fn is_sole_survivor_to_replay(&self) -> bool {
+        let record = self.machine.record();
+        let epoch = record.step(record.agreed).map(|step| step.epoch);
+        let had_several = record.history.iter().any(|note| Some(note.epoch) == epoch && note.members > 1);
+        record.must_replay() && record.cause != Some(Cause::Dispute) && had_several && self.team().count() == 1
+    }
+
     fn close(&mut self, facts: &mut Vec<Fact>) {
         let gradient = encode(&Signature { name: "g", dtype: DType::F32, op: Op::SampleMean, shape: Shape::new() });
         self.machine.handle_submissions(SERIAL, [(ARENA_TENSORS.start, &gradient[..])]).expect("it has a seat");
@@ -145,9 +155,7 @@ impl Site {
             }
             Action::Send(link, message) => return Some((link, message)),
             Action::Tell(_, message) => {
-                // The only member that is left replays a step whose result nobody else has hashed.
-                let must_replay = self.machine.record().must_replay() && self.team().count() == 1;
-                self.worker.allow_reload(must_replay);
+                self.worker.allow_reload(self.is_sole_survivor_to_replay());
                 for answer in self.worker.hear(message, self.flaw, facts) {
                     self.machine.handle_worker(NOW, SERIAL, answer);
                 }
