@@ -1,6 +1,6 @@
 # A survivor's drift becomes the job's state if the others die before they apply that step
 
-**Status:** partly fixed. It is left only where the saved data can't rebuild the state, so that the survivor may have the only copy.
+**Status:** partly fixed. It is left only where the saved data can't rebuild the state, so that the survivor may have the only copy. One case of that has a fix left to try.
 
 **How it showed.** The job `large_drift` of the check of the promises, on `e7223cc` with seed 20270111. One member of three flipped a bit in step 361. The other two were killed
 0.1 s later, and on a busy machine had not yet applied that step. The survivor went on alone, its state went into the snapshots, and the others loaded it when they returned.
@@ -19,8 +19,13 @@ A removed member used to drop its state in any dispute that left one veteran. Th
 **What is left.** Without a store, a survivor's disk often lacks a piece. Take two jobs whose other hosts have vanished. In one the survivor is sound and they never return, so it must be believed, or every step
 is lost; scenario 42 demands that this job goes on by itself. In the other it has drifted and they return later. Until then the two look the same, so no rule serves both. The same holds for damaged data in a store.
 
+**A fix left to try.** That argument does not cover a member that returns before anything is committed. Of six hosts without a store, one drifts, one is paused, and four are killed. The survivor is believed, and
+the paused member wakes 0.3 s later with the right state. Its host becomes the second disk for the survivor's drifted snapshot, which is committed 1.8 s later, although the two hashes differ.
+`is_one_hash_enough` in `coordinator/result_hash.rs` stays set for that step. Until the survivor's hash is saved, the leader could compare it with that of any returning worker that has the step's result.
+A difference is then a dispute, and both workers must keep their states until a replay or an operator decides. This has not been tried.
+
 **Test.** `tests/test_unwitnessed_drift.py`, and `crates/sim/tests/scripts/unconfirmed_results.rs` for two to eight members, pauses, takeovers, joiners, the last step, `break` and unreadable data.
-Its script with hosts that are away is expected to fail.
+Its scripts with hosts that are away, and with a paused member that wakes, are expected to fail.
 
 **Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise up to half a second, one more read of the log, one restore, and the next step's
 computation. A spare with a large state that `--min-workers` needs just then waits 10 s for a saved hash, and reloads.

@@ -384,3 +384,28 @@ fn a_drift_is_healed_although_part_of_the_log_is_only_on_hosts_that_are_away() {
         expect_healing(job);
     });
 }
+
+/// The same open bug, where a member with the right state returns before the snapshot is committed.
+#[test]
+#[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
+fn a_drift_is_healed_if_a_paused_member_wakes_just_after_the_survivor_is_believed() {
+    Setup { store: false, timings: 1, ..with_store(6) }.play(|job| {
+        job.run_until_committed(5);
+        let fifth = job.ledger().last_agreed;
+        let hash = job.hold(move |request| {
+            matches!(request, Request::ToCoordinator { host: 1, message: ToLeader::Hashed { attempt, .. }, .. }
+                if attempt.index > fifth.index)
+        });
+        apply_with_hashes_of(job, 2, true);
+        let pause = job.pause_host(1);
+        (2..6).for_each(|host| job.kill_host(host));
+        job.run_until("the survivor is believed", |job| job.has_logged("the saved data can't be read to check it"));
+        assert_eq!(job.snapshot(), Some(0));
+        job.run_for(ms(300));
+        job.end(pause);
+        job.release(hash);
+        job.run_for(secs(10));
+        job.start_all();
+        expect_healing(job);
+    });
+}
