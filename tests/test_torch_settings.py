@@ -142,3 +142,23 @@ def test_a_change_after_the_last_step_before_a_restart_is_kept(cluster):
     for until in 2, 3:
         cluster.finish(cluster.host(train_and_put_back, 1, {"until": until}, dir=cluster.dir / "job"))
     assert [event.rate for event in cluster.events("trained")] == [0.25, 0.25, 0.5]
+
+
+def train_the_epochs_that_are_left(epochs):
+    model = nn.Sequential(nn.Linear(2, 1), nn.Dropout(0.5))
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:
+        for epoch in range(job.applied // 3, epochs):
+            model.train()
+            for step in job.steps(3 * epoch + 3):
+                if epoch == 0:
+                    model[1].eval()
+                log("trained", is_training=model[1].training)
+                model(torch.ones(2)).sum().backward()
+                step.commit()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see journal/bugs/torch-loops-that-look-sound.md")
+def test_a_restart_between_two_epochs_does_not_undo_the_call_of_train_that_begins_the_second(cluster):
+    for epochs in 1, 2:
+        cluster.finish(cluster.host(train_the_epochs_that_are_left, 1, {"epochs": epochs}, dir=cluster.dir / "job"))
+    assert [event.is_training for event in cluster.events("trained")] == [False] * 3 + [True] * 3

@@ -25,3 +25,7 @@ the job now keeps the changed value. The runtime has seen the same as of a loop 
 
 **What is left.** A restart of every worker just after a change loses it, and two tests of that are expected to fail. Attributes with other names are not saved. A module's number may be a setting, or the size of a cache
 that only this process has filled. Both change in one step and then stay, but a joiner must get the first, and would read past its own cache if it got the second.
+
+**A bug that the partial fix has caused.** A program skips the epochs that are done, calls `model.train()` before each loop, and puts a layer into `eval()` in every step of one epoch. If all workers restart at that epoch's end,
+the whole next epoch trains with the layer in `eval()`, in silence. The first step of the new process writes the last step's values over what the code outside the loop has set. Its test in `tests/test_torch_settings.py` is expected to fail.
+A fix is left to try: save the step at which the last loop was to end, and keep a worker's own values if its loop begins there without having run the loop before.
