@@ -12,7 +12,7 @@ from harness import await_flag, first_to, host_name, log, wait_until
 LAST = 10
 
 
-def train(hangs, end=None):
+def train(hangs, end=None, timeout=600):
     state = {"w": np.zeros(2)}
 
     def hang_if(place, step):
@@ -24,8 +24,6 @@ def train(hangs, end=None):
         hang_if("apply", update.step)
         state["w"] += update["w"]
 
-    # Members that leave early wait for half of their timeout.
-    timeout = 60 if end == "break" else 600
     with instep.join(state, apply, batch=1, samples=3 * LAST if end == "samples" else None, timeout=timeout) as job:
         for step in job.steps(LAST if end == "until" else None):
             hang_if("compute", step.number - 1)
@@ -47,9 +45,20 @@ def start(cluster, **args):
     return hosts
 
 
-@pytest.mark.parametrize(("hangs", "end"), [("apply", "until"), ("after advance", "samples"), ("compute", "break")])
-def test_the_others_end_the_job_with_its_last_snapshot(cluster, hangs, end):
-    first, hung, third = start(cluster, hangs=hangs, end=end)
+WAITS_FOR_HALF_A_TIMEOUT = pytest.mark.xfail(reason="see journal/bugs/member-that-hangs-at-the-end.md")
+
+
+@pytest.mark.parametrize(
+    ("hangs", "end", "timeout"),
+    [
+        ("apply", "until", 600),
+        ("after advance", "samples", 600),
+        ("compute", "break", 60),
+        pytest.param("compute", "break", 600, marks=WAITS_FOR_HALF_A_TIMEOUT),
+    ],
+)
+def test_the_others_end_the_job_with_its_last_snapshot(cluster, hangs, end, timeout):
+    first, hung, third = start(cluster, hangs=hangs, end=end, timeout=timeout)
     cluster.finish(first, third, timeout=120)
     status = cluster.status()
     assert status["snapshot"] == LAST

@@ -1,6 +1,6 @@
 # A member that hung at the end of the loop held all others for their whole `timeout`
 
-**Status:** partly fixed. It is open if more than half of the members hang, and the others leave by `break`.
+**Status:** partly fixed. It is open if more than half of the members hang, and the others leave by `break`. If fewer hang, those who leave by `break` still wait for half of their `timeout`.
 
 **How it showed.** An independent review hung one of three members in the `apply` of the last step, after its last `advance`, and just before the others' `break`. The other two waited for their whole `timeout`,
 10 minutes by default, and then exited with 0. The job was not finished, and with `until` or `break` it had no last snapshot. With `samples=`, status said that it waited for nothing.
@@ -24,3 +24,5 @@ So does a minority that has reached its loop's end, which used to wait in vain. 
 
 **What is left.** If more than half hang and the others leave by `break`, these wait for their `timeout`, and leave with a warning and without the last snapshot. The log has every step.
 `test_also_if_the_others_leave_by_a_break` is expected to fail. Removing the majority was not tried, since one worker's `break` would then stop a fleet that is only evaluating.
+If fewer hang, those who leave by `break` wait 5 minutes by default. The test of that allows 120 s, and is [expected to fail](../second-readings-last.md). A shorter wait has not been tried,
+nor has a removal after which the job does not count as deserted.
