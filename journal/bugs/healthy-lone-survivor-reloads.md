@@ -16,6 +16,9 @@ state of 16 GiB at 100 MiB a second, although a spare had the state. With two me
 
 A survivor that has left by `break` at that very step can't replay it, so the step gets no snapshot. `instep export --store` then fails until the job is run again, against D52. Without a store, `--dir` can give the older snapshot, with a warning.
 
+The check of the promises on 29b7152 recorded [five such reloads](../../docs/verification.md). In its job `one_disk_of_three` the two other workers reloaded as well, after the survivor's disk was lost.
+Those two were not traced and have no test, and they may have another cause.
+
 **Cause.** A survivor that has drifted and one that has not look the same until somebody computes the result a second time. If the job has no other worker, D16 demands the reload of the first and D7 forbids
 that of the second, so no rule keeps both.
 

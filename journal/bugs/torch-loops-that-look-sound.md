@@ -1,6 +1,6 @@
 # Three wrong PyTorch loops look like sound ones
 
-**Status:** partly fixed. No complete fix is possible.
+**Status:** open. No complete fix is possible, and a partial one for attributes has failed.
 
 **How it showed.** By reading, and then in `tests/test_torch_unseen.py`, where each has a case that is expected to fail.
 
@@ -15,17 +15,16 @@ saved data. Such an evaluation [was once an error](../review-users-loop.md#a-sec
 **A GAN that doesn't freeze.** If it trains its halves in alternate steps, the error comes only in the second kind of step, or [in the fourth step](509-gan-that-freezes-its-generator.md), after one or two wrong ones.
 If both losses reach both optimizers and nothing is cleared, it never comes. In each of those steps one `backward` reaches two optimizers and both are stepped, exactly as in a sound loop with Muon and AdamW.
 
-**Review.** An independent review agreed with the arguments for statistics and for the GAN. The one for attributes covers only a kill between step 2 and step 3, so a second review made the partial fix.
+**Review.** An independent review agreed with the arguments for statistics and for the GAN. The one for attributes covers only a kill between step 2 and step 3, so a second review tried a partial fix.
 
-**Partial fix.** Each step submits the modules' `training`, dropout rates and momenta that it has found changed when it began (`torch/_settings.py`). A worker that has missed steps takes
-those values. One that joins just after a change follows the other members one step later. `tests/test_torch_settings.py` fails without it.
+**The attempt that failed.** In 15644d5 each step submitted the modules' `training`, dropout rates and momenta, and a worker that had missed steps took those values. That mended loops which set them once, but it made
+two kinds of program wrong, in silence, that resume rightly here and in plain PyTorch.
+- One skips the epochs that are done, calls `model.train()` before each loop, and puts a layer into `eval()` in every step of one epoch. After a restart at that epoch's end, the whole next epoch trained with the layer in `eval()`.
+  A call of `train()` on a new model changes nothing, so the adapter can't see it.
+- The other puts a value back after the last `advance` before a restart. The job kept the changed value.
 
-**Cost.** It takes 16 bytes a setting in each step. Take a loop that sets a value in several steps in a row, and puts it back only after the last one's `advance`. If every worker is restarted just there,
-the job now keeps the changed value. The runtime has seen the same as of a loop that never puts it back, which is the more common.
+The documents allow the first of those, and tell users not to set such values only once. So the new bug was the worse one, and the fix was undone. In `tests/test_torch_settings.py` both programs now pass, and the loops
+that set a value once are expected to fail. Saving where the last loop was to end might tell the first program apart, but not the second. It was not tried.
 
-**What is left.** A restart of every worker just after a change loses it, and two tests of that are expected to fail. Attributes with other names are not saved. A module's number may be a setting, or the size of a cache
-that only this process has filled. Both change in one step and then stay, but a joiner must get the first, and would read past its own cache if it got the second.
-
-**A bug that the partial fix has caused.** A program skips the epochs that are done, calls `model.train()` before each loop, and puts a layer into `eval()` in every step of one epoch. If all workers restart at that epoch's end,
-the whole next epoch trains with the layer in `eval()`, in silence. The first step of the new process writes the last step's values over what the code outside the loop has set. Its test in `tests/test_torch_settings.py` is expected to fail.
-A fix is left to try: save the step at which the last loop was to end, and keep a worker's own values if its loop begins there without having run the loop before.
+Other attributes can't be saved at all. A module's number may be a setting, or the size of a cache that only this process has filled. Both change in one step and then stay, but a joiner must get the first, and would
+read past its own cache if it got the second.

@@ -21,7 +21,7 @@ from .._step import Step
 from ._passes import Passes
 from ._scaling import Scaling
 from ._training import Training, check_is_real
-from ._wire import GRADIENT, SETTINGS, USED, gradient_type
+from ._wire import GRADIENT, USED, gradient_type
 
 
 @dataclass(slots=True)
@@ -86,7 +86,6 @@ class Gradients:
         """The model's `training` in each backward pass since `finish`."""
         self._usage = training.usage
         self._freezing = training.freezing
-        self._settings = training.settings
         self._scaling = Scaling(training.scaler)
         self._wire_dtype = wire_dtype
         self._overlap = overlap
@@ -155,7 +154,6 @@ class Gradients:
             used[index] = _counts(step, parameter.grad)
         rows = [self._passes.to_submit(self._thawed())] if self._has_several_optimizers else []
         step.submit(USED, np.vstack([used, self._freezing.to_submit(step.number, used), *rows]), "max")
-        step.submit(SETTINGS, self._settings.to_submit(), "max")
         self._was_training = self._model.training
         self.discard()
 
@@ -210,7 +208,6 @@ class Gradients:
             self._late_modes.add(self._model.training)
             return
         gradient.firings += 1
-        self._settings.note_gradient()
         self._passes.note_gradient(gradient.index)
         gradient.last_seen = parameter.grad, parameter.grad._version
         # A redo takes no risk, since every member pays for an abort.

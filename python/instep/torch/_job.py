@@ -161,7 +161,6 @@ class Job:
         if self._offered is None or self._offered._submitted:
             self._training.buffers.carry_over()
         self._training.freezing.begin_loop(self.applied if self._loop_end is None else self._loop_end)
-        self._training.settings.begin_loop()
         self._averages.begin_loop()
         self._loop_end = None
         self._in_loop = True
@@ -169,7 +168,6 @@ class Job:
             for step in self._job.steps(until):
                 self._training.buffers.begin_step()
                 self._training.freezing.begin_step(step.number)
-                self._training.settings.begin_step(step.number)
                 self._gradients.begin(step)
                 offered = self._offered = Step(self._job, step, self._training, self._gradients)
                 try:
@@ -179,12 +177,10 @@ class Job:
                     # interpreter shuts down, when reading a tensor makes PyTorch abort the process.
                     if self._in_loop and not sys.is_finalizing():
                         self._training.guard.lend()
-                        self._training.settings.end_loop()
                     raise
                 self._end_step(offered)
                 self._offered = None
         self._in_loop, self._loop_end = False, until
-        self._training.settings.end_loop(self.applied if until is None or self.applied <= until else None)
         self._training.buffers.reset()
         self._gradients.discard()
         self._training.guard.lend()

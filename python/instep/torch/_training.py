@@ -28,10 +28,9 @@ from ._freezing import Freezing
 from ._guard import Guard
 from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, plain_entries, save_optimizer
 from ._schedulers import check_all_are_saved, held_but_left_out, step_scheduler
-from ._settings import Settings
 from ._usage import Usage
 from ._values import Values
-from ._wire import GRADIENT, SETTINGS, USED, gradient_type, tensor_like
+from ._wire import GRADIENT, USED, gradient_type, tensor_like
 
 T = TypeVar("T")
 
@@ -86,7 +85,6 @@ class Training:
         device = next(iter(self.parameters.values())).device
         self._arithmetic = Arithmetic(device)
         self.freezing = Freezing(self.parameters)
-        self.settings = Settings(model)
         if scaler is not None:
             # A scaler sets itself up on first use, and a joiner replays steps before it has computed any.
             scaler.scale(torch.zeros((), device=device))
@@ -112,7 +110,7 @@ class Training:
         users |= _by_name("inner scheduler", held_but_left_out(layers, holders, users))
         check_all_are_saved(layers, holders, users)
         self._parts: dict[str, Stateful] = {"order": _Order(self.parameters, layers), "arithmetic": self._arithmetic}
-        self._parts |= {"freezing": self.freezing, "settings": self.settings, "usage": self.usage, **users}
+        self._parts |= {"freezing": self.freezing, "usage": self.usage, **users}
         self.guard = Guard(model, list(self._innermost.values()), users)
 
     def _find_reported_times(self, custom: Sequence[torch.optim.Optimizer]) -> dict[str, set[str]]:
@@ -174,7 +172,6 @@ class Training:
                 parameter.grad = tensor_like(parameter, update[GRADIENT + name], dtype) if used else None
             self.usage.record(update.step, with_gradient)
             self.freezing.apply(update.step, update[USED][1:3])
-            self.settings.apply(update[SETTINGS])
             self.usage.passes.record(update[USED][3:])
             scaler = self._unscale_and_clip()
             # As in plain PyTorch, the optimizers, their hooks and the schedulers see the step's buffers.
@@ -189,7 +186,7 @@ class Training:
             if self._on_apply is not None:
                 # The model's own buffers are scratch, so the callback is given the state's, and its changes are kept.
                 self.buffers.reset()
-                with self.freezing.watching(update.step), self.settings.watching(update.step):
+                with self.freezing.watching(update.step):
                     self._on_apply(update)
                 if odd := self._names ^ _names_in(self.model):
                     raise UsageError(_OTHER_STRUCTURE.format(name=min(odd)))

@@ -12,8 +12,6 @@ USED = "torch/used"
 
 With several optimizers, the two rows of `Passes.to_submit` follow.
 """
-SETTINGS = "torch/settings"
-"""Two rows with an entry for each of the modules' settings: see `_settings.py`."""
 CHANGED = "torch/changed"
 """One flag a buffer: some worker's forward pass changed it."""
 
