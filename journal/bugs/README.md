@@ -7,32 +7,32 @@ The README ranks [what is still open](../../README.md#known-issues).
 ## Open, or partly fixed
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md) (partly fixed)
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md) (partly fixed)
-- [409: A leader that heard one host of four kept its office](409-leader-that-hears-too-few.md) (partly fixed)
 - [508: A hand-written optimizer was saved only in part](508-optimizer-saved-in-part.md) (partly fixed)
 - [513: The initial state of a failed first run replaced that of the mended program](513-failed-first-attempt-is-kept.md) (partly fixed)
 - [705, 709, 712: A job had no end but `until`, and the end of any loop counted as one](705-709-712-the-end-of-a-job.md) (partly fixed)
-- [706: The last snapshot waited without end for a spare that was cut off](706-last-snapshot-waits-for-a-spare.md) (partly fixed)
 - [An average of the weights outside the state began again on every restart](average-outside-the-state.md) (partly fixed)
 - [A change to the state is dropped without an error if every worker is killed just after it](change-just-before-a-kill.md) (open)
+- [A load parted a constant of the program from the state, or wrote into it](constant-array-in-several-places.md) (partly fixed)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md) (partly fixed)
+- [A survivor's drift becomes the job's state if the others die before they apply that step](drift-that-nobody-else-has-hashed.md) (partly fixed)
 - [A duration in a hand-written optimizer was hashed](duration-in-an-optimizer.md) (partly fixed)
-- [K19: A sample that makes every worker give its step up doesn't end the job](k19-sample-that-every-worker-gives-up.md) (partly fixed)
+- [A healthy survivor reloads if the other members are lost before they have hashed a step's result](healthy-lone-survivor-reloads.md) (open)
 - [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md) (partly fixed)
 - [K23: Steps that a minority committed are committed again after the ledger is restored](k23-minority-and-a-restored-ledger.md) (partly fixed)
 - [K28: A leader fenced another job's store whose records were all damaged](k28-store-without-a-readable-record.md) (partly fixed)
-- [K29, K30, K32: Three broken promises after several faults around a takeover](k29-k30-k32-takeovers.md) (open)
-- [K33: Workers load the state again without need, after a takeover](k33-needless-reloads.md) (open)
 - [L11: A step that an absent host has refused is committed](l11-refused-step-and-a-lost-fence.md) (open)
 - [L16: A replay of the very last step is not checked](l16-result-of-the-last-step.md) (partly fixed)
 - [L3, L7, L8: Without a store, a restored or copied ledger lets steps be committed twice](l3-l7-l8-minority-and-another-ledger.md) (open)
 - [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md) (open)
 - [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md) (partly fixed)
+- [The log is lost after a healthy survivor has dropped its state in order to replay it](log-lost-during-a-replay.md) (partly fixed)
 - [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)
-- [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md) (partly fixed)
-- [One wrong replay is counted as two drifts](one-wrong-replay-counts-twice.md) (open)
-- [`instep recover` can take more than 20 s to answer after a lost ledger](recover-after-a-lost-ledger-is-slow.md) (open)
-- [A member that had just been removed saved no reserve](removed-member-saves-no-reserve.md) (partly fixed)
-- [A restart hides the error for a GAN that doesn't freeze](restart-hides-the-error-for-a-gan.md) (partly fixed)
+- [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md) (partly fixed)
+- [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md) (open)
+- [An optimizer's state in global containers was not saved](optimizer-state-in-globals.md) (partly fixed)
+- [A lone host's reserve was lost with the ledger, or never saved](reserve-lost-with-the-ledger.md) (partly fixed)
+- [A dict or a list in two places of the state was not restored as one, or not as two](shared-dicts-and-lists.md) (partly fixed)
+- [Three wrong PyTorch loops look like sound ones](torch-loops-that-look-sound.md) (open)
 
 ## Fixed
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
@@ -89,6 +89,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [404: A host never joined if a lookup was slow or a name's first address was dead](404-slow-lookup-or-dead-address.md)
 - [406, 714: A host that could fetch nothing stopped every commit](406-714-spare-that-cannot-fetch.md)
 - [408: Neither `status` nor the worker's error said that a host can't be reached](408-no-reason-for-a-closed-port.md)
+- [409: A leader that heard one host of four kept its office](409-leader-that-hears-too-few.md)
 - [410: A host that listed one coordinator twice broke every attempt](410-coordinator-listed-twice.md)
 - [411: `status` and `export` believed a deposed leader](411-status-from-a-deposed-leader.md)
 - [501: A restart hid the error for a loop that changed the state](501-restart-hides-a-usage-error.md)
@@ -119,6 +120,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [702: A lone member that had drifted was believed](702-lone-member-is-believed.md)
 - [703, 711: After a `break`, a snapshot was saved on trust or not at all](703-711-snapshot-after-a-break.md)
 - [704, 716: A host that was left alone committed with one copy](704-716-one-copy.md)
+- [706: The last snapshot waited without end for a spare that was cut off](706-last-snapshot-waits-for-a-spare.md)
 - [707: A full store had no room for the next fence](707-no-room-for-a-fence.md)
 - [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [713: A fence that gave only errors kept every new host from writing](713-fence-that-gives-errors.md)
@@ -129,50 +131,86 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [903: A drill replaced the user's files, or deleted another drill's disks](903-drill-deletes-what-is-not-its-own.md)
 - [A PyTorch worker that kept its iterator aborted at its exit](abort-at-exit-with-a-kept-iterator.md)
 - [A store that a job adopted was not tested for conditional puts](adopted-store-is-not-tested.md)
+- [A host advertised an address on which it did not listen](advertised-address-that-nobody-serves.md)
 - [A change between `join` and the first step was undone](change-before-the-first-step.md)
 - [A request to check the state refused a step that was then committed](check-refuses-an-ended-step.md)
 - [The check of the promises restarted a refused program, and demanded steps](check-restarts-a-refused-program.md) (not a bug)
 - [After a restart on sound disks, commits waited for a whole new snapshot](commits-wait-after-a-restart.md)
+- [Common forms of Muon, Shampoo and Sophia were refused](common-optimizers-are-refused.md)
+- [A host said that it had copied a piece although its disk had other bytes for it](copy-trusts-other-bytes.md)
 - [A deletion that was under way removed a record of the job whose share had just been mounted](deletion-follows-a-new-mount.md)
+- [A reserve of a drifted state became the job's state](drifted-reserve.md)
 - [A drill reported a hang if the machine's clock was set during it](drill-and-a-clock-step.md)
+- [A drill said "passed" although its job hung or a process fell over at the end](drill-passes-too-easily-at-its-end.md)
 - [A worker finishes with an entry that its loop has replaced after the last step](entry-replaced-after-the-last-step.md)
+- [`instep export --join` said that a job had no committed state](export-during-a-new-term.md)
 - [`instep export` ran out of descriptors](export-runs-out-of-descriptors.md)
 - [A loop that ends one step short of a killed job finishes without a snapshot](finished-one-step-short.md)
+- [A floating-point sum that fits its type could overflow midway](float-sum-overflows-midway.md)
 - [A full store that was down for a few seconds was given up](full-store-and-a-short-outage.md)
 - [On one machine, workers waited a minute for one that was waiting for their snapshot](gathering-waits-for-a-commit.md)
 - [A leader that was cut off from the store during a listing never handed over](handover-during-a-listing.md)
 - [A job that had lost its initial state rejected every new one](hash-of-a-lost-initial-state.md)
 - [A host with notice stayed another 10 s for each new leader](host-with-notice-stays-for-each-leader.md)
+- [One Ctrl-C during a replay made `instep recover` offer to give up sound steps](interrupted-replay.md)
 - [K16: A member that could never get the last step kept the job from repairing its log](k16-member-that-is-one-step-behind.md)
+- [K19: A sample that makes every worker give its step up doesn't end the job](k19-sample-that-every-worker-gives-up.md)
 - [K21: `instep recover` offers a step on which `apply` raises, if workers are not restarted](k21-unreplayable-step-without-restarts.md)
 - [K25: A snapshot that had been deleted took the place of a sound one](k25-deleted-snapshot-is-adopted.md)
 - [K27: The oracle reported a wrong answer when two leaders carried out one `instep recover`](k27-one-command-two-leaders.md)
+- [K29, K30, K32: Three broken promises after several faults around a takeover](k29-k30-k32-takeovers.md)
 - [K31, K34, K37: Seeds that had not been traced](k31-k34-k37-seeds-that-were-not-traced.md) (not a bug)
+- [K33: Workers load the state again without need, after a takeover](k33-needless-reloads.md)
 - [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md)
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
 - [K7: A finished job's result hung on one commit record](k7-one-record-names-the-last-snapshot.md)
 - [L13: A damaged newest record was passed over although it had receipts](l13-damaged-newest-record.md)
+- [A large disk hid that the small ones beside it were filling](large-disk-hides-small-ones.md)
+- [A member that hashed a result in the others' place was removed as late](late-for-hashing-in-the-others-place.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
 - [The log was two steps longer than the documents say](log-keeps-two-more-steps.md)
 - [The log filled a tight disk between two snapshots](log-outruns-the-free-space.md)
 - [A snapshot was given up while a worker was still copying it](long-copy-gives-a-snapshot-up.md)
 - [The status of a full store advised accepting a loss while transfers were moving](loss-advised-while-bytes-move.md)
+- [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md)
+- [The adapter misread an optimizer's source](misread-optimizer-source.md)
+- [`instep store` reported a move that differed only by having no options as done](move-that-drops-the-options.md)
+- [Trouble with name servers broke up a fleet whose hosts knew each other](names-that-were-forgotten.md)
 - [A healthy newcomer was removed for the time that it hashes a large state](newcomer-late-for-its-hashes.md)
 - [The last host saved no reserve after a restart of the leader, or if it was a spare with a notice](no-reserve-after-a-restart-or-a-notice.md)
 - [The last host of a wave saved no reserve in four cases](no-reserve-in-four-cases.md)
+- [Every user got into a job that ran as "nobody" in a user namespace](nobody-in-a-user-namespace.md)
 - [A snapshot of an older step displaced the reserve](older-snapshot-displaces-the-reserve.md)
+- [An older state replaced the reserve while its host was away](older-state-replaces-the-reserve.md)
+- [One file that could not be deleted kept all later ones in a directory store](one-file-stops-all-deletions.md)
+- [With one name for all coordinators, hosts and commands stayed with the wrong one](one-name-and-a-deposed-leader.md)
+- [One wrong replay is counted as two drifts](one-wrong-replay-counts-twice.md)
+- [A buffer that an optimizer or its hook changed was put back](optimizer-hook-changes-a-buffer.md)
+- [The padding of an array's elements was hashed and saved](padding-in-an-array.md)
 - [A parameter that moved to other memory was taken for a changed one](parameter-that-moves.md)
 - [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md)
 - [A paused spare holds up the last snapshot once the members have died](paused-spare-and-no-members.md)
 - [A spare that was paused after its loop held up every try at the last snapshot](paused-spare-holds-up-the-last-snapshot.md)
+- [A load replaced a read-only array, and left the program's own behind](read-only-array-is-replaced.md)
+- [`instep recover` could take more than 20 s to answer after a lost ledger](recover-after-a-lost-ledger-is-slow.md)
 - [`instep recover` passes over the reserve for a state that is only in memory](recover-passes-over-the-reserve.md)
+- [`instep recover` made the reserve useless while a worker had the only other state](recover-voids-the-reserve.md)
 - [A member loaded its state again for a check that it had already passed](reload-for-a-check-that-was-done.md)
+- [A member that had just been removed saved no reserve](removed-member-saves-no-reserve.md)
+- [A restart hides the error for a GAN that doesn't freeze](restart-hides-the-error-for-a-gan.md)
 - [Data of an earlier version could have been misread](saved-format-3.md)
+- [The search for averages crashed other threads](search-crashes-another-thread.md)
+- [A coordinator crawled if the name of etcd was slow to look up](slow-lookup-of-etcd.md)
+- [A message that took over 1.5 s to arrive was taken for silence](slow-message-taken-for-silence.md)
 - [A store whose syncs take 5.5 s committed nothing](slow-syncs-in-a-store.md)
+- [A repair waits for ever if one member flushes after the membership has changed](snapshot-waits-for-a-step-that-waits-for-a-flush.md)
 - [A second snapshot of a step had a later step's cursor](snapshot-with-a-later-cursor.md)
 - [A spare that was left alone dropped the only state, because it had not hashed it lately](spare-drops-an-unchecked-state.md)
+- [A worker with another `global_batch` took a job over during an evaluation](stale-batch-during-an-evaluation.md)
 - [`instep status` gave the samples of a step that was not yet committed](status-samples-of-an-uncommitted-step.md)
+- [`instep store --accept-data-loss` returned before the new store had a snapshot](store-command-returns-too-early.md)
 - [Paused members dropped the only state if the store came back from an outage without its objects](store-returns-empty-during-a-pause.md)
 - [Members that could never get the last step held up the only one that had it](stranded-members-hold-up-the-repair.md)
 - [A tensor that a step had made lost its class, and a late parametrization made a job unloadable](tensor-subclasses-and-parametrizations.md)
 - [`instep timeline` fails after a takeover](timeline-after-a-takeover.md)
+- [A job below `--min-workers` doesn't name the command that ends its wait](too-few-workers-and-no-command.md)
