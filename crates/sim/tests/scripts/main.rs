@@ -36,6 +36,7 @@ mod reserve;
 mod restarts;
 mod result_hashes;
 mod retention;
+mod returning_members;
 mod shared_store;
 mod silences;
 mod snapshots;
