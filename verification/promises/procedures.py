@@ -72,6 +72,67 @@ def recover_without_a_loss(job):
     not_again(job, "D58 B19", saved, since, "after `instep recover`")
 
 
+def leave_one_host(job):
+    """All hosts but one are lost with their disks. Returns the newest receipt's step, 25 s later."""
+    job.begin(commit=True)
+    job.await_protection()
+    job.hold()
+    job.lose(job.hosts[1:])
+    change_disks(job.hosts[1:], "empty")
+    job.order(commit=True)
+    time.sleep(25)
+    return job.step()
+
+
+def goes_on_from(job, saved, situation):
+    """An operator may have to give `instep recover`, which must cost no step."""
+    since = now()
+    start(job.nodes)
+    if not job.steps_come(15):
+        job.instep("recover --timeout 20")
+        job.instep("recover --accept-data-loss --timeout 20")
+    job.expect("B8", until(lambda: job.newest("receipt", since), PATIENCE_S), f"no steps {situation}", fatal=True)
+    not_again(job, "B19", saved, since, situation)
+
+
+def last_host_restarts_twice(job):
+    """The last host is restarted, and again as new hosts arrive."""
+    last, *others = job.hosts
+    saved = leave_one_host(job)
+    with job.killed([last]):
+        pass
+    time.sleep(10)
+    with unless_control(job, job.killed([last])):
+        start(others)
+        time.sleep(10)
+    goes_on_from(job, saved, "after the last host had restarted")
+
+
+def kill_after_recover(job):
+    """`instep recover` goes on from the last host, which is killed as soon as the command returns."""
+    saved = leave_one_host(job)
+    job.instep("recover --timeout 20")
+    job.instep("recover --accept-data-loss --timeout 20")
+    with unless_control(job, job.killed(job.hosts[:1])):
+        pass
+    goes_on_from(job, saved, "after `instep recover` and a kill of the last host")
+
+
+def last_host_gets_a_store(job):
+    """The leader restarts beside the last host. The job is given a store, and every disk is then destroyed at once."""
+    saved, new = leave_one_host(job), f"file://{job.folder}/store/bucket/job"
+    with job.killed(job.coordinators):
+        pass
+    time.sleep(5)
+    job.instep(f"store {new} --dry-run --timeout 20")
+    answer = job.instep(f"store {new} --accept-data-loss --timeout 40")
+    job.expect("D61", answer.returncode == 0, f"`instep store` said {answer.stderr!r}", fatal=True)
+    job.store = new
+    with unless_control(job, job.killed(job.nodes, "empty")):
+        pass
+    goes_on_from(job, saved, "after `instep store` and the loss of every disk")
+
+
 def recover_with_a_loss(job):
     """The store comes back old while the hosts are away. The operator accepts that, and the hosts then return."""
     old, new = job.hosts[:2], job.hosts[2:]
@@ -294,6 +355,9 @@ def plan():
         exports_amid_faults: dict(hosts=4, size=1_000_000, sent=200_000),
         another_jobs_disk: dict(hosts=3, flags=PATIENT),
         one_machine: dict(hosts=1, each=3),
+        last_host_restarts_twice: dict(hosts=6, flags=PATIENT),
+        kill_after_recover: dict(hosts=5, size=4_000_000, flags=PATIENT),
+        last_host_gets_a_store: dict(hosts=5, size=4_000_000, flags=PATIENT),
     }
     return {job.__name__: (layout, job) for job, layout in layouts.items()} | {
         "one_machine_with_a_store": (dict(hosts=1, each=8, store="file", size=10_000_000), one_machine),
