@@ -89,6 +89,7 @@ Those that can give a wrong model in silence are among the known issues.
   takes it back. The old move found it out before.
 - Between two stores, all bytes pass through the leader while steps wait, and a new leader or a new command begins the copy again.
   S3 could copy on the server. The limit on bytes in flight and the time at the real size are not measured.
+- While a running leader waits for a second host with a step in `commit`, `instep store` waits too, although a store would do in that host's place. It names `instep recover`, which ends the wait.
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
 
 ## The check from outside

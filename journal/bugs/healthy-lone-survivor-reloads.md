@@ -17,7 +17,7 @@ state of 16 GiB at 100 MiB a second, although a spare had the state. With two me
 A survivor that has left by `break` at that very step can't replay it, so the step gets no snapshot. `instep export --store` then fails until the job is run again, against D52. Without a store, `--dir` can give the older snapshot, with a warning.
 
 The check of the promises on 29b7152 recorded [five such reloads](../../docs/verification.md). In its job `one_disk_of_three` the two other workers reloaded as well, after the survivor's disk was lost.
-Those two were not traced and have no test, and they may have another cause.
+That is [a bug of its own](returning-members-drop-their-state.md).
 
 **Cause.** A survivor that has drifted and one that has not look the same until somebody computes the result a second time. If the job has no other worker, D16 demands the reload of the first and D7 forbids
 that of the second, so no rule keeps both.
@@ -25,4 +25,4 @@ that of the second, so no rule keeps both.
 **What is left to try.** Where a spare follows the job, its hash could take the place of the reload. Today that happens only if `--min-workers` admits it at once. A spare with a large state replays without hashing, and has no way to
 report a hash afterwards. Waiting for a killed worker's replacement would avoid the reload too, but it would stall every such job for the time that a program takes to start. Neither was tried.
 
-**Test.** Two expected failures in `tests/test_unwitnessed_drift.py`. The check of the promises judges only the first sentence of D7, so it does not see this. The campaign *rollbacks* does forbid such a reload, but its job has twelve workers.
+**Test.** Two expected failures in `tests/test_unwitnessed_drift.py`. The job `sole_survivor` of the check of the promises shows it too. The campaign *rollbacks* does forbid such a reload, but its job has twelve workers.
