@@ -250,6 +250,13 @@ pub enum ToWorker<B> {
     SnapshotFailed {
         is_unproved: bool,
     },
+    /// The worker has replayed this attempt, and is to hash its result and send [`ToAgent::Replayed`].
+    HashResult {
+        attempt: AttemptId,
+        step: Step,
+    },
+    /// Nothing is known against the state, although [`ToWorker::Drifted`] follows. A replay is to check it.
+    Unconfirmed,
 }
 
 /// Where a job has finished, or was deserted.
@@ -326,6 +333,8 @@ impl<B> ToWorker<B> {
             Self::FailingSamples(samples) => ToWorker::FailingSamples(samples),
             Self::ResultCovered(attempt) => ToWorker::ResultCovered(attempt),
             Self::Drifted => ToWorker::Drifted,
+            Self::HashResult { attempt, step } => ToWorker::HashResult { attempt, step },
+            Self::Unconfirmed => ToWorker::Unconfirmed,
             Self::SnapshotFailed { is_unproved } => ToWorker::SnapshotFailed { is_unproved },
             Self::StateChanged { after } => ToWorker::StateChanged { after },
             Self::Incompatible(why) => ToWorker::Incompatible(why),

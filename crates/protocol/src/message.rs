@@ -397,6 +397,19 @@ pub struct Roster {
     pub wrong_program_after: Option<AttemptId>,
     /// Set while [`Record::has_changed_state`] holds.
     pub exempt: Option<Exempt>,
+    /// While [`Record::wants_second_opinion`] holds: the worker that is nearest to giving one, unless it has answered.
+    pub second_opinion: Option<SecondOpinion>,
+}
+
+/// How far a worker is on its way to hashing the newest step's result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SecondOpinion {
+    /// It has been launched, and has not attached yet.
+    Starting,
+    /// It has no state of the job's yet.
+    Loading,
+    /// It has the state after this step.
+    Reached(Step),
 }
 
 /// The workers that may take the next step although a loop has changed the state.

@@ -308,6 +308,22 @@ impl Record {
         is_alone && self.dispute == Dispute::None && self.hash_after(self.agreed).is_none()
     }
 
+    /// Whether the last agreed step had more than one member. If its epoch is forgotten, it may have had.
+    pub fn had_several_members(&self) -> bool {
+        let Some(step) = self.step(self.agreed) else { return false };
+        self.history.iter().rfind(|note| note.epoch == step.epoch).is_none_or(|note| note.members > 1)
+    }
+
+    /// Whether workers that replay the last agreed step are to hash its result, since only one of its members is left.
+    /// That member would otherwise have to replay the step itself.
+    pub fn wants_second_opinion(&self) -> bool {
+        self.veteran_count() == 1
+            && self.dispute == Dispute::None
+            && self.hash_after(self.agreed).is_none()
+            && !self.has_changed_state()
+            && self.had_several_members()
+    }
+
     pub fn can_step(&self) -> bool {
         let members = self.deal.hands.len();
         !self.is_over() && members >= self.min_members() && members <= self.cursor.most_members(self.pace)

@@ -142,6 +142,13 @@ impl<R: Replica> Process for RealProcess<R> {
         tell_user(&format!("the state of worker {} after step {step} is not the job's; loading it anew", self.name));
     }
 
+    fn note_unconfirmed(&mut self, step: Step) {
+        tell_user(&format!(
+            "no second worker has confirmed the state of worker {} after step {step}; loading it anew to check it",
+            self.name
+        ));
+    }
+
     fn note_given_up(&mut self, applied: Step) {
         // Its cursor is on the abandoned chain.
         self.last_start = None;

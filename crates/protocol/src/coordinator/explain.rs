@@ -156,6 +156,9 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         let is_both = lacks_workers && !record.finished && !record.can_step() && lone_disk::Wait::of(cx).is_some();
         return Some(if is_both { format!("{}; and for {reason}", awaited_workers(cx, leader)) } else { reason });
     }
+    if let Some(wait) = leader.result_hashes.awaited_opinion(cx) {
+        return Some(wait.describe(cx));
+    }
     if let Some(worker) = leader.result_hashes.awaited_reader(record) {
         return Some(format!(
             "{} to read the saved data, since only its worker has hashed the result of step {} and must replay it{}",

@@ -426,6 +426,12 @@ impl Leader {
         let retry = |cause| Some(Body::Retry { cause, proposal: None });
         match &negotiation.finding {
             Some(Finding::Disputed) => return retry(Cause::Audit),
+            // The result's hash may have become known while the attempt waited for that.
+            Some(finding @ (Finding::Agreed(_) | Finding::Drifted(_)))
+                if cx.record.veteran_count() < 2 && self.result_hashes.judge(cx, &negotiation.audit) != *finding =>
+            {
+                return retry(Cause::Audit);
+            }
             Some(Finding::Agreed(_) | Finding::Drifted(_))
                 if self.result_hashes.poll_unconfirmed(cx, &negotiation.audit) =>
             {

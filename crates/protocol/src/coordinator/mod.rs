@@ -34,6 +34,7 @@ mod reading;
 mod recovery;
 mod replays;
 mod result_hash;
+mod second_opinion;
 mod store_calls;
 mod store_scan;
 mod troubles;
@@ -291,7 +292,9 @@ impl Coordinator {
             let ping = ToHost::Ping { leading: matches!(self.role, Role::Leading(_)) };
             let is_advancing = |leader: &Leader| {
                 let reader = leader.result_hashes.awaited_reader(&self.cx.record).map(|worker| worker.host);
-                advancing::is_job_advancing(&self.cx, leader.snapshots.is_taking(), reader)
+                // That wait has an end of its own, after which the job goes on.
+                leader.result_hashes.awaited_opinion(&self.cx).is_some()
+                    || advancing::is_job_advancing(&self.cx, leader.snapshots.is_taking(), reader)
             };
             if holdup.is_some() && matches!(&self.role, Role::Leading(leader) if is_advancing(leader)) {
                 self.cx.send_to_all(ToHost::Progress);

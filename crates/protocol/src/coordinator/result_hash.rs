@@ -18,8 +18,9 @@ use super::Context;
 use super::durability::Protection;
 use super::liveness::Liveness;
 use super::moving::FailedDownloads;
-use super::unconfirmed_result::{TrialRead, had_several_members, is_beyond_rebuilding};
-use crate::audit::{Audit, Coverage, Finding};
+use super::second_opinion;
+use super::unconfirmed_result::{TrialRead, is_beyond_rebuilding};
+use crate::audit::{Audit, Coverage, Finding, Hashes};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::message::ToHost;
@@ -28,8 +29,6 @@ use crate::{AttemptId, HostId, Time, WorkerId};
 
 /// How long the hash waits for the next step, which would save it without a commit record of its own.
 const SAVE_AFTER: Duration = ms(500);
-/// A member that leaves with a step may report its hash this much later than the one that stays.
-const SECOND_HASH_ARRIVES: Duration = ms(500);
 
 /// The hashes that workers have reported of one agreed attempt's result.
 #[derive(Clone, Debug, Default)]
@@ -42,7 +41,7 @@ pub struct ResultHashes {
     coverage: Coverage,
     /// The sum of the first reports that covered every block. The hosts are sent it, and repeat it to a new leader.
     first_sum: Option<u64>,
-    /// Of spares.
+    /// Of workers that have replayed the step.
     replays: BTreeSet<u64>,
     /// The attempt that was open when they were last added up, unless some have arrived since.
     added_in: Option<AttemptId>,
@@ -54,6 +53,10 @@ pub struct ResultHashes {
     is_announced: bool,
     /// It runs while something waits for a second hash.
     trial_read: Option<TrialRead>,
+    /// It begins with the trial read.
+    second_opinion: Option<second_opinion::Wait>,
+    /// The sole voter's hash of the whole state. Its report after `apply` may have been of a share only.
+    sole_hash: Option<u64>,
     /// The saved data can't rebuild the result, so one member's hash has to do.
     is_one_hash_enough: bool,
 }
@@ -115,13 +118,16 @@ impl ResultHashes {
     /// Whether the hash of a worker that computed the newest step would not be enough by itself.
     fn needs_second_hash(&self, record: &Record) -> bool {
         let is_open = self.is_wanted(record) && self.confirmed.is_none() && record.dispute == Dispute::None;
-        let is_replayed_alike = || self.audit.sum().is_some_and(|sum| self.replays.contains(&sum));
         // Loading the state again would drop a loop's change in silence.
-        is_open
-            && !self.is_one_hash_enough
-            && !record.has_changed_state()
-            && had_several_members(record)
-            && !is_replayed_alike()
+        is_open && !self.is_one_hash_enough && !record.has_changed_state() && record.had_several_members()
+    }
+
+    /// The members' hash of a step that had several, if a worker that replayed the step has the same.
+    fn replayed_alike(&self, record: &Record) -> Option<u64> {
+        if self.replays.is_empty() || record.dispute != Dispute::None || !record.had_several_members() {
+            return None;
+        }
+        self.audit.sum().into_iter().chain(self.sole_hash).find(|hash| self.replays.contains(hash))
     }
 
     /// The worker on whose word alone `audit` would settle the newest result, if that is not enough.
@@ -148,6 +154,11 @@ impl ResultHashes {
         if self.trial_read.as_ref().is_none_or(|read| read.worker != worker) {
             self.trial_read = Some(TrialRead::new(cx.now, worker));
         }
+        self.second_opinion.get_or_insert_with(|| second_opinion::Wait::new(cx.now, self.since));
+        let hash = audit.get(worker).and_then(Hashes::whole);
+        if std::mem::replace(&mut self.sole_hash, hash) != hash {
+            self.added_in = None;
+        }
         true
     }
 
@@ -168,6 +179,15 @@ impl ResultHashes {
         self.trial_read.as_ref().filter(|_| self.needs_second_hash(record)).map(|read| read.worker)
     }
 
+    /// The wait for another worker's hash, once the trial read has left nothing else to wait for.
+    pub fn awaited_opinion(&self, cx: &Context) -> Option<&second_opinion::Wait> {
+        self.second_opinion.as_ref().filter(|wait| self.is_ready_to_replay(&cx.record) && !wait.is_over(cx.now))
+    }
+
+    fn is_ready_to_replay(&self, record: &Record) -> bool {
+        self.trial_read.as_ref().is_some_and(|read| read.has_succeeded) && self.needs_second_hash(record)
+    }
+
     /// Drives the trial read, and believes a single hash once it is clear that no replay is possible.
     pub fn handle_tick(&mut self, cx: &mut Context, downloads: &FailedDownloads) {
         let is_alone = self.trial_read.is_some() || (cx.record.veteran_count() == 1 && !self.audit.is_empty());
@@ -186,12 +206,12 @@ impl ResultHashes {
             ));
         }
         self.trial_read.iter_mut().for_each(|read| read.ask(cx));
+        self.second_opinion.iter_mut().for_each(|wait| wait.handle_tick(cx));
     }
 
     /// Whether the only worker that has hashed the result is to replay the step. This must follow [`Self::handle_tick`].
     pub fn is_replay_due(&self, cx: &Context) -> bool {
-        let has_read = self.trial_read.as_ref().is_some_and(|read| read.has_succeeded);
-        has_read && cx.since(self.since) >= SECOND_HASH_ARRIVES && self.needs_second_hash(&cx.record)
+        self.is_ready_to_replay(&cx.record) && self.awaited_opinion(cx).is_none()
     }
 
     fn is_wanted(&self, record: &Record) -> bool {
@@ -208,6 +228,8 @@ impl ResultHashes {
             record.dispute == Dispute::None && (self.audit.is_contradictory() || self.do_spares_object(cx));
         if self.is_dispute_due {
             self.confirmed = None;
+        } else if let Some(hash) = self.replayed_alike(record) {
+            self.confirmed.get_or_insert(hash);
         } else if record.veteran_count() < 2 && self.needs_second_hash(record) {
             self.confirmed = self.audit.confirmed_without(&[]);
         } else if self.confirmed.is_none() {

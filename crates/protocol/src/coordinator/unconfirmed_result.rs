@@ -1,12 +1,13 @@
 //! A result of a step with several members that only one of them has hashed, because the others were lost first.
 //!
-//! That worker may have drifted in this very step, so no step and no snapshot may rest on its hash. It replays the step, as
-//! after a dispute. But its state may be the job's only copy, so its host first reads all that the replay needs.
+//! That worker may have drifted in this very step, so no step and no snapshot may rest on its hash. Unless [another
+//! worker](super::second_opinion) confirms it, it replays the step, as after a dispute. But its state may be the job's only copy,
+//! so its host first reads all that the replay needs.
 //!
 //! | what happens first | what follows |
 //! | --- | --- |
 //! | a second hash arrives | the two are compared as usual |
-//! | the host has read the snapshot and the log | a dispute goes into the ledger |
+//! | the host has read the snapshot and the log, and no other worker is awaited | a dispute goes into the ledger |
 //! | some piece is known to be lost, or has no reachable copy | the worker is believed |
 //! | no byte has been read for [`LONGEST_STALL`], and the store, if any, answers | the worker is believed |
 
@@ -17,19 +18,12 @@ use super::durability::Protection;
 use super::moving::FailedDownloads;
 use crate::clock::ms;
 use crate::message::ToHost;
-use crate::record::Record;
 use crate::{Time, WorkerId};
 
 /// The request is repeated, since a message may be lost. The host stops reading when no more come.
 const ASK_EVERY: Duration = ms(250);
 /// A new snapshot may be all that can save the job's state, so reads that keep failing are not awaited for ever.
 const LONGEST_STALL: Duration = ms(30_000);
-
-/// Whether the last agreed step had more than one member. If its epoch is forgotten, it may have had.
-pub fn had_several_members(record: &Record) -> bool {
-    let Some(step) = record.step(record.agreed) else { return false };
-    record.history.iter().rfind(|note| note.epoch == step.epoch).is_none_or(|note| note.members > 1)
-}
 
 /// Whether it is known that no worker could load the job's state as things are.
 pub fn is_beyond_rebuilding(cx: &Context, downloads: &FailedDownloads) -> bool {
@@ -67,7 +61,7 @@ impl TrialRead {
     /// While the store is down, nothing could be saved either, so waiting costs nothing.
     pub fn has_stalled(&mut self, cx: &Context, downloads: &FailedDownloads) -> bool {
         let is_store_down = cx.record.commit.store.is_some() && cx.store_calls.listing_trouble(cx.now).is_some();
-        if is_store_down || downloads.is_any_moving(cx) {
+        if self.has_succeeded || is_store_down || downloads.is_any_moving(cx) {
             self.excused = cx.now;
         }
         cx.since(self.excused) >= LONGEST_STALL

@@ -140,6 +140,7 @@ impl<B> Worker<B> {
             ToWorker::GivenUp(kept) => self.give_up_after(kept),
             ToWorker::Progress => self.transfer_reports += 1,
             ToWorker::ResultCovered(attempt) => self.replica.handle_covered(attempt),
+            ToWorker::Unconfirmed => self.replica.handle_unconfirmed(),
             ToWorker::StopWaiting => self.has_stopped_waiting = true,
             message => self.inbox.push_back(message),
         }
@@ -420,7 +421,7 @@ impl<B> Worker<B> {
         }
         let applied = self.applied();
         let is_due = |message: &ToWorker<B>| match message {
-            ToWorker::Verify { step, .. } => *step <= applied,
+            ToWorker::Verify { step, .. } | ToWorker::HashResult { step, .. } => *step <= applied,
             ToWorker::CatchUp(_) => true,
             ToWorker::Released | ToWorker::Drifted | ToWorker::Chore(_) | ToWorker::Holdup(_) => true,
             _ => false,
@@ -523,6 +524,9 @@ impl<B> Worker<B> {
             ToWorker::Verify { request, step, hash } => {
                 self.offer = None;
                 self.replica.verify(process, request, step, hash)?;
+            }
+            ToWorker::HashResult { attempt, step } if self.attempt.is_none() => {
+                self.replica.report_result(process, attempt, step)?;
             }
             // The user would take a wrong state for the job's result. The host says this again after the next load.
             ToWorker::End(Ending::Finished | Ending::Stopped) if self.replica.is_wrong() => {}

@@ -61,6 +61,11 @@ pub trait Process {
     /// The state after `step` was found to be wrong, and will be loaded again.
     fn note_drift(&mut self, step: Step);
 
+    /// The state after `step` may well be right, but only a replay can show that.
+    fn note_unconfirmed(&mut self, step: Step) {
+        self.note_drift(step);
+    }
+
     /// The state after `applied` has steps that the job has given up, and will be loaded again if the loop goes on.
     fn note_given_up(&mut self, applied: Step);
 

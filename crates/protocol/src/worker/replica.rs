@@ -42,6 +42,8 @@ pub(super) struct Replica {
     may_be_borrowed: bool,
     /// A loop has ended with the present state, and another has begun.
     is_from_earlier_loop: bool,
+    /// The state is to be loaded again only because no second worker has confirmed it.
+    is_unconfirmed: bool,
     /// Snapshot tasks for steps that have not been applied yet.
     chores: Vec<Chore>,
 }
@@ -108,6 +110,7 @@ impl Replica {
             self.handle_drifted(process);
         }
         self.report_given_up(process);
+        self.is_unconfirmed = false;
         let first = self.is_initial();
         // A load that fails may leave the state half replaced.
         self.origin = Origin::Wrong;
@@ -331,6 +334,20 @@ impl Replica {
         if is_changed { Err(Error::ChangedBetweenLoops { after: step }.into()) } else { Ok(()) }
     }
 
+    /// Sends the hash of the state, if that is a replay of `step`.
+    pub fn report_result<P: Process>(&self, process: &mut P, attempt: AttemptId, step: Step) -> Result<(), P::Error> {
+        if self.applied != step || self.origin != Origin::Replayed {
+            return Ok(());
+        }
+        process.refresh_state();
+        let hash = process.hash_state()?;
+        process.send(ToAgent::Replayed { attempt, hash })
+    }
+
+    pub fn handle_unconfirmed(&mut self) {
+        self.is_unconfirmed = true;
+    }
+
     /// The job has found the state wrong.
     pub fn handle_drifted<P: Process>(&mut self, process: &mut P) {
         if !self.is_wrong() {
@@ -341,6 +358,10 @@ impl Replica {
     /// The host counts these, and gives the worker up after a few.
     fn distrust<P: Process>(&mut self, process: &mut P) {
         self.origin = Origin::Wrong;
-        process.note_drift(self.applied);
+        if std::mem::take(&mut self.is_unconfirmed) {
+            process.note_unconfirmed(self.applied);
+        } else {
+            process.note_drift(self.applied);
+        }
     }
 }

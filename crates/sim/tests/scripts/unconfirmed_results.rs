@@ -18,7 +18,7 @@ fn loads(job: &Script) -> u64 {
     job.count("snapshots loaded") + job.count("drifts healed")
 }
 
-/// Returns once host 0 has applied step 6, of whose result no other host's hash reaches a leader.
+/// Returns once host 0 has applied step 6, of whose result no other member's hash reaches a leader.
 fn apply_unconfirmed(job: &mut Script, drifts: bool) {
     apply_with_hashes_of(job, 1, drifts);
 }
@@ -29,8 +29,8 @@ fn apply_with_hashes_of(job: &mut Script, hosts: usize, drifts: bool) {
     job.run_for(ms(100));
     let before = job.ledger().last_agreed;
     job.hold(move |request| {
-        matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, .. }, .. }
-            if host >= hosts && attempt.index > before.index && attempt.index <= before.index + 3)
+        matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, audit, .. }, .. }
+            if host >= hosts && !audit.is_empty() && (before.index + 1..=before.index + 3).contains(&attempt.index))
     });
     if drifts {
         job.make_drift(0, 0);
@@ -178,6 +178,132 @@ fn a_spare_with_a_large_state_that_takes_a_lost_members_place_waits_for_a_hash_o
             job.expect_within(secs(15), "the job goes on", |job| job.committed() >= 9);
             assert_eq!(job.count("drifts healed"), drifts.into());
         });
+    }
+}
+
+const SIZES: [(usize, u64); 4] = [(2, 1 << 10), (2, 16 << 30), (4, LARGE), (8, 16 << 30)];
+
+/// Runs the job on, and checks that the survivor has replayed the step only if it had drifted.
+fn expect_second_opinion(job: &mut Script, drifts: bool) {
+    job.run_until_committed(9);
+    assert_eq!((job.count("drifts healed"), job.has_logged(REPLAYS)), (drifts.into(), drifts));
+}
+
+#[test]
+fn a_spares_hash_takes_the_place_of_the_survivors_replay() {
+    for (hosts, state_bytes) in SIZES {
+        for finish in [Finish::Commit, Finish::Advance] {
+            for drifts in [false, true] {
+                Setup { finish, state_bytes, spares: 1, ..with_store(hosts) }.play(|job| {
+                    apply_unconfirmed(job, drifts);
+                    kill_the_others(job, hosts);
+                    expect_second_opinion(job, drifts);
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn so_it_does_without_a_store() {
+    for (state_bytes, drifts) in [(1 << 10, false), (1 << 10, true), (16 << 30, false), (16 << 30, true)] {
+        Setup { store: false, state_bytes, spares: 1, ..with_store(2) }.play(|job| {
+            apply_unconfirmed(job, drifts);
+            kill_the_others(job, 2);
+            expect_second_opinion(job, drifts);
+        });
+    }
+}
+
+#[test]
+fn so_it_does_if_the_spare_is_admitted_at_once_and_nobody_loads_the_state() {
+    Setup { spares: 1, min_workers: 2, state_bytes: 16 << 30, ..with_store(2) }.play(|job| {
+        apply_unconfirmed(job, false);
+        let before = loads(job);
+        kill_the_others(job, 2);
+        job.expect_within(secs(5), "the job goes on", |job| job.committed() >= 9);
+        assert_eq!(loads(job), before);
+    });
+}
+
+#[test]
+fn so_it_does_if_the_leader_dies_at_any_moment() {
+    for delay in [0, 100, 200, 400, 800] {
+        for drifts in [false, true] {
+            Setup { spares: 1, state_bytes: 16 << 30, ..with_store(2) }.play(|job| {
+                apply_unconfirmed(job, drifts);
+                kill_the_others(job, 2);
+                job.run_for(ms(delay));
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+                expect_second_opinion(job, drifts);
+            });
+        }
+    }
+}
+
+#[test]
+fn so_does_the_hash_of_a_replacement_that_comes_soon_however_long_it_then_downloads() {
+    for (hosts, state_bytes) in SIZES {
+        for drifts in [false, true] {
+            Setup { state_bytes, ..with_store(hosts) }.play(|job| {
+                apply_unconfirmed(job, drifts);
+                kill_the_others(job, hosts);
+                job.make_line_thin(Route::Store, 200 << 20, ms(0));
+                job.lose_disk(1);
+                job.run_for(ms(1_000));
+                job.start_host(1);
+                job.expect_within(secs(900), "the job goes on", |job| job.committed() >= 7);
+                expect_second_opinion(job, drifts);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_spare_that_has_drifted_costs_a_sound_survivor_one_replay_and_is_healed() {
+    Setup { spares: 1, ..with_store(2) }.play(|job| {
+        job.run_until_committed(5);
+        job.run_for(ms(100));
+        job.make_drift(2, 0);
+        apply_unconfirmed(job, false);
+        kill_the_others(job, 2);
+        job.run_until_committed(12);
+        job.run_until_members(2);
+        assert!(job.has_logged(REPLAYS));
+    });
+}
+
+#[test]
+fn a_worker_that_gets_nowhere_is_not_awaited_for_long() {
+    Setup { late_hosts: 1, ..with_store(2) }.play(|job| {
+        apply_unconfirmed(job, true);
+        kill_the_others(job, 2);
+        job.hold(|request| matches!(request, Request::Fetch { host: 2 }));
+        job.start_host(2);
+        job.run_for(secs(5));
+        assert!(job.waiting_for().contains("to replay step 6, since only one member has hashed its result"));
+        job.expect_within(secs(10), "the job goes on", |job| job.committed() >= 9);
+        assert_eq!(job.count("drifts healed"), 1);
+    });
+}
+
+#[test]
+fn a_survivor_that_leaves_by_break_or_ends_its_loop_saves_a_result_that_a_spare_confirms() {
+    for (hosts, state_bytes) in SIZES {
+        for last_step in [None, Some(6)] {
+            Setup { state_bytes, last_step, spares: 1, ..with_store(hosts) }.play(|job| {
+                job.run_until_committed(5);
+                job.run_for(ms(50));
+                if last_step.is_none() {
+                    job.make_leave(0, 0);
+                }
+                apply_unconfirmed(job, false);
+                kill_the_others(job, hosts);
+                job.run_until("step 6 has a snapshot", |job| job.snapshot() == Some(6));
+                assert!(!job.has_logged(REPLAYS));
+            });
+        }
     }
 }
 

@@ -61,7 +61,7 @@ impl Worker {
     /// Whether it is to hash its state at the newest step, whatever that costs.
     fn must_hash(&self, cx: &Context, serial: Serial, step: Step) -> bool {
         let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
-        is_member || self.stay.is_some() || (step == cx.record.agreed && cx.record.is_checked_by_spares())
+        is_member || self.stay.is_some() || is_hash_wanted(cx, step)
     }
 
     fn last_to_replay(&self, cx: &Context, serial: Serial) -> Step {
@@ -74,7 +74,7 @@ impl Worker {
         let took_part = self.opened.take() == Some(attempt);
         let saved = cx.record.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
         let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
-        let reports = !took_part && !is_member && step == cx.record.agreed && cx.record.is_checked_by_spares();
+        let reports = !took_part && !is_member && is_hash_wanted(cx, step);
         let hash_now = if took_part {
             self.checks.handle_took_part();
             false
@@ -86,6 +86,7 @@ impl Worker {
         self.confirm(cx, serial, step);
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds });
         (self.computed, self.reported) = (took_part.then_some(attempt), reports.then_some(attempt));
+        self.has_reported = false;
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
         self.last_sent = Some(AppliedStep { step, attempt, cursor: commit.cursor.clone(), hash: None });
         if took_part {
@@ -94,6 +95,11 @@ impl Worker {
             self.tenure = Some(Tenure { first: self.tenure.map_or(epoch, |tenure| tenure.first), last: epoch });
         }
     }
+}
+
+/// Whether a worker that is no member reports its hash of this step's result.
+fn is_hash_wanted(cx: &Context, step: Step) -> bool {
+    step == cx.record.agreed && (cx.record.is_checked_by_spares() || cx.record.wants_second_opinion())
 }
 
 impl Host {
@@ -119,6 +125,7 @@ impl Host {
         if worker.opened.is_none() && worker.must_replay(cx, serial) {
             // It stays a member, or a spare with another program could take its place and be believed.
             worker.handle_tie(cx.record.agreed, result_hashes.whole_hash_of(cx, serial));
+            cx.tell(serial, ToWorker::Unconfirmed);
             cx.tell(serial, ToWorker::Drifted);
         }
         let is_awaited = worker.sent.is_some_and(|sent| worker.reached < sent || !worker.present);

@@ -8,6 +8,7 @@ mod feeding;
 pub(super) mod first_try;
 mod last_copy;
 mod roster;
+mod second_opinion;
 mod verdicts;
 
 use std::sync::Arc;
@@ -58,8 +59,10 @@ pub struct Worker {
     is_unjudged: bool,
     /// Its state is the result of this attempt, in which it took part.
     computed: Option<AttemptId>,
-    /// Its state is the result of this attempt, which it has replayed as a spare and reported the hash of.
+    /// Its state is the result of this attempt, which it has replayed and been asked for the hash of.
     reported: Option<AttemptId>,
+    /// The hash of that result has arrived.
+    has_reported: bool,
     checks: StateChecks,
     catch_up: CatchUp,
     aborts: Aborts,
@@ -351,7 +354,10 @@ impl Host {
                 }
                 return;
             }
-            ToAgent::Replayed { attempt, hash } => self.result_hashes.handle_replayed(cx, attempt, hash),
+            ToAgent::Replayed { attempt, hash } => {
+                worker.has_reported = worker.reported == Some(attempt);
+                self.result_hashes.handle_replayed(cx, attempt, hash);
+            }
             ToAgent::Flush => {
                 worker.is_flushing = worker.given > Some(worker.confirmed);
                 cx.send(ToLeader::Flush);
@@ -459,6 +465,7 @@ impl Host {
             if self.poll_first_try(serial, worker) {
                 self.feed(serial, worker, member);
             }
+            worker.ask_for_opinion(&mut self.cx, serial, member);
             // A lone host saves only one snapshot, which must be of its newest state.
             worker.is_stranded &= worker.sent >= newest;
             worker.release_if_detained(&mut self.cx, serial);

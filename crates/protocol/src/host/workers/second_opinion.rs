@@ -1,0 +1,57 @@
+//! Having a worker that replayed the newest step hash its result, so that the step's last member needn't replay it.
+//! See `coordinator/second_opinion.rs`.
+
+use super::Worker;
+use crate::Serial;
+use crate::host::{Context, Host};
+use crate::local::ToWorker;
+use crate::message::{Rest, SecondOpinion};
+
+impl Worker {
+    /// Whether it can be expected to replay the newest step and to answer. One that took part in it would confirm itself.
+    fn may_give_opinion(&self, cx: &Context) -> bool {
+        let record = &cx.record;
+        let is_in_step = self.opened.is_some() || self.is_in_void_step;
+        let is_listening = match self.rest {
+            None => !self.going && !self.given_up && !self.waits_for_commit(),
+            Some(Rest::Ended) => self.has_result && !self.released && self.reached == record.agreed,
+            Some(Rest::Aside | Rest::Left) => false,
+        };
+        is_listening && !is_in_step && self.computed != Some(record.last_agreed)
+    }
+
+    /// Asks a worker that was given the step before its hash was wanted. A member whose replay has been checked is not
+    /// asked, since the next step compares it.
+    pub(super) fn ask_for_opinion(&mut self, cx: &mut Context, serial: Serial, is_member: bool) {
+        let (attempt, step) = (cx.record.last_agreed, cx.record.agreed);
+        let is_due = self.sent == Some(step)
+            && self.reported != Some(attempt)
+            && !(is_member && self.checks.is_checked_at(step))
+            && cx.record.wants_second_opinion();
+        if is_due && self.may_give_opinion(cx) {
+            (self.reported, self.has_reported) = (Some(attempt), false);
+            cx.tell(serial, ToWorker::HashResult { attempt, step });
+        }
+    }
+
+    fn second_opinion(&self, cx: &Context) -> Option<SecondOpinion> {
+        let has_answered = self.has_reported && self.reported == Some(cx.record.last_agreed);
+        let is_stuck = self.is_stranded || self.silence(cx.now).is_some() || self.catch_up.has_stalled(cx);
+        if has_answered || is_stuck || !self.may_give_opinion(cx) {
+            return None;
+        }
+        Some(if self.sent.is_some() { SecondOpinion::Reached(self.reached) } else { SecondOpinion::Loading })
+    }
+}
+
+impl Host {
+    /// See [`crate::message::Roster::second_opinion`].
+    pub(super) fn second_opinion(&self) -> Option<SecondOpinion> {
+        if !self.cx.record.wants_second_opinion() {
+            return None;
+        }
+        let learners = self.workers.iter().filter(|(serial, _)| !self.crew.0.contains(serial));
+        let nearest = learners.filter_map(|(_, worker)| worker.second_opinion(&self.cx)).max();
+        nearest.or((self.starting > 0).then_some(SecondOpinion::Starting))
+    }
+}
