@@ -7,6 +7,7 @@ use serde::Serialize;
 use crate::chain::Agreed;
 use crate::history::Record;
 use crate::rules::contributions::Contributions;
+use crate::rules::reloads::Reloads;
 use crate::run::{Run, by};
 
 #[derive(Clone, Debug, Default)]
@@ -23,6 +24,8 @@ pub struct Timeline {
     pub refusals: usize,
     /// The labels of workers that reloaded under no fault, once for each time.
     pub reloads: Vec<String>,
+    /// The same for sole survivors that replayed a step which nobody else could confirm. They are not among `reloads`.
+    pub replays: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -67,7 +70,7 @@ pub struct Straggler {
 }
 
 impl Timeline {
-    pub(crate) fn of(run: &Run, contributions: &[Contributions], reloads: Vec<String>) -> Self {
+    pub(crate) fn of(run: &Run, contributions: &[Contributions], Reloads { reloads, replays }: Reloads) -> Self {
         let committed = run.chain.all().zip(contributions).filter(|(agreed, _)| agreed.is_committed());
         let label = |worker: &String| run.history_of(worker).map(|history| run.label(history).to_owned());
         let rosters = run.rosters.iter().map(|(&epoch, roster)| (epoch, roster.iter().filter_map(label).collect()));
@@ -84,6 +87,7 @@ impl Timeline {
             mistakes: wrongs.map(|wrong| (run.label(wrong.by).to_owned(), wrong.at_us)).collect(),
             refusals: records.filter(|(_, record)| matches!(record, Record::Refused)).count(),
             reloads,
+            replays,
         }
     }
 }

@@ -39,6 +39,8 @@ pub struct Scores {
     pub healthy_removed: usize,
     /// Times that a worker under no fault had an applied step taken out of its state.
     pub reloads: usize,
+    /// Times that a sole survivor replayed a step whose result nobody else could confirm. They are not among `reloads`.
+    pub replays: usize,
     /// Tries at a step that a worker computed in vain.
     pub refusals: usize,
     /// From the drill's launch.
@@ -143,6 +145,7 @@ impl Scores {
             epochs: until_end.chunk_by(|one, next| one.epoch == next.epoch).count(),
             healthy_removed: healthy_removed_labels.len(),
             reloads: timeline.reloads.len(),
+            replays: timeline.replays.len(),
             refusals: timeline.refusals,
             first_commit_s: account.launched_us.zip(first).map(|(at_us, it)| rounded(millis(&(at_us..it.at_us)) / 1e3)),
             admit_s: Spread::of(admit_s.collect()),

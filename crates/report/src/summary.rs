@@ -135,6 +135,9 @@ impl fmt::Display for Scores {
         }
         writeln!(f)?;
         write!(f, "members   {epochs} epochs, {healthy_removed} healthy workers removed, {} reloads", self.reloads)?;
+        if self.replays > 0 {
+            write!(f, ", {} replays by a sole survivor", self.replays)?;
+        }
         if admit_s.count > 0 {
             write!(f, ", joiners admitted in {:.2} s (worst {:.2} s)", admit_s.p50, admit_s.max)?;
         }

@@ -97,7 +97,10 @@ impl<'a> Story<'a> {
         if let Some(seen) = open.epoch_seen.filter(|&seen| seen != applied.epoch && !applied.replayed) {
             self.mixed(id, seen, verdict);
         }
-        self.unreceipted.entry(id).or_insert(open);
+        // A survivor may replay a step for which it has had its receipt.
+        if !(applied.replayed && applied.step == self.receipted) {
+            self.unreceipted.entry(id).or_insert(open);
+        }
     }
 
     fn mixed(&self, id: StepId, seen: u64, verdict: &mut Verdict) {

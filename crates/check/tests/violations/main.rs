@@ -5,6 +5,7 @@ mod advance;
 mod fake;
 mod losses;
 mod mismatches;
+mod replays;
 mod timeline;
 
 use fake::Fake;

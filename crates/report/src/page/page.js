@@ -66,7 +66,7 @@ function tiles() {
     tile("Steps a second", number(report.steps_per_s, 2), `${number(report.reports_per_s)} reports/s`),
     tile("Median step", ms(step.p50), `p99 ${ms(step.p99)}`),
     tile("Median stall", stall.count ? ms(stall.p50) : "–", stall.count ? `worst ${ms(stall.max)}` : "no faults"),
-    tile("Epochs", number(report.epochs), `${number(report.healthy_removed)} healthy removed, ${counted(report.reloads, "reload")}`),
+    tile("Epochs", number(report.epochs), `${number(report.healthy_removed)} healthy removed, ${counted(report.reloads, "reload")}${report.replays ? `, ${counted(report.replays, "replay")}` : ""}`),
     tile("Median commit lag", ms(report.commit_lag_ms.p50), `p99 ${ms(report.commit_lag_ms.p99)}`),
     tile("Joiner admitted in", admit.count ? ms(admit.p50 * 1000) : "–",
       admit.count ? `worst ${ms(admit.max * 1000)}` : first == null ? "" : `first commit in ${ms(first * 1000)}`));
