@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import instep
-from harness import local_rank, log
+from harness import await_flag, local_rank, log
 
 FAULTY_STEP, LAST = 5, 20
 
@@ -37,6 +37,51 @@ def test_a_survivor_does_not_finish_with_a_result_that_nobody_else_has_hashed(cl
     cluster.operate("resize", "--min-workers", 1)
     host.wait()
     assert [end.count for end in cluster.events("ended", outcome="finished")] == [LAST]
+
+
+def count_with_a_replacement(drifts, breaks):
+    state = {"count": np.zeros(4)}
+
+    def apply(update):
+        state["count"] += 1
+        if update.step == FAULTY_STEP and not update.replayed:
+            if local_rank() > 0:
+                os.kill(os.getpid(), signal.SIGKILL)
+            state["count"][0] += 0.5 * drifts
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(LAST):
+            if step.number == FAULTY_STEP:
+                await_flag("one is enough")
+            step.commit()
+            if breaks and step.number == FAULTY_STEP:
+                break
+    log("ended", outcome=job.outcome, count=float(state["count"][0]))
+
+
+def lose_one_of_two(cluster, drifts=False, breaks=False):
+    """The survivor could go on alone, and its host replaces the other worker."""
+    cluster.coordinator(store=cluster.store(), min_workers=2, patience=600)
+    host = cluster.host(count_with_a_replacement, 2, {"drifts": drifts, "breaks": breaks}, restarts=1)
+    cluster.wait_committed(FAULTY_STEP - 1)
+    cluster.operate("resize", "--min-workers", 1)
+    cluster.flag("one is enough")
+    return host
+
+
+@pytest.mark.parametrize("drifts", [False, True])
+def test_a_survivor_reloads_only_if_its_fellows_replacement_has_another_result(cluster, drifts):
+    host = lose_one_of_two(cluster, drifts=drifts)
+    cluster.finish(host)
+    assert [end.count for end in cluster.events("ended", outcome="finished")] == [LAST, LAST]
+    assert ("loading it anew" in host.output()) == drifts
+    assert "is not the job's" not in host.output()
+
+
+def test_a_survivor_that_leaves_by_break_saves_a_result_that_a_replacement_confirms(cluster):
+    lose_one_of_two(cluster, breaks=True)
+    cluster.wait_status(lambda status: (status["snapshot"] or 0) >= FAULTY_STEP, "the snapshot")
+    assert "only one member has hashed the last step's result" not in cluster.leader().output()
 
 
 def count_and_break():

@@ -27,9 +27,9 @@ A difference is then a dispute, and both workers must keep their states until a 
 **Test.** `tests/test_unwitnessed_drift.py`, and `crates/sim/tests/scripts/unconfirmed_results.rs` for two to eight members, pauses, takeovers, joiners, the last step, `break` and unreadable data.
 Its scripts with hosts that are away, and with a paused member that wakes, are expected to fail.
 
-**Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise up to half a second, one more read of the log, one restore, and the next step's
-computation. A spare with a large state that `--min-workers` needs just then waits 10 s for a saved hash, and reloads.
-A survivor that has left by `break` can't replay, so that step gets no snapshot. A program whose log can't be replayed now stops at this point, where its survivor used to go on.
+**Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise [a wait for another worker's hash](healthy-lone-survivor-reloads.md) and one more read of the log, and if nobody confirms the result, one restore and the next step's
+computation. A spare with a large state that `--min-workers` needs just then, and whose hash differs, waits 10 s for a saved hash, and reloads.
+A survivor that has left by `break` can't replay, so an unconfirmed step gets no snapshot. A program whose log can't be replayed now stops at this point, where its survivor used to go on.
 A sound survivor's reload [breaks the second sentence of D7](healthy-lone-survivor-reloads.md), and D16 can't hold without it. There are two new messages, and a retry has a new cause.
 
 **Attempts that failed.** Comparing that spare with the survivor's unsaved hash ended its wait, but a sound spare was then charged with the survivor's drift. That was undone.

@@ -1,28 +1,27 @@
 # A healthy survivor reloads if the other members are lost before they have hashed a step's result
 
-**Status:** open. It costs time, and never a right answer. It is the price of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md).
+**Status:** partly fixed. It is left where no other worker comes in time. It costs time, and never a right answer. It is the price of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md).
 
-**How it showed.** D7 says that losing a worker or a host makes no healthy survivor reload. If one of two workers is killed between its vote for a step and its hash of that step's result, the other
-now reloads. It prints that its state "is not the job's", although nothing is known against it. An independent review killed one of two workers at random moments, with a store, on a busy machine:
+**How it showed.** D7 says that losing a worker or a host makes no healthy survivor reload. If one of two workers was killed between its vote for a step and its hash of that step's result, the other
+reloaded half a second later, and printed that its state "is not the job's". That followed 11 of 11 random kills with no computation in a step, 6 of 11 with 10 ms, and 3 of 35 with 100 ms.
+It happened although a spare had the state, or a replacement came 0.2 s later, which made `tests/test_drill_clock.py` fail now and then. A survivor that had left by `break` got no snapshot, against D52.
 
-| computation in a step | kills after which the survivor reloaded |
-| --- | --- |
-| none | 11 of 11 |
-| 10 ms | 6 of 11 |
-| 100 ms | 3 of 35 |
+**Cause.** A survivor that has drifted and one that has not look the same until somebody computes the result a second time. Only the survivor was ever asked to.
 
-That is about the share of a step that the commit, `apply` and the hash take. No step is taken while the host reads the snapshot and the log and the worker replays them. In the simulator that took 165 s for a
-state of 16 GiB at 100 MiB a second, although a spare had the state. With two members of the step left, nobody reloaded in scripts with up to 32 workers.
+**Fix.** While one member of a step with several is left and no hash of the result is saved, every worker that replays the step hashes the result and reports that, whatever its size. An equal hash confirms
+the result. A different one is evidence against nobody: the survivor replays, and both are judged by that replay. The leader waits two seconds for such a worker to appear. It then waits while one is starting,
+loading, replaying or hashing, until that has shown no progress for ten seconds plus an allowance for the state's size, and for ten minutes at most. `status` says so, and the workers' `timeout` does not run.
 
-A survivor that has left by `break` at that very step can't replay it, so the step gets no snapshot. `instep export --store` then fails until the job is run again, against D52. Without a store, `--dir` can give the older snapshot, with a warning.
+**What is left.** Take two jobs in which no other worker ever comes. The survivor's `apply` has gone wrong in one and not in the other, and the runtime sees the same in both. D16 demands a replay in the
+first, and D7 forbids it in the second. Waiting for ever would hang both, so no rule keeps all the promises. The survivor replays, and prints that no second worker has confirmed its state. If it has left by `break`
+it can't replay, so `instep export --store` fails until the job is run again. The drill's checker counts exactly this case as a replay, and not as a violation.
 
-The check of the promises on 29b7152 recorded [five such reloads](../../docs/verification.md). In its job `one_disk_of_three` the two other workers reloaded as well, after the survivor's disk was lost.
-That is [a bug of its own](returning-members-drop-their-state.md).
+A replacement that no host knows of within two seconds is not awaited, since every job without one would stand still for as long. A member that was only paused, and hashed only a share of the result, is not asked for more.
 
-**Cause.** A survivor that has drifted and one that has not look the same until somebody computes the result a second time. If the job has no other worker, D16 demands the reload of the first and D7 forbids
-that of the second, so no rule keeps both.
+**Test.** `tests/test_unwitnessed_drift.py` kills a worker inside its `apply`, and has two expected failures for what is left. `crates/sim/tests/scripts/unconfirmed_results.rs` has spares and replacements for two to eight
+members and up to 16 GiB, with takeovers, `break`, a spare that drifts, and one that gets nowhere.
 
-**What is left to try.** Where a spare follows the job, its hash could take the place of the reload. Today that happens only if `--min-workers` admits it at once. A spare with a large state replays without hashing, and has no way to
-report a hash afterwards. Waiting for a killed worker's replacement would avoid the reload too, but it would stall every such job for the time that a program takes to start. Neither was tried.
+**Cost.** If nobody comes, the replay begins up to 1.5 s later than before, and a loss of saved data in that time has the survivor believed. A worker that is on its way but stuck costs ten seconds, or 40 s at 15.8 GB.
+Every spare hashes the state once when a job shrinks to one member. The roster has one more field, and a worker gets two new messages.
 
-**Test.** Two expected failures in `tests/test_unwitnessed_drift.py`. The job `sole_survivor` of the check of the promises shows it too. The campaign *rollbacks* does forbid such a reload, but its job has twelve workers.
+An independent review traced two further reloads to [another bug](returning-members-drop-their-state.md).
