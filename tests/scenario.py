@@ -93,12 +93,28 @@ def lose(*machines: Process) -> None:
 
 
 def back_up(*directories: Path) -> None:
-    def copy(source, target):
-        if os.path.isfile(source):
-            shutil.copy2(source, target)
-
     for directory in directories:
-        shutil.copytree(directory, directory.with_suffix(".backup"), copy_function=copy)
+        copy_at_one_moment(directory, directory.with_suffix(".backup"))
+
+
+def copy_at_one_moment(directory: Path, copy: Path) -> Path:
+    """Begins again if a file has changed meanwhile. Even a job that is held still saves a hash and deletes old data."""
+
+    def copy_file(source, target):
+        with contextlib.suppress(FileNotFoundError):
+            if os.path.isfile(source):
+                shutil.copy2(source, target)
+
+    def try_once() -> bool:
+        before = files_in(directory)
+        shutil.copytree(directory, copy, copy_function=copy_file)
+        is_unchanged = files_in(directory) == before
+        if not is_unchanged:
+            shutil.rmtree(copy)
+        return is_unchanged
+
+    wait_until(try_once, f"{directory.name} to stay as it is while it is copied")
+    return copy
 
 
 def restore(*directories: Path) -> None:
@@ -120,6 +136,12 @@ def files_in(directory: Path) -> dict[Path, FileVersion]:
                 stat = path.stat()
                 found[path] = FileVersion(stat.st_size, stat.st_mtime_ns)
     return found
+
+
+def largest_file_in(directory: Path) -> Path:
+    """A running job may rename or delete other files meanwhile."""
+    files = files_in(directory)
+    return max(files, key=lambda path: files[path].size)
 
 
 # What the workers recorded

@@ -5,7 +5,7 @@ import time
 from chronicle import kill, restart, start, step_on, stop_and_check, train
 from harness import wait_until
 from harness.obstacles import frozen_thread
-from scenario import advance, assert_waits_for, lose, release, start_host
+from scenario import advance, assert_waits_for, largest_file_in, lose, release, start_host
 
 # A snapshot of several slices, and a log that brings no further one by itself.
 ARGS = {"size": 1000, "ballast": 40 << 20}
@@ -72,7 +72,7 @@ def test_an_object_whose_reads_end_in_errors_is_reported_and_replaced(cluster):
     args = {"size": 10, "ballast": 1 << 20, "compute_s": 0.1}
     start(cluster, 1, 1, args, store=cluster.store(), patience=60)
     snapshot = cluster.status()["snapshot"]
-    largest = max((cluster.dir / "store/data").iterdir(), key=lambda path: path.stat().st_size)
+    largest = largest_file_in(cluster.dir / "store/data")
     # A folder is listed and opened like a file, and every read of it is an error, as with a bad sector.
     (cluster.dir / "bad").symlink_to(cluster.dir)
     (cluster.dir / "bad").rename(largest)

@@ -13,6 +13,7 @@ from scenario import (
     assert_resumes_from_the_store_alone,
     assert_waits_for,
     back_up,
+    copy_at_one_moment,
     files_in,
     forget_history,
     lose,
@@ -162,8 +163,8 @@ def test_a_change_of_store_that_timed_out_leaves_the_scrub_running(cluster):
 def test_an_object_that_cannot_be_deleted_leaves_the_scrub_running(cluster):
     coordinator = cluster.coordinator(store=cluster.store())
     hosts = start_hosts(cluster, 2)
-    advance(cluster, hosts, 10)
-    undeletable = next((cluster.dir / "store/data").glob("*-s10-*"))
+    step = advance(cluster, hosts, 10)
+    undeletable = next((cluster.dir / "store/data").glob(f"*-s{step}-*"))
     undeletable.unlink()
     undeletable.mkdir()
     release(cluster, hosts)
@@ -209,20 +210,20 @@ def test_a_loss_accepted_on_one_hosts_directory_does_not_roll_the_live_job_back(
 def test_recover_keeps_the_fleets_history_when_an_experiment_on_a_copy_of_its_store_joins(cluster):
     cluster.coordinator(store=cluster.store())
     hosts = start_hosts(cluster, 2)
-    advance(cluster, hosts, 20)
-    copy = shutil.copytree(cluster.dir / "store", cluster.dir / "copy")
-    experiment = start_alone(cluster, args={"until": 25}, store=copy.as_uri(), takeover_wait=1)
+    forked = advance(cluster, hosts, 20)
+    copy = copy_at_one_moment(cluster.dir / "store", cluster.dir / "copy")
+    experiment = start_alone(cluster, args={"until": forked + 5}, store=copy.as_uri(), takeover_wait=1)
     cluster.finish(experiment)
     cluster.events("receipt")
     cluster.forget(lambda event: event.host == experiment.name)
     release(cluster, hosts)
-    cluster.wait_status(lambda status: status["committed"] >= 40, "the fleet to go its own way")
+    cluster.wait_status(lambda status: status["committed"] >= forked + 20, "the fleet to go its own way")
     stray = start_host(cluster, dir=experiment.dir)
     reason = assert_waits_for(cluster, "two histories")["waiting_for"]
     kill(stray)
     # The leader may have stepped down between committing a step and telling the hosts.
     reached = int(re.search(r"The first: .*? has step (\d+)", reason)[1])
-    assert reached >= newest(cluster) > 25
+    assert reached >= newest(cluster) > forked + 5
     assert f"goes on after step {reached}," in cluster.operate("recover", "--accept-data-loss")
     assert_goes_on(cluster)
 

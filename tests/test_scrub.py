@@ -10,6 +10,7 @@ from scenario import (
     assert_resumes_from_the_store_alone,
     assert_waits_for,
     files_in,
+    largest_file_in,
     start_hosts,
     warm_up,
 )
@@ -34,11 +35,11 @@ def flip_a_bit(path) -> None:
 
 
 def delete_a_slice_of_the_snapshot(store) -> None:
-    max((store / "data").iterdir(), key=lambda path: path.stat().st_size).unlink()
+    largest_file_in(store / "data").unlink()
 
 
 def flip_a_bit_of_the_snapshot(store) -> None:
-    flip_a_bit(max((store / "data").iterdir(), key=lambda path: path.stat().st_size))
+    flip_a_bit(largest_file_in(store / "data"))
 
 
 def delete_a_step(store) -> None:

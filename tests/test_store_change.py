@@ -15,6 +15,7 @@ from scenario import (
     events_of,
     files_in,
     forget_history,
+    release,
     start_alone,
     start_host,
     start_hosts,
@@ -42,12 +43,13 @@ def test_a_running_job_changes_its_store(cluster, route):
     urls = stores(cluster, *route.split())
     cluster.coordinator(store=urls[0])
     hosts = start_hosts(cluster, 3)
-    warm_up(cluster, hosts)
+    all_joined = advance(cluster, hosts, 20)
+    release(cluster, hosts)
     for url in urls[1:]:
         change_store(cluster, url)
         if url != urls[-1]:
             assert_goes_on(cluster)
-    assert not [event for event in cluster.events("applied") if event.replayed and event.step > 20], "a worker reloaded"
+    assert all(event.step <= all_joined for event in cluster.events("applied", replayed=True)), "a worker reloaded"
 
     # The new place must have everything as soon as the command has returned.
     kill(*cluster.coordinators, *hosts)
