@@ -241,6 +241,27 @@ impl Audit {
         }
     }
 
+    /// The hashes of whole states that no loop is known to have changed.
+    pub fn of_whole_states(&self) -> Self {
+        let whole = self.by_worker.iter().filter(|(_, hashes)| hashes.whole().is_some() && !hashes.is_changed);
+        Self { by_worker: whole.map(|(worker, hashes)| (*worker, *hashes)).collect() }
+    }
+
+    /// The hash of the whole state that two or more workers have, if no other is as common.
+    pub fn majority(&self) -> Option<u64> {
+        let mut votes: BTreeMap<u64, usize> = BTreeMap::new();
+        for hash in self.by_worker.values().filter_map(Hashes::whole) {
+            *votes.entry(hash).or_default() += 1;
+        }
+        let most = votes.values().copied().max().filter(|most| *most >= 2)?;
+        let mut commonest = votes.into_iter().filter(|(_, count)| *count == most).map(|(hash, _)| hash);
+        commonest.next().filter(|_| commonest.next().is_none())
+    }
+
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
+        self.by_worker.keys().copied()
+    }
+
     pub fn state_bytes(&self) -> u64 {
         self.by_worker.values().map(|hashes| hashes.state_bytes).max().unwrap_or(0)
     }

@@ -214,6 +214,8 @@ pub enum ToLeader {
     Traces(crate::trace::Traces),
     /// The host has read all that [`ToHost::TrialRead`] asks for.
     TrialReadDone(AttemptId),
+    /// Answers [`ToHost::HashResult`]. Unlike [`Self::Hashed`], these were taken after the loops had got the state.
+    HashedLater(AttemptId, Audit),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -309,6 +311,8 @@ pub struct Heartbeat {
     pub holds: Option<AttemptId>,
     /// The newest step in the state of one of its workers.
     pub applied: Option<Step>,
+    /// The host has nothing more to report in answer to [`ToHost::HashResult`] for this attempt.
+    pub hashed_result: AttemptId,
     /// The bytes that it has saved and fetched so far.
     pub moved: Moved,
     /// How far it has got with its writes to the store, or without one to its disk, if any is unfinished.
@@ -719,6 +723,8 @@ pub enum ToHost {
     },
     /// Read all that a worker would need to rebuild this attempt's result.
     TrialRead(AttemptId),
+    /// Have the workers that computed this attempt, and were then removed, hash all of its result.
+    HashResult(AttemptId),
     /// These workers must go for good.
     Evict(Vec<Serial>),
     /// Offer no candidates until this peer answers or is no longer a member.

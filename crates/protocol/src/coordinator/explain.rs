@@ -150,6 +150,9 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
             detail.unwrap_or_else(|| moving::writes(cx))
         ));
     }
+    if let Some(reason) = leader.result_hashes.describe_question(cx) {
+        return Some(reason);
+    }
     if let Some(reason) = saving {
         // One more copy would not be enough for another step.
         let lacks_workers = present_workers(cx) < record.min_members() && !record.is_over();

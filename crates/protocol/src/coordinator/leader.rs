@@ -174,6 +174,9 @@ impl Leader {
             ToLeader::Ping | ToLeader::Reachable(_) => {}
             ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
             ToLeader::TrialReadDone(attempt) => self.result_hashes.handle_trial_read_done(host, attempt),
+            ToLeader::HashedLater(attempt, audit) => {
+                self.result_hashes.handle_hashed_later(&cx.record, attempt, &audit)
+            }
             ToLeader::Hashed { attempt, audit, replays, sum } => {
                 self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum)
             }
@@ -201,7 +204,8 @@ impl Leader {
     /// Whether there is nothing that an operator could have to give up.
     pub fn has_all_it_needs(&self, cx: &Context) -> bool {
         let lacks_second_host = lone_disk::Wait::of(cx).is_some_and(|wait| wait.is_for_absent_hosts());
-        Self::has_state(cx) && !self.durability.lacks_witnesses() && !lacks_second_host
+        let is_contested = self.result_hashes.is_contested(&cx.record);
+        Self::has_state(cx) && !self.durability.lacks_witnesses() && !lacks_second_host && !is_contested
     }
 
     fn handle_report(&mut self, cx: &mut Context, host: HostId, report: Report) {
@@ -365,7 +369,11 @@ impl Leader {
         if self.result_hashes.is_dispute_due(cx, tick) {
             return Some(Body::Retry { cause: Cause::Dispute, proposal: None });
         }
-        if let Some(hash) = self.result_hashes.decide(cx, self.is_saving_newest(cx)) {
+        let is_in_question = self.result_hashes.is_in_question(cx);
+        self.withhold_snapshot(cx, is_in_question);
+        if is_in_question {
+            self.durability.forget_result_hash();
+        } else if let Some(hash) = self.result_hashes.decide(cx, self.is_saving_newest(cx)) {
             self.durability.save_result_hash(hash);
         }
         if let Some(hash) = finish::unsaved_initial_result(cx) {
@@ -384,7 +392,9 @@ impl Leader {
         if let Some(body) = self.changed_state.decide(cx, tick) {
             return Some(body);
         }
-        if let Some(body) = self.conclude_attempt(cx) {
+        if is_in_question {
+            self.snapshots.finding = None;
+        } else if let Some(body) = self.conclude_attempt(cx) {
             return Some(body);
         }
         if !tick {
@@ -406,6 +416,7 @@ impl Leader {
             return Some(Body::Propose(proposal));
         }
         let body = self.troubles.decide(cx, &mut self.liveness).or_else(|| self.wind_down(cx));
+        let body = body.filter(|body| !(is_in_question && matches!(body, Body::Finish)));
         let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.troubles.why_broken().is_some());
         let is_data_lost = !cx.record.can_step() && self.failed_downloads.shows_loss(cx);
         let mut proposal = || {
@@ -413,6 +424,15 @@ impl Leader {
             proposal.or_else(|| self.admission.release(cx, saving))
         };
         body.or_else(|| proposal().map(Body::Propose)).or_else(|| self.snapshots.due_entry(cx))
+    }
+
+    /// A snapshot that a sole survivor's hash has proved is not committed while that hash is in question, or once it is outvoted.
+    fn withhold_snapshot(&mut self, cx: &Context, is_in_question: bool) {
+        let saved = self.snapshots.saved().filter(|it| it.step == cx.record.agreed).map(|it| it.state_hash);
+        let saved = saved.filter(|_| self.result_hashes.has_believed(&cx.record));
+        self.snapshots.is_withheld =
+            saved.is_some_and(|saved| is_in_question || self.result_hashes.known(cx).is_some_and(|it| it != saved));
+        self.snapshots.is_contested = self.result_hashes.is_contested(&cx.record);
     }
 
     fn conclude_attempt(&mut self, cx: &mut Context) -> Option<Body> {
@@ -423,6 +443,10 @@ impl Leader {
             return Some(body);
         }
         let negotiation = self.negotiation.as_mut()?;
+        // Members that have returned since the attempt was judged may have outvoted its only veteran.
+        if self.result_hashes.has_believed(&cx.record) && negotiation.finding.is_some() {
+            negotiation.finding = Some(self.result_hashes.judge(cx, &negotiation.audit));
+        }
         let retry = |cause| Some(Body::Retry { cause, proposal: None });
         match &negotiation.finding {
             Some(Finding::Disputed) => return retry(Cause::Audit),
@@ -473,7 +497,9 @@ impl Leader {
             return None;
         }
         let protection = *self.protection.insert(Protection::of(cx));
-        if step.finishes.commit && !protection.allows_commit(cx) {
+        // An agreed step would settle the hash of a sole survivor, although a member with another may yet return.
+        let is_unchecked = self.result_hashes.is_unchecked(&cx.record);
+        if (step.finishes.commit || is_unchecked) && !protection.allows_commit(cx) {
             self.snapshots.order_repair(cx, protection);
             return None;
         }

@@ -34,6 +34,7 @@ mod reading;
 mod recovery;
 mod replays;
 mod result_hash;
+mod returning_members;
 mod second_opinion;
 mod store_calls;
 mod store_scan;

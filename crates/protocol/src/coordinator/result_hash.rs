@@ -16,10 +16,12 @@ use std::time::Duration;
 
 use super::Context;
 use super::durability::Protection;
+use super::explain::some_of;
 use super::liveness::Liveness;
 use super::moving::FailedDownloads;
+use super::returning_members::ReturningMembers;
 use super::second_opinion;
-use super::unconfirmed_result::{TrialRead, is_beyond_rebuilding};
+use super::unconfirmed_result::{TrialRead, is_beyond_rebuilding, lacks_saved_data};
 use crate::audit::{Audit, Coverage, Finding, Hashes};
 use crate::clock::ms;
 use crate::commit::ResultHash;
@@ -59,6 +61,12 @@ pub struct ResultHashes {
     sole_hash: Option<u64>,
     /// The saved data can't rebuild the result, so one member's hash has to do.
     is_one_hash_enough: bool,
+    /// Even then, it is compared with every other that arrives before it is saved.
+    returning: ReturningMembers,
+    /// Hashes of the whole state that those members, the next step or a snapshot have added, with one veteran at most.
+    later: Audit,
+    /// Those differ, no majority decides, and no worker may drop its state, since it may have the only right one.
+    is_contested: bool,
 }
 
 impl ResultHashes {
@@ -95,6 +103,7 @@ impl ResultHashes {
 
     /// Judges the hashes with which all members have ended the open attempt.
     pub fn judge(&mut self, cx: &Context, audit: &Audit) -> Finding {
+        self.note_later_hashes(&cx.record, audit);
         let (known, record) = (self.known(cx), &cx.record);
         let finding = audit.judge_against(record, known);
         let reported = known.or_else(|| self.unconfirmed(record)).filter(|_| record.dispute == Dispute::None);
@@ -107,6 +116,69 @@ impl ResultHashes {
     pub fn handle_settled(&mut self, record: &Record, hash: u64) {
         self.follow(record);
         self.confirmed = Some(hash);
+    }
+
+    pub fn handle_hashed_later(&mut self, record: &Record, attempt: AttemptId, audit: &Audit) {
+        if attempt == record.last_agreed {
+            self.follow(record);
+            self.later.merge(audit.of_whole_states());
+            self.added_in = None;
+        }
+    }
+
+    /// Whether a single hash of the newest result has been enough at some time.
+    pub fn has_believed(&self, record: &Record) -> bool {
+        self.is_one_hash_enough && self.attempt == record.last_agreed
+    }
+
+    fn note_later_hashes(&mut self, record: &Record, audit: &Audit) {
+        if record.veteran_count() < 2 {
+            self.follow(record);
+            self.later.merge(audit.of_whole_states());
+            self.added_in.take_if(|_| self.is_one_hash_enough);
+        }
+    }
+
+    /// Each worker's earliest hash of the whole result.
+    fn whole_hashes(&self) -> Audit {
+        let mut all = self.later.clone();
+        all.merge(self.audit.of_whole_states());
+        all
+    }
+
+    /// Whether no replay can check the newest result, and no hash of it is saved yet.
+    pub fn is_unchecked(&self, record: &Record) -> bool {
+        self.is_one_hash_enough && self.is_wanted(record) && record.dispute == Dispute::None
+    }
+
+    /// Whether nothing but a reserve may rest on such a result, since a second hash of it differs or is on its way.
+    pub fn is_in_question(&mut self, cx: &Context) -> bool {
+        self.is_unchecked(&cx.record) && {
+            self.add_up(cx);
+            self.is_contested || self.returning.awaited(cx).is_some()
+        }
+    }
+
+    pub fn is_contested(&self, record: &Record) -> bool {
+        self.is_contested && self.is_unchecked(record)
+    }
+
+    /// What the job waits for while the result [is in question](Self::is_in_question).
+    pub fn describe_question(&self, cx: &Context) -> Option<String> {
+        let step = cx.record.agreed;
+        if !self.is_contested(&cx.record) {
+            let host = self.returning.awaited(cx).filter(|_| self.is_unchecked(&cx.record))?;
+            return Some(format!("{} to report its workers' hashes of the result of step {step}", cx.fleet.name(host)));
+        }
+        let whole = self.whole_hashes();
+        let differing = if whole.is_contradictory() { &whole } else { &self.audit };
+        let hosts = BTreeSet::from_iter(differing.workers().map(|worker| worker.host));
+        let names = Vec::from_iter(hosts.into_iter().map(|host| cx.fleet.name(host)));
+        Some(format!(
+            "the saved data or a further member's hash, to show whose result of step {step} is right: workers on {} differ. \
+             To choose yourself, stop the host that you don't trust, and run `instep recover`",
+            some_of(names.iter().map(String::as_str)).unwrap_or_default()
+        ))
     }
 
     fn follow(&mut self, record: &Record) {
@@ -137,6 +209,7 @@ impl ResultHashes {
             return None;
         }
         self.follow(record);
+        self.note_later_hashes(record, audit);
         if self.known(cx).is_some() || !self.needs_second_hash(record) {
             return None;
         }
@@ -190,6 +263,12 @@ impl ResultHashes {
 
     /// Drives the trial read, and believes a single hash once it is clear that no replay is possible.
     pub fn handle_tick(&mut self, cx: &mut Context, downloads: &FailedDownloads) {
+        if self.is_unchecked(&cx.record) {
+            self.returning.handle_tick(cx);
+        }
+        if self.is_contested(&cx.record) {
+            return self.read_for_contest(cx);
+        }
         let is_alone = self.trial_read.is_some() || (cx.record.veteran_count() == 1 && !self.audit.is_empty());
         if !is_alone || self.known(cx).is_some() || !self.needs_second_hash(&cx.record) {
             self.trial_read = None;
@@ -209,8 +288,22 @@ impl ResultHashes {
         self.second_opinion.iter_mut().for_each(|wait| wait.handle_tick(cx));
     }
 
+    /// The saved data may come back. The veteran's host keeps trying to read it, since that worker would replay the step.
+    fn read_for_contest(&mut self, cx: &mut Context) {
+        let (record, is_heard) = (&cx.record, |worker: &WorkerId| cx.fleet.is_heard(cx.now, worker.host));
+        let veterans = record.membership.workers().filter(|worker| !record.newcomers.contains(worker));
+        let reader = veterans.chain(self.audit.workers()).find(is_heard);
+        if self.trial_read.as_ref().map(|read| read.worker) != reader {
+            self.trial_read = reader.map(|worker| TrialRead::new(cx.now, worker));
+        }
+        self.trial_read.iter_mut().for_each(|read| read.ask(cx));
+    }
+
     /// Whether the only worker that has hashed the result is to replay the step. This must follow [`Self::handle_tick`].
     pub fn is_replay_due(&self, cx: &Context) -> bool {
+        if self.is_contested(&cx.record) {
+            return self.trial_read.as_ref().is_some_and(|read| read.has_succeeded);
+        }
         self.is_ready_to_replay(&cx.record) && self.awaited_opinion(cx).is_none()
     }
 
@@ -223,6 +316,20 @@ impl ResultHashes {
         let record = &cx.record;
         if self.added_in.replace(record.attempt) == Some(record.attempt) {
             return;
+        }
+        // A dispute would make the last veteran drop its state. An earlier leader may have believed it.
+        self.is_one_hash_enough |= record.veteran_count() < 2
+            && self.needs_second_hash(record)
+            && self.audit.is_contradictory()
+            && lacks_saved_data(cx);
+        self.is_contested = false;
+        if self.is_unchecked(record) {
+            let whole = self.whole_hashes();
+            if self.audit.is_contradictory() || whole.is_contradictory() {
+                self.confirmed = whole.majority();
+                (self.is_contested, self.is_dispute_due) = (self.confirmed.is_none(), false);
+                return;
+            }
         }
         self.is_dispute_due =
             record.dispute == Dispute::None && (self.audit.is_contradictory() || self.do_spares_object(cx));
@@ -296,6 +403,10 @@ impl ResultHashes {
     pub fn decide(&self, cx: &Context, is_in_snapshot: bool) -> Option<ResultHash> {
         let record = &cx.record;
         let hash = self.confirmed.filter(|_| self.is_wanted(record) && !self.awaits_spare(cx))?;
+        // Nothing could be committed after it anyway, and a member with another hash may yet return.
+        if self.is_unchecked(record) && record.veteran_count() > 0 && awaits_snapshot(cx) {
+            return None;
+        }
         // A replay of the first step after a snapshot has no earlier result to test `apply` on.
         let follows_snapshot = record.commit.snapshot.as_ref().is_some_and(|it| it.step.next() == record.agreed);
         let is_awaited =
@@ -306,4 +417,9 @@ impl ResultHashes {
         (is_uncommitted || follows_snapshot || is_in_snapshot || is_awaited || is_late)
             .then_some(ResultHash { attempt: self.attempt, hash })
     }
+}
+
+/// Whether the disks that are here lack a piece, so that only a new snapshot lets the job go on.
+fn awaits_snapshot(cx: &Context) -> bool {
+    cx.record.commit.store.is_none() && Protection::of(cx).copies == 0
 }

@@ -10,6 +10,9 @@
 //! | the host has read the snapshot and the log, and no other worker is awaited | a dispute goes into the ledger |
 //! | some piece is known to be lost, or has no reachable copy | the worker is believed |
 //! | no byte has been read for [`LONGEST_STALL`], and the store, if any, answers | the worker is believed |
+//!
+//! Until the hash of a worker that is believed is saved, it is compared with those of [members that return](super::returning_members).
+//! If they differ, all keep their states until a majority, a replay or an operator decides.
 
 use std::time::Duration;
 
@@ -27,13 +30,18 @@ const LONGEST_STALL: Duration = ms(30_000);
 
 /// Whether it is known that no worker could load the job's state as things are.
 pub fn is_beyond_rebuilding(cx: &Context, downloads: &FailedDownloads) -> bool {
+    lacks_saved_data(cx) || downloads.shows_loss(cx)
+}
+
+/// The same, as far as that is known without a download.
+pub fn lacks_saved_data(cx: &Context) -> bool {
     let commit = &cx.record.commit;
     let is_outdated = commit.snapshot.as_ref().is_none_or(|it| it.owner.generation != commit.id.generation);
     let lacks_a_piece = match commit.store {
         Some(_) => !cx.store_health.damaged.is_empty(),
         None => Protection::of(cx).copies == 0,
     };
-    is_outdated || lacks_a_piece || downloads.shows_loss(cx)
+    is_outdated || lacks_a_piece
 }
 
 /// The wait for a worker's host to read the saved data.

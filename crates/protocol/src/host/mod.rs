@@ -390,6 +390,7 @@ impl Host {
                     self.cx.tell(*serial, ToWorker::ResultCovered(attempt));
                 }
             }
+            ToHost::HashResult(attempt) => self.result_hashes.handle_request(&mut self.cx, &self.workers, attempt),
             ToHost::TrialRead(attempt) => self.trial_read.handle_request(self.cx.now, attempt),
             ToHost::SnapshotFailed { is_unproved } => {
                 self.pass_on(&ToWorker::SnapshotFailed { is_unproved }, Worker::waits_for_commit)
@@ -767,6 +768,7 @@ impl Host {
             synced_snapshot: self.witness.synced_snapshot(),
             holds: self.supply.newest_held(self.cx.committed.step),
             applied: self.workers.values().filter_map(Worker::applied).max(),
+            hashed_result: self.result_hashes.hashed_result(&self.cx, &self.workers),
             unrecorded_snapshots: disk_snapshots::unrecorded(&self.cx, self.witness.synced_snapshot()),
             has_earlier_copies: self.earlier_copies.confirm(self.cx.id(), &self.cx.record.commit),
             disk_failing: self.cx.disk.is_failing(self.cx.now),

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
-use crate::audit::{Audit, Hashes, time_to_hash, wait_for_others};
+use super::workers::Worker;
+use crate::audit::{Audit, Duty, Hashes, time_to_hash, wait_for_others};
+use crate::local::{Chore, ToWorker};
 use crate::message::ToLeader;
 use crate::{AttemptId, Serial, Time, WorkerId};
 
@@ -18,6 +20,10 @@ pub struct ResultHashes {
     is_sent: bool,
     /// When each worker began to wait for that sum, unless it came in good time.
     waiting_since: BTreeMap<Serial, Time>,
+    /// The workers that have yet to answer a request to hash all of the result.
+    asked: BTreeSet<Serial>,
+    /// The answers.
+    later: Audit,
 }
 
 impl ResultHashes {
@@ -76,6 +82,51 @@ impl ResultHashes {
         hashes.filter(|_| self.attempt == cx.record.last_agreed)?.whole()
     }
 
+    /// The workers that computed the newest step and were then removed, as far as they have not hashed all of its result.
+    fn unhashed(&self, cx: &Context, workers: &BTreeMap<Serial, Worker>) -> Vec<Serial> {
+        let record = &cx.record;
+        let is_unhashed = |(serial, worker): &(&Serial, &Worker)| {
+            let id = WorkerId { host: cx.id(), serial: **serial };
+            let is_veteran = record.membership.contains(id) && !record.newcomers.contains(&id);
+            let has_answered = self.attempt == record.last_agreed && self.later.get(id).is_some();
+            let has_hashed = has_answered || self.whole_hash_of(cx, **serial).is_some();
+            !is_veteran && worker.has_taken_part_in(record.last_agreed) && !has_hashed
+        };
+        workers.iter().filter(is_unhashed).map(|(serial, _)| *serial).collect()
+    }
+
+    /// See [`crate::message::Heartbeat::hashed_result`]. A host that has slept may not know yet that its members were removed.
+    pub fn hashed_result(&self, cx: &Context, workers: &BTreeMap<Serial, Worker>) -> AttemptId {
+        let is_done = cx.record.veteran_count() < 2 && self.unhashed(cx, workers).is_empty();
+        if is_done { cx.record.last_agreed } else { AttemptId::default() }
+    }
+
+    /// Has those workers hash the result, as they would for a snapshot that is named after the attempt.
+    pub fn handle_request(&mut self, cx: &mut Context, workers: &BTreeMap<Serial, Worker>, attempt: AttemptId) {
+        if !self.accepts(cx, attempt) {
+            return;
+        }
+        let (snapshot, step) = (attempt.hash, cx.record.agreed);
+        for serial in self.unhashed(cx, workers) {
+            if self.asked.insert(serial) {
+                let chore = Chore { snapshot, step, count: 1, copy: Vec::new(), duty: Some(Duty::Whole), hold: false };
+                cx.tell(serial, ToWorker::Chore(chore));
+            }
+        }
+    }
+
+    /// Takes a worker's answer to that. Within a step it may give only its share, and is then asked again.
+    pub fn handle_answer(&mut self, cx: &mut Context, serial: Serial, snapshot: u64, hashes: Option<Hashes>) {
+        if snapshot == self.attempt.hash
+            && self.asked.remove(&serial)
+            && let Some(hashes) = hashes.filter(|hashes| hashes.whole().is_some())
+        {
+            self.later.add(WorkerId { host: cx.id(), serial }, hashes);
+            self.is_sent = false;
+            self.report(cx);
+        }
+    }
+
     /// How many workers have hashed the result.
     pub fn count(&self) -> usize {
         self.audit.len()
@@ -89,7 +140,7 @@ impl ResultHashes {
     pub fn report(&mut self, cx: &mut Context) {
         let record = &cx.record;
         let is_wanted = || self.attempt == record.last_agreed && record.hash_after(record.agreed).is_none();
-        let has_any = !self.audit.is_empty() || !self.replays.is_empty();
+        let has_any = !self.audit.is_empty() || !self.replays.is_empty() || !self.later.is_empty();
         if has_any && !self.is_sent && cx.leader.is_some() && is_wanted() {
             self.is_sent = true;
             cx.send(ToLeader::Hashed {
@@ -98,6 +149,9 @@ impl ResultHashes {
                 replays: self.replays.clone(),
                 sum: self.sum,
             });
+            if !self.later.is_empty() {
+                cx.send(ToLeader::HashedLater(self.attempt, self.later.clone()));
+            }
         }
     }
 }

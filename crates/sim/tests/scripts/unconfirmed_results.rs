@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use instep_protocol::local::Finish;
-use instep_protocol::message::{ToHost, ToLeader};
-use instep_sim::script::{Request, Route, Script, Setup, ms, secs};
+use instep_protocol::message::{DecisionKind, ToHost, ToLeader};
+use instep_sim::script::{Ongoing, Request, Route, Script, Setup, ms, secs};
 
 const LARGE: u64 = 64 << 20;
 const REPLAYS: &str = "only one member has hashed the last step's result";
@@ -511,9 +511,7 @@ fn a_drift_is_healed_although_part_of_the_log_is_only_on_hosts_that_are_away() {
     });
 }
 
-/// The same open bug, where a member with the right state returns before the snapshot is committed.
 #[test]
-#[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
 fn a_drift_is_healed_if_a_paused_member_wakes_just_after_the_survivor_is_believed() {
     Setup { store: false, timings: 1, ..with_store(6) }.play(|job| {
         job.run_until_committed(5);
@@ -534,4 +532,156 @@ fn a_drift_is_healed_if_a_paused_member_wakes_just_after_the_survivor_is_believe
         job.start_all();
         expect_healing(job);
     });
+}
+
+const BELIEVED: &str = "the saved data can't be read to check it";
+const CONTESTED: &str = "whose result of step 6 is right";
+
+/// Jobs without a store in which no two disks have every piece, with members that hash all of the state or only shares.
+fn jobs_that_lack_a_piece() -> impl Iterator<Item = Setup> {
+    let sizes = [(8, 1 << 10), (10, 16 << 30)];
+    sizes.into_iter().flat_map(|(hosts, state_bytes)| {
+        [Finish::Commit, Finish::Advance].map(|finish| Setup {
+            store: false,
+            finish,
+            state_bytes,
+            timings: 1,
+            ..with_store(hosts)
+        })
+    })
+}
+
+/// Returns once host 0 is believed. The next `away` hosts have suffered `fault`, and the others are killed.
+fn believe_the_survivor(job: &mut Script, drifter: Option<usize>, away: usize, fault: Fault) -> Vec<Ongoing> {
+    job.run_until_committed(5);
+    job.run_for(ms(100));
+    let fifth = job.ledger().last_agreed;
+    let mut hold_hashes = |hosts: std::ops::Range<usize>| {
+        job.hold(move |request| {
+            matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, .. }, .. }
+                if hosts.contains(&host) && attempt.index > fifth.index)
+        })
+    };
+    let (late, lost) = (hold_hashes(1..away + 1), hold_hashes(away + 1..usize::MAX));
+    drifter.into_iter().for_each(|host| job.make_drift(host, 0));
+    job.run_until("step 6 is applied", |job| job.applied_on(0)[0].0 == 6);
+    let faults = (1..=away).map(|host| fault(job, host)).collect();
+    (away + 1..job.ledger().membership.len()).for_each(|host| job.kill_host(host));
+    job.run_until("the survivor is believed", |job| job.has_logged(BELIEVED));
+    job.discard(lost);
+    job.release(late);
+    faults
+}
+
+type Fault = fn(&mut Script, usize) -> Ongoing;
+
+#[test]
+fn both_keep_their_states_until_the_saved_data_shows_whether_the_survivor_or_a_returning_member_has_drifted() {
+    let faults: [Fault; 2] = [Script::pause_host, Script::isolate_host];
+    for setup in jobs_that_lack_a_piece() {
+        for (drifter, fault, delay) in [(0, 0, 0), (0, 1, 300), (0, 0, 12_000), (1, 0, 300), (1, 1, 12_000)] {
+            setup.play(|job| {
+                let faults = believe_the_survivor(job, Some(drifter), 1, faults[fault]);
+                let before = loads(job);
+                job.run_for(ms(delay));
+                faults.into_iter().for_each(|fault| job.end(fault));
+                job.run_until_waiting_for(CONTESTED);
+                job.expect_throughout(secs(20), "both wait", |job| loads(job) == before && job.snapshot() == Some(0));
+                job.start_all();
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn so_they_do_if_the_leader_changes_before_or_after_the_member_returns() {
+    for setup in jobs_that_lack_a_piece() {
+        for (drifter, is_before) in [(0, true), (0, false), (1, true), (1, false)] {
+            setup.play(|job| {
+                let faults = believe_the_survivor(job, Some(drifter), 1, Script::pause_host);
+                let before = loads(job);
+                let change_leader = |job: &mut Script| {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                    job.run_for(secs(5));
+                };
+                if is_before {
+                    change_leader(job);
+                }
+                faults.into_iter().for_each(|fault| job.end(fault));
+                job.run_for(secs(10));
+                if !is_before {
+                    change_leader(job);
+                }
+                job.expect_throughout(secs(20), "both wait", |job| loads(job) == before && job.snapshot() == Some(0));
+                job.start_all();
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_returning_member_that_agrees_with_the_survivor_costs_no_reload() {
+    for setup in jobs_that_lack_a_piece() {
+        setup.play(|job| {
+            let faults = believe_the_survivor(job, None, 1, Script::pause_host);
+            let before = loads(job);
+            faults.into_iter().for_each(|fault| job.end(fault));
+            job.run_until_committed(9);
+            assert_eq!(loads(job), before);
+        });
+    }
+}
+
+#[test]
+fn a_second_returning_member_decides_whose_state_is_right() {
+    for setup in jobs_that_lack_a_piece() {
+        for drifter in [0, 1] {
+            setup.play(|job| {
+                for fault in believe_the_survivor(job, Some(drifter), 2, Script::pause_host) {
+                    job.end(fault);
+                    job.run_for(secs(10));
+                }
+                expect_healing(job);
+            });
+        }
+    }
+}
+
+#[test]
+fn an_operator_may_choose_between_the_survivor_and_a_returning_member() {
+    for setup in jobs_that_lack_a_piece() {
+        for drifter in [0, 1] {
+            setup.play(|job| {
+                let faults = believe_the_survivor(job, Some(drifter), 1, Script::pause_host);
+                faults.into_iter().for_each(|fault| job.end(fault));
+                job.run_until_waiting_for(CONTESTED);
+                job.run_for(secs(10));
+                job.kill_host(drifter);
+                job.expect_throughout(secs(10), "it waits", |job| job.snapshot() == Some(0));
+                job.decide(DecisionKind::Recover, true);
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_sound_survivors_state_is_saved_as_a_reserve_while_a_drifted_member_contests_it() {
+    for setup in jobs_that_lack_a_piece() {
+        setup.play(|job| {
+            let faults = believe_the_survivor(job, Some(1), 1, Script::pause_host);
+            faults.into_iter().for_each(|fault| job.end(fault));
+            job.run_until_waiting_for(CONTESTED);
+            job.run_until("the ledger names a reserve", |job| job.ledger().reserve.is_some());
+            (0..2).for_each(|host| job.kill_host(host));
+            job.start_host(0);
+            job.run_for(secs(10));
+            job.decide(DecisionKind::Recover, true);
+            assert!(job.snapshot() >= Some(6));
+            job.run_until_committed(9);
+        });
+    }
 }

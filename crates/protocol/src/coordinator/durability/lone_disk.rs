@@ -82,7 +82,8 @@ pub fn step_of_reserve_here(cx: &Context) -> Option<Step> {
 
 /// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it, or if it
 /// is older than the job's own. The workers that it was copied from may be gone by now.
-pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>) -> Option<Body> {
+/// `is_contested`: it has to wait until it is known whose state is right, and the workers may not live that long.
+pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>, is_contested: bool) -> Option<Body> {
     let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
         || cx.record.commit.snapshot_id() == Some(saved.id);
     // A newer reserve gives way only while its disk is away. Its host offers it again when it is back.
@@ -92,7 +93,8 @@ pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>) -> Option<Body> {
     let is_due = if cx.record.commit.has_snapshot_after(saved.step) {
         !is_named && may_replace && step_of_reserve_here(cx) < Some(saved.step)
     } else {
-        !is_named && may_replace && lone().is_some_and(|disk| lacks_a_piece(cx, disk))
+        let waits_on_disks = is_contested && cx.record.commit.store.is_none();
+        !is_named && may_replace && (waits_on_disks || lone().is_some_and(|disk| lacks_a_piece(cx, disk)))
     };
     is_due.then(|| {
         let mut reserve = Reserve::new(&cx.record, saved.clone());

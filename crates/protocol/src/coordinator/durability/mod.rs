@@ -139,6 +139,10 @@ impl Durability {
         self.result_hash = Some(hash);
     }
 
+    pub fn forget_result_hash(&mut self) {
+        self.result_hash = None;
+    }
+
     pub fn is_changing_store(&self) -> bool {
         self.store_change.is_some()
     }
@@ -383,7 +387,7 @@ impl Durability {
             return Some(Body::Commit(update));
         }
         let saved = snapshots.saved()?;
-        lone_disk::due_reserve(cx, saved).inspect(|_| self.proposed_snapshot = Some(saved.id))
+        lone_disk::due_reserve(cx, saved, snapshots.is_contested).inspect(|_| self.proposed_snapshot = Some(saved.id))
     }
 
     /// Everything that is ready to be committed.

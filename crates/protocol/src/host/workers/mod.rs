@@ -330,6 +330,7 @@ impl Host {
                 }
             }
             ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed } => {
+                self.result_hashes.handle_answer(cx, serial, snapshot, (!may_be_borrowed).then_some(hashes));
                 if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
                     saving.handle_hashed(cx, serial, Some(hashes), may_be_borrowed);
                 }

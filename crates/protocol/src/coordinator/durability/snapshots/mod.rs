@@ -80,6 +80,10 @@ pub struct Snapshots {
     /// Since when the last snapshot has waited for more workers to replay its step.
     gathering: Option<Time>,
     pub state_bytes: u64,
+    /// The one that is saved rests on a single worker's hash, and no commit record may name it for now.
+    pub is_withheld: bool,
+    /// Another worker has a different hash of the newest step's result, and nothing says who is right.
+    pub is_contested: bool,
     /// Workers that a snapshot has shown to have drifted, until the leader has dealt with them.
     pub finding: Option<Finding>,
     /// What a learner could get from nobody, and when it last said so.
@@ -392,7 +396,7 @@ impl Snapshots {
 
     /// Whether a snapshot is saved and proved, and may be named by a record that commits the steps up to `step`.
     pub fn is_ready(&self, step: Step) -> bool {
-        self.saved().is_some_and(|manifest| manifest.step <= step)
+        !self.is_withheld && self.saved().is_some_and(|manifest| manifest.step <= step)
     }
 
     pub fn ready(&self, cx: &Context, step: Step) -> Option<NewSnapshot> {
