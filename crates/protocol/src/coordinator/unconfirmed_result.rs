@@ -69,7 +69,9 @@ impl TrialRead {
     /// While the store is down, nothing could be saved either, so waiting costs nothing.
     pub fn has_stalled(&mut self, cx: &Context, downloads: &FailedDownloads) -> bool {
         let is_store_down = cx.record.commit.store.is_some() && cx.store_calls.listing_trouble(cx.now).is_some();
-        if self.has_succeeded || is_store_down || downloads.is_any_moving(cx) {
+        // The host also counts the writing of a long log to its own disk.
+        let is_advancing = cx.fleet.get(self.worker.host).is_some_and(|peer| peer.beat.advancing.downloads);
+        if self.has_succeeded || is_store_down || is_advancing || downloads.is_any_moving(cx) {
             self.excused = cx.now;
         }
         cx.since(self.excused) >= LONGEST_STALL

@@ -15,6 +15,7 @@ mod disk;
 mod disk_snapshots;
 mod earlier_copies;
 mod failed_replays;
+mod log_copy;
 mod missed_end;
 mod own_reserve;
 mod refusals;
@@ -624,6 +625,7 @@ impl Host {
         }
         match id {
             WriteId::Part { segment, part } => {
+                self.trial_read.handle_written(segment, part);
                 segments::handle_written(&mut self.cx, segment, part, sink, outcome.err())
             }
             WriteId::Copy(id) => self.copying.handle_written(&mut self.cx, id, outcome.err().map(|it| it.message)),
@@ -782,6 +784,7 @@ impl Host {
             advancing: self.write_failures.advancing(&self.cx),
             ..Heartbeat::default()
         };
+        beat.advancing.downloads |= self.trial_read.is_writing(&self.cx);
         if let Some(attempt) = &self.attempt {
             (beat.attempt, beat.busy, beat.stage) = (attempt.id, attempt.busy(), attempt.stage());
         }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use super::Context;
+use super::log_copy::{LEAST_STEP_BYTES, LogCopy};
 use super::supply::{Feed, Supply};
 use crate::clock::ms;
 use crate::message::ToLeader;
@@ -12,9 +13,8 @@ use crate::{AttemptId, Step, Time};
 /// The leader repeats its request several times within this, for as long as it waits for the answer.
 const REQUEST_LASTS: Duration = ms(2_000);
 /// A log of up to this size stays in memory until it is replayed. The steps that are not committed may take as much.
+/// A longer one is copied to the disk.
 const MOST_KEPT_BYTES: u64 = 512 << 20;
-/// What a step counts as at least, since each has buffers of its own.
-const LEAST_STEP_BYTES: u64 = 512 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct TrialRead {
@@ -22,8 +22,10 @@ pub struct TrialRead {
     request: Option<(AttemptId, Time)>,
     /// The state that a worker would have by now.
     reached: Option<Step>,
-    /// The step of the snapshot, if the log after it is kept. Its sources may be lost once the worker has dropped its state.
+    /// The steps after this one are kept in memory. Their sources may be lost once the worker has dropped its state.
     kept_after: Option<Step>,
+    /// The steps up to that one, if there are any.
+    copy: Option<LogCopy>,
     is_answered: bool,
 }
 
@@ -33,6 +35,15 @@ impl TrialRead {
             *self = Self::default();
         }
         (self.request, self.is_answered) = (Some((attempt, now)), false);
+    }
+
+    pub fn handle_written(&mut self, segment: u64, part: u32) {
+        self.copy.iter_mut().for_each(|copy| copy.handle_written(segment, part));
+    }
+
+    /// Whether what has been read is being written to the disk, which is progress as much as the reading is.
+    pub fn is_writing(&self, cx: &Context) -> bool {
+        self.copy.as_ref().is_some_and(|copy| copy.is_writing(cx))
     }
 
     /// Reads on, and tells the leader once nothing is missing.
@@ -55,17 +66,23 @@ impl TrialRead {
     fn read(&mut self, cx: &mut Context, supply: &mut Supply, attempt: AttemptId) {
         // Asking in every pass keeps the snapshot in memory for the load that follows.
         let Some(Feed::Load(snapshot)) = supply.next(cx, None) else { return };
-        if self.reached.is_none() {
-            self.kept_after = Some(snapshot.step).filter(|state| is_worth_keeping(cx, *state));
+        if self.kept_after.is_none() {
+            let fits = is_worth_keeping(cx, snapshot.step);
+            self.kept_after = Some(if fits { snapshot.step } else { cx.committed.step });
+            self.copy = if fits { None } else { LogCopy::begin(cx, attempt, snapshot.step) };
         }
         let mut reached = self.reached.unwrap_or_default().max(snapshot.step);
         while reached < cx.record.agreed
             && let Some(Feed::Apply(step)) = supply.next_for(cx, Some(reached), false)
+            && !self.copy.as_ref().is_some_and(|copy| copy.is_busy(cx))
         {
+            self.copy.iter_mut().for_each(|copy| copy.add(cx, &step));
             reached = step.step;
         }
         self.reached = Some(reached);
-        if reached == cx.record.agreed && !std::mem::replace(&mut self.is_answered, true) {
+        if self.is_writing(cx) {
+            supply.note_progress(cx.now);
+        } else if reached == cx.record.agreed && !std::mem::replace(&mut self.is_answered, true) {
             cx.send(ToLeader::TrialReadDone(attempt));
         }
     }

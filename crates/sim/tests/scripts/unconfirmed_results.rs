@@ -489,11 +489,37 @@ fn a_host_keeps_the_log_that_it_has_read_until_its_worker_has_replayed_it() {
     lose_the_log_during_the_replay(30);
 }
 
-/// An open bug: journal/bugs/log-lost-during-a-replay.md.
 #[test]
-#[should_panic(expected = "a host or a store that holds")]
 fn so_it_does_if_the_log_is_long() {
     lose_the_log_during_the_replay(1_100);
+}
+
+/// Returns the fault that the survivor's disk suffers while its host reads a long log.
+fn read_a_long_log(job: &mut Script, fault: Fault) -> Ongoing {
+    job.run_until_committed(1_100);
+    let agreed = job.ledger().agreed;
+    job.run_until("the next step is agreed", |job| job.ledger().agreed > agreed);
+    (1..5).for_each(|host| _ = job.pause_worker(host, 0));
+    fault(job, 0)
+}
+
+fn with_a_long_log() -> Setup {
+    let setup =
+        Setup { hosts: 5, state_bytes: 16 << 30, compute: ms(20), steady: true, timings: 1, ..Setup::default() };
+    Setup { finish: Finish::Advance, disk_delay: ms(100), ..setup }
+}
+
+#[test]
+fn a_survivor_replays_a_long_log_although_its_disk_is_full_or_hangs() {
+    let faults: [Fault; 2] = [Script::fill_disk, Script::stall_disk];
+    for fault in faults {
+        with_a_long_log().play(|job| {
+            let fault = read_a_long_log(job, fault);
+            job.run_until("the survivor must replay", |job| job.ledger().must_replay());
+            job.end(fault);
+            job.run_until_committed(job.ledger().agreed.0 + 5);
+        });
+    }
 }
 
 /// An open bug: journal/bugs/drift-that-nobody-else-has-hashed.md.
