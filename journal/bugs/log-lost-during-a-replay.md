@@ -1,6 +1,6 @@
 # The log is lost after a healthy survivor has dropped its state in order to replay it
 
-**Status:** partly fixed. It is left for a log of more than 512 MiB, as at the real size.
+**Status:** partly fixed. It is left only for a log of more than 512 MiB if the survivor's own disk is full or failing too.
 
 **How it showed.** An independent review of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md) ran five hosts without a store. Four workers hung before they had hashed a result. The fifth's host read
 the saved data, and its worker dropped its state. Then the other four disks were lost. Part of the log had been only there, and the job waited for `instep recover`, which gives up committed steps.
@@ -9,9 +9,14 @@ That is more than the two disks that the job is promised to survive. But without
 **Cause.** The host kept the snapshot, but let go of each step once it had read it, and fetched the log again for the worker.
 
 **Fix.** It keeps the log in memory until the result's hash is saved, if that takes at most 512 MiB, the limit of the steps that are not committed. A step counts as 512 KiB at least.
+A longer log is written to the host's own disk as it is read, and the worker drops its state only once all of it is synced (`host/log_copy.rs`). Fetches look on that disk first.
+The host skips the pieces that it already keeps, and begins only if the copy leaves room for a whole snapshot and two steps. The copy is trimmed with the rest of that log.
 
-**What is left to try.** A longer log may not fit in memory. The host could write it to its own disk as it reads, or save the survivor's state as a reserve first. Neither was tried.
+**What is left.** If the disk lacks that room, fails or hangs, the survivor replays without a copy, as before. The state must then be dropped with no other copy on that machine, or be believed unchecked,
+which risks a wrong model, or the job must wait for a disk that may never work. The replay was kept, since it loses steps only if more disks than the job is promised to survive, or the store's objects, are destroyed meanwhile.
+Saving the state as a reserve first needs the same disk, so it was not tried.
 
-**Test.** `a_host_keeps_the_log_that_it_has_read_until_its_worker_has_replayed_it` in `crates/sim/tests/scripts/unconfirmed_results.rs`. The script after it, with a long log, is expected to fail.
+**Test.** `a_host_keeps_the_log_that_it_has_read_until_its_worker_has_replayed_it` in `crates/sim/tests/scripts/unconfirmed_results.rs`, and the three scripts after it: a long log, a disk that is full or hangs,
+and the loss of the log beside a full disk, which is expected to fail.
 
-**Cost.** Up to 512 MiB of one host's memory during that replay.
+**Cost.** Up to 512 MiB of one host's memory during that replay. A longer log takes its size on that host's disk until the next snapshot, about twice the state, and the replay waits for that write: half a minute for 32 GB at 1 GB/s, by arithmetic.
