@@ -171,11 +171,11 @@ impl ResultHashes {
             return Some(format!("{} to report its workers' hashes of the result of step {step}", cx.fleet.name(host)));
         }
         let whole = self.whole_hashes();
-        let differing = if whole.is_contradictory() { &whole } else { &self.audit };
+        let differing = if whole.is_contradictory() || !self.audit.is_contradictory() { &whole } else { &self.audit };
         let hosts = BTreeSet::from_iter(differing.workers().map(|worker| worker.host));
         let names = Vec::from_iter(hosts.into_iter().map(|host| cx.fleet.name(host)));
         Some(format!(
-            "the saved data or a further member's hash, to show whose result of step {step} is right: workers on {} differ. \
+            "the saved data or a further member's hash, to show whose result of step {step} is right: that of {} is contradicted. \
              To choose yourself, stop the host that you don't trust, and run `instep recover`",
             some_of(names.iter().map(String::as_str)).unwrap_or_default()
         ))
@@ -325,7 +325,11 @@ impl ResultHashes {
         self.is_contested = false;
         if self.is_unchecked(record) {
             let whole = self.whole_hashes();
-            if self.audit.is_contradictory() || whole.is_contradictory() {
+            let is_replayed_otherwise = |hash| !self.replays.is_empty() && !self.replays.contains(&hash);
+            if self.audit.is_contradictory()
+                || whole.is_contradictory()
+                || whole.sum().is_some_and(is_replayed_otherwise)
+            {
                 self.confirmed = whole.majority();
                 (self.is_contested, self.is_dispute_due) = (self.confirmed.is_none(), false);
                 return;

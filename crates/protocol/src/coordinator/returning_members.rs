@@ -2,7 +2,7 @@
 //!
 //! Such a worker may have reported only a share of the result, or nothing, so its host is asked for a hash of all of it.
 //! A host that has just woken may be the second disk that a commit needs. So it is awaited from the moment that it is
-//! heard, until a heartbeat says that it has no such hash to give.
+//! heard, until a heartbeat says that it has no such hash to give. A spare that is about to hash its replay of the step is awaited too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,9 +10,9 @@ use std::time::Duration;
 use super::Context;
 use crate::audit::time_to_hash;
 use crate::clock::ms;
-use crate::message::ToHost;
+use crate::message::{SecondOpinion, ToHost};
 use crate::transfer::STALL;
-use crate::{HostId, Time};
+use crate::{HostId, Step, Time};
 
 /// The request is repeated, since a message may be lost.
 const ASK_EVERY: Duration = ms(250);
@@ -49,5 +49,9 @@ fn unanswered(cx: &Context) -> impl Iterator<Item = HostId> {
     let removed = record.farewells.iter().filter(|(_, last)| *last == record.last_agreed).map(|(host, _)| *host);
     let hosts = removed.chain(record.membership.crews.iter().map(|crew| crew.host.id));
     let has_answered = |host| cx.fleet.get(host).is_some_and(|peer| peer.beat.hashed_result == record.last_agreed);
-    hosts.filter(move |host| record.veteran_count() < 2 && cx.fleet.is_heard(cx.now, *host) && !has_answered(*host))
+    let hosts = hosts
+        .filter(move |host| record.veteran_count() < 2 && cx.fleet.is_heard(cx.now, *host) && !has_answered(*host));
+    let nearly_there = Some(SecondOpinion::Reached(Step(record.agreed.0.saturating_sub(1))));
+    let spares = cx.fleet.awake(cx.now).filter(move |(_, roster)| roster.second_opinion >= nearly_there);
+    hosts.chain(spares.map(|(peer, _)| peer.info().id))
 }

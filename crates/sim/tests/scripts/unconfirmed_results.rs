@@ -522,6 +522,20 @@ fn a_survivor_replays_a_long_log_although_its_disk_is_full_or_hangs() {
     }
 }
 
+/// An open bug: journal/bugs/log-lost-during-a-replay.md.
+#[test]
+#[should_panic(expected = "a host or a store that holds")]
+fn a_long_log_outlasts_its_other_copies_although_the_survivors_disk_is_full() {
+    with_a_long_log().play(|job| {
+        let fault = read_a_long_log(job, Script::fill_disk);
+        job.run_until("the survivor must replay", |job| job.ledger().must_replay());
+        job.end(fault);
+        (1..5).for_each(|host| job.lose_disk(host));
+        job.start_all();
+        job.run_until_committed(job.ledger().agreed.0 + 5);
+    });
+}
+
 /// An open bug: journal/bugs/drift-that-nobody-else-has-hashed.md.
 #[test]
 #[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
@@ -708,6 +722,18 @@ fn a_sound_survivors_state_is_saved_as_a_reserve_while_a_drifted_member_contests
             job.decide(DecisionKind::Recover, true);
             assert!(job.snapshot() >= Some(6));
             job.run_until_committed(9);
+        });
+    }
+}
+
+#[test]
+fn a_drifted_survivor_is_not_believed_against_the_replay_of_a_spare() {
+    for setup in jobs_that_lack_a_piece() {
+        Setup { spares: 1, ..setup }.play(|job| {
+            believe_the_survivor(job, Some(0), 0, Script::pause_host);
+            job.run_for(secs(10));
+            job.start_all();
+            expect_healing(job);
         });
     }
 }
