@@ -583,6 +583,7 @@ fn jobs_that_lack_a_piece() -> impl Iterator<Item = Setup> {
     sizes.into_iter().flat_map(|(hosts, state_bytes)| {
         [Finish::Commit, Finish::Advance].map(|finish| Setup {
             store: false,
+            copies: 2,
             finish,
             state_bytes,
             timings: 1,
