@@ -307,6 +307,34 @@ def test_a_hook_of_the_optimizer_may_read_and_change_buffers():
     torch.testing.assert_close(model.state_dict(), plain.state_dict(), rtol=0, atol=0)
 
 
+def train_with_a_velocity(until):
+    def build():
+        torch.manual_seed(0)
+        model = torch.nn.Linear(3, 3)
+        model.register_buffer("_v", torch.zeros(3))
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        optimizer.register_step_post_hook(lambda *_: model._v.lerp_(model.bias.grad, 0.5))
+        return model, optimizer
+
+    plain, optimizer = build()
+    for _ in range(until):
+        (plain(torch.ones(3)) + plain._v).sin().sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    model, optimizer = build()
+    with instep.torch.join(model, optimizer, batch=1) as job:
+        for step in job.steps(until):
+            (model(torch.ones(3)) + model._v).sin().sum().backward()
+            step.commit()
+    log("ended", is_plain=all(map(torch.equal, model.state_dict().values(), plain.state_dict().values())))
+
+
+def test_a_hooks_change_is_saved_although_the_buffer_is_named_like_a_singular_vector(cluster):
+    for until in (2, 4):
+        cluster.finish(cluster.host(train_with_a_velocity, 1, {"until": until}, dir=cluster.dir / "job"))
+    assert [event.is_plain for event in cluster.events("ended")] == [True, True]
+
+
 def train_and_report_norms(until):
     def build(reports):
         torch.manual_seed(0)

@@ -17,3 +17,5 @@ A scheduler's change, as to a pruning mask, was lost at the next reset.
 **Review.** An independent review compared BatchNorm, both forms of spectral normalisation, a quantisation observer and a hook that averages buffers with a plain loop, across two members, a restart and a replay.
 All bits were the same (`tests/test_torch_common_optimizers.py`). But a hook that printed a spectrally normalised weight on one worker now ended the job with `StateMismatch`, since reading that weight moves its singular vectors.
 Those are now carried over to that worker's next step, as after an evaluation, so a restart just there may drop the move. `test_a_hook_may_report_a_spectrally_normalised_weight_on_one_worker` fails without that.
+A second review found that any buffer with the name `_v` was taken for such a vector, so a hook's change to a velocity of that name was lost in a restart. Its module must now be spectrally normalised.
+`test_a_hooks_change_is_saved_although_the_buffer_is_named_like_a_singular_vector` fails without that.

@@ -41,6 +41,7 @@ class Buffers:
         self._own = {name: self._live(name) for name in self._shadows}
         """The tensors that may be written to. One that a module has put in their place may be part of the data."""
         self._statistics = {name for name in self._shadows if name.rpartition(".")[2] in _STATISTICS}
+        self._singular_vectors = {name for name in self._statistics if _is_singular_vector(model, name)}
         self._carried: dict[str, torch.Tensor] = {}
         """Statistics that have moved since the last step. They hold until the state changes."""
 
@@ -79,7 +80,7 @@ class Buffers:
         """
         for name, shadow in self._shadows.items():
             live = self._live(name)
-            is_carried = name.rpartition(".")[2] in _SINGULAR_VECTORS and _differ(live, shadow)
+            is_carried = name in self._singular_vectors and _differ(live, shadow)
             if is_carried:
                 self._carried[name] = live.detach().clone()
             else:
@@ -169,6 +170,14 @@ class Buffers:
         if not is_skipped:
             self._carried.clear()
         self.reset()
+
+
+def _is_singular_vector(model: torch.nn.Module, name: str) -> bool:
+    """The name is not enough, since a module of the program may keep a velocity as `_v`."""
+    path, _, attribute = name.rpartition(".")
+    module = model.get_submodule(path)
+    is_normalised = hasattr(module, "n_power_iterations") or hasattr(module, "weight_orig")
+    return attribute in _SINGULAR_VECTORS and is_normalised
 
 
 def _has_overflowed(values: torch.Tensor) -> bool:
