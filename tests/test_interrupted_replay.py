@@ -20,7 +20,12 @@ def raise_preempted(number, frame):
     raise Preempted
 
 
-HANDLERS = {"exit": lambda *_: sys.exit(143), "raise": raise_preempted}
+def exit_without_arguments(number, frame):
+    del number, frame
+    sys.exit(143)
+
+
+HANDLERS = {"exit": lambda *_: sys.exit(143), "raise": raise_preempted, "delete": exit_without_arguments}
 
 
 def count(until, dies_at=None, handler=None, exits_in_apply=False):

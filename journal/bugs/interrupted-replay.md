@@ -18,3 +18,4 @@ An `apply` that calls `sys.exit` by itself has still failed.
 counted as an interrupt. The chain of errors is now searched, and a handler must also take a signal's number. `test_a_wrapped_interrupt_is_one_and_a_function_that_takes_a_frame_is_no_handler` fails without that.
 A second review found that a handler which had turned its number into a `signal.Signals` was no longer recognised, and that every failure counted as an interrupt in a program that joined while it handled an earlier Ctrl-C.
 Both cases of `test_a_handler_may_look_its_signal_up_and_an_earlier_interrupt_is_none` fail without the fix.
+A third found that a handler which begins with `del number, frame` was not recognised, so `instep recover` offered to give steps up. An installed handler whose arguments are deleted now counts, and the case `delete` fails without that.

@@ -115,9 +115,12 @@ def is_from_signal(error: BaseException, handled: BaseException | None = None) -
 
 
 def _is_from_handler(error: BaseException) -> bool:
-    """A handler is known by its arguments: a signal's number, and a frame."""
+    """A handler is known by its arguments: a signal's number, and a frame. If it deletes any, it must be installed."""
+    installed = [getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()]
     for frame, _ in traceback.walk_tb(error.__traceback__):
         names, rest, _, values = inspect.getargvalues(frame)
+        if frame.f_code in installed and not values.keys() >= set(names):
+            return True
         arguments = [values.get(name) for name in names]
         if rest is not None and isinstance(values.get(rest), tuple):
             arguments += values[rest]
