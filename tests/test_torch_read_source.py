@@ -436,6 +436,26 @@ def test_default_arguments_count_like_global_variables(name, saved_after):
     check_resumes(functools.partial(build, [name]), saved_after)
 
 
+class WithArraysAsDefaults(Descent):
+    """Like the last, with a tensor, and with an array and a container that are too large to be watched otherwise."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.before = lambda total=RESIDUAL, large=WEIGHTS, long=HISTORY: total.item() + large[0].item() + long[-1]
+
+    def rate(self, index, parameter):
+        before = self.before()
+        RESIDUAL.add_(parameter.grad.norm())
+        WEIGHTS[0] += 1
+        HISTORY.append(parameter.grad.norm().item())
+        return before
+
+
+@pytest.mark.parametrize("saved_after", [0, 1, 2])
+def test_an_array_may_be_read_as_a_default_and_updated_as_a_global(saved_after):
+    check_resumes(functools.partial(build, ["WithArraysAsDefaults"]), saved_after)
+
+
 def train_in_a_job(until, killed_in=None):
     names = [name for each in SOUND for name in each if name != "CarryingATensorOver"]
     model, optimizers = build(names, local_rank())

@@ -30,3 +30,5 @@ In a job whose workers are restarted before that, it is never reached. The same 
 **Review.** An independent review ran about 25 more optimizers, with `torch.compile`, decorators, ranks that differ and no source. It found [wrong models and refused programs](misread-optimizer-source.md), and mended them.
 A job of be907a1 is refused, with a stock optimizer or such a one, since the saved format has been raised.
 A second review made default arguments count like global variables. `CountingInADefault` and `WithStateInDefaults` in `tests/test_torch_read_source.py` fail without that, and a cache in a default stays each worker's own.
+A third found that a tensor, an array or a long list was lost in a restart if the step read it as a default argument and updated it as a global variable. An array that is updated is now saved under each of its names.
+`test_an_array_may_be_read_as_a_default_and_updated_as_a_global` fails without that. A dict that is read only through a `functools.partial` or its bound `get` is in another library's object, and is still not saved.

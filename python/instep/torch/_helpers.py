@@ -49,6 +49,7 @@ _Slot = tuple[str, str]
 _ROOT = "optimizer"
 _SCALARS = int | float | str | np.generic | enum.Enum | None
 _CONTAINERS = dict, list, tuple, deque, set
+_MUTABLE = dict, list, deque, set, np.ndarray, torch.Tensor
 _NEVER_HELPERS = torch.optim.Optimizer, LRScheduler, GradScaler, DataLoader, Dataset, Sampler, type, torch.Tensor
 _TIMES = datetime.date | datetime.timedelta | torch.Event | torch.cuda.Event
 """Each worker keeps its own, if it had one at `join`."""
@@ -357,10 +358,13 @@ class Helpers:
             if isinstance(each, Variables)
             for name in each.read()
         }
-        # A dict is watched under one name, and may be updated under another, as a default argument is.
+        # A container or an array is watched under one name, and may be updated under another, as a default argument is.
         named = [(name, variable_of(owner, name)) for _, owner, names in reach.places for name in names]
         updated = {id(value) for name, value in named if name in self._flows.updated}
-        self._flows.updated |= {name for name, value in named if id(value) in updated and isinstance(value, dict)}
+        self._flows.updated |= {name for name, value in named if id(value) in updated and isinstance(value, _MUTABLE)}
+        # A load replaces an array, so one that is updated is saved under each of its names.
+        arrays = {id(value) for name, value in named if name in steering and type(value) in (np.ndarray, torch.Tensor)}
+        arrays &= updated
         seen = set(self._paths)
         for path, owner, names in reach.places:
             is_known = id(owner) in self._paths and type(owner) is not types.FunctionType
@@ -368,12 +372,12 @@ class Helpers:
                 continue
             holders: dict[str, Variables] = {}
             variables = []
-            for name in sorted(names & steering):
+            for name in sorted(it for it in names if it in steering or id(variable_of(owner, it)) in arrays):
                 value = variable_of(owner, name)
                 is_watched = (id(owner), name) in counters or id(cells_of(owner).get(name)) in self._paths
                 if is_watched or id(value) in seen or not _may_be_state(value):
                     continue
-                if type(value) not in (int, float):
+                if type(value) not in (int, float) and id(value) not in arrays:
                     seen.add(id(value))
                 if not isinstance(value, dict):
                     variables.append(name)
