@@ -13,3 +13,6 @@
 **Test.** `tests/test_torch_common_optimizers.py`, whose two cases fail without the fixes.
 
 **Cost.** Each load makes such objects anew, so a reference that the loop keeps to one goes stale.
+
+**Review.** A second review ran 19 more optimizers with objects in their state or tensors in their groups. One whose object referred to its own entry, or to a list in it, was now accepted, and went on with a copy after a load. That gave a wrong model.
+Each such entry now records the places that share a container, and a load shares them again. `SharingWithAnObject` in `tests/test_torch_optimizer_objects.py` fails without that.

@@ -11,6 +11,7 @@ import sys
 import sysconfig
 import types
 import typing
+from collections import deque
 from collections.abc import Container, Mapping, Sequence
 from typing import Any
 
@@ -20,7 +21,7 @@ import torch
 from .._errors import StateMismatch
 from .._names import find_named, name_of
 from ._clocks import has_clock, unwrapped
-from ._values import _KIND, Unsavable, Values, instance_dict
+from ._values import _KIND, _LARGEST_INDEX, Unsavable, Values, instance_dict
 from ._variables import Variables
 
 _KNOWN_KEY = "instep: the object "
@@ -202,10 +203,51 @@ class Objects(Values):
                 return self._remade[saved["number"]]
         return super().decode(saved, old)
 
+    def shared_in(self, entry: Any) -> list[list[list[Any]]]:
+        """Pairs of places in an entry that has been encoded. The second has the same container as the first."""
+        pairs, first_places = [], dict[int, list[Any]]()
+        found: list[tuple[list[Any], Any, Any]] = [([], entry, None)]
+        for keys, value, holder in found:
+            is_made = id(value) in self._numbers_of_made
+            if id(value) in self._paths or not (is_made or isinstance(value, dict | list | tuple | deque | set)):
+                continue
+            if id(value) not in first_places:
+                first_places[id(value)] = keys
+                items = attributes_of(value) if is_made else _items_of(value)
+                found += [([*keys, key], items[key], value) for key in sorted(items, key=repr)]
+            elif not (is_made or isinstance(value, tuple) or isinstance(holder, tuple)):
+                pairs.append([first_places[id(value)], keys])
+        return pairs
+
     def find(self, path: str) -> Any:
         if path not in self._known:
             raise StateMismatch(f"the job's optimizer had an object as {path} at join(), and this worker's had none")
         return self._known[path]
+
+
+def _items_of(container: Any) -> dict[Any, Any]:
+    """Those whose keys can be saved."""
+    if isinstance(container, dict):
+        return {key: item for key, item in container.items() if _is_plain_key(key)}
+    return {} if isinstance(container, set) else dict(enumerate(container))
+
+
+def _is_plain_key(key: object) -> bool:
+    return type(key) is str or (type(key) is int and key < _LARGEST_INDEX)
+
+
+def share_again(entry: Any, pairs: list[list[list[Any]]]) -> None:
+    """Takes the result of `Objects.shared_in`, after a load has made a container for each place."""
+
+    def child(holder: Any, key: Any) -> Any:
+        return holder[key] if isinstance(holder, dict | list | tuple | deque) else attributes_of(holder)[key]
+
+    for first, (*keys, key) in pairs:
+        container, holder = functools.reduce(child, first, entry), functools.reduce(child, keys, entry)
+        if isinstance(holder, dict | list | deque):
+            holder[key] = container
+        else:
+            set_attribute(holder, key, container)
 
 
 def _call_that_makes(value: Any) -> tuple[Any, tuple[Any, ...], dict[str, Any]] | None:

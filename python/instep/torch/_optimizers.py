@@ -8,6 +8,7 @@ from typing import Any
 import torch
 
 from ._guard import leaves
+from ._objects import Objects, share_again
 from ._values import _KIND, Unsavable, Values
 
 Loaded = dict[int, tuple[Any, Any]]
@@ -34,7 +35,7 @@ def is_custom(optimizer: torch.optim.Optimizer) -> bool:
     return not type(optimizer).__module__.startswith("torch.optim.")
 
 
-def save_optimizer(optimizer: torch.optim.Optimizer, objects: Values | None) -> dict[str, Any]:
+def save_optimizer(optimizer: torch.optim.Optimizer, objects: Objects | None) -> dict[str, Any]:
     """Merely reading `optimizer.state[parameter]` adds an empty entry, which must not change the state's hash.
 
     Args:
@@ -51,7 +52,7 @@ def save_optimizer(optimizer: torch.optim.Optimizer, objects: Values | None) -> 
             except Unsavable:
                 # The library saves a few more types as they are, and names any other in its error.
                 with contextlib.suppress(Unsavable):
-                    state[key] = {_KIND: "objects", "entry": objects.encode(entry)}
+                    state[key] = {_KIND: "objects", "entry": objects.encode(entry), "shared": objects.shared_in(entry)}
     return saved | {"state": state}
 
 
@@ -69,26 +70,30 @@ def plain_entries(optimizer: torch.optim.Optimizer) -> dict[int, Any]:
 
 
 def load_optimizer(
-    optimizer: torch.optim.Optimizer, saved: dict[str, Any], made: Loaded, objects: Values | None
+    optimizer: torch.optim.Optimizer, saved: dict[str, Any], made: Loaded, objects: Objects | None
 ) -> None:
     parameters = parameters_of(optimizer)
     values = Values(parameters)
     olds = {index: optimizer.state.get(parameter) for index, parameter in enumerate(parameters)}
+    shared = {}
 
-    def decode(entry: Any, old: Any) -> Any:
+    def decode(key: Any, entry: Any) -> Any:
         if objects is not None and isinstance(entry, dict) and entry.get(_KIND) == "objects":
-            return objects.decode(entry["entry"], old)
-        return values.decode(entry, old)
+            shared[key] = entry["shared"]
+            return objects.decode(entry["entry"], olds.get(key))
+        return values.decode(entry, olds.get(key))
 
     # A first step makes the entries in the order of the parameters, and a sum over them rounds differently in another.
     keys = sorted(saved["state"], key=lambda key: key if isinstance(key, int) else len(parameters))
-    saved = saved | {"state": {key: decode(saved["state"][key], olds.get(key)) for key in keys}}
+    saved = saved | {"state": {key: decode(key, saved["state"][key]) for key in keys}}
     with _in_place(optimizer, saved), _hiding_what_cannot_be_cast(optimizer):
         optimizer.load_state_dict(saved)
     for index, parameter in enumerate(parameters):
         if index in saved["state"]:
             entry = _as_saved(optimizer.state[parameter], saved["state"][index], parameter)
             optimizer.state[parameter] = _tied_as_saved(entry, saved["state"][index], made)
+    for key, pairs in shared.items():
+        share_again(optimizer.state[parameters[key] if key in olds else key], pairs)
 
 
 def _tied_as_saved(loaded: Any, saved: Any, made: Loaded) -> Any:

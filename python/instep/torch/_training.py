@@ -26,10 +26,10 @@ from ._clocks import (
 )
 from ._freezing import Freezing
 from ._guard import Guard
+from ._objects import Objects
 from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, plain_entries, save_optimizer
 from ._schedulers import check_all_are_saved, held_but_left_out, step_scheduler
 from ._usage import Usage
-from ._values import Values
 from ._wire import GRADIENT, USED, gradient_type, tensor_like
 
 T = TypeVar("T")
@@ -133,7 +133,7 @@ class Training:
         state |= {name: with_blanks(state[name], times) for name, times in self._reported_times.items() if times}
         return with_placeholders(state) if self._custom else state
 
-    def _last_pass(self, optimizer: torch.optim.Optimizer) -> Values | None:
+    def _last_pass(self, optimizer: torch.optim.Optimizer) -> Objects | None:
         return self._helpers[id(optimizer)].last_pass if is_custom(optimizer) else None
 
     def _own_containers(self) -> dict[str, Any]:

@@ -1,0 +1,11 @@
+# A list that an optimizer keeps both in a group and in an attribute becomes two lists
+
+**Status:** open.
+
+**How it showed.** A hand-written optimizer set `self.history = group["history"] = [...]`, appended by one name and read by the other. The job ended with another model than a plain loop, without a fault and without an error.
+
+**Cause.** PyTorch's load copies the groups, and `join` loads the state. The record of [shared containers](shared-dicts-and-lists.md) covers an optimizer's attributes and the entries of its `state`, but not its groups.
+
+**Test.** The case `SharingWithAGroup` in `tests/test_torch_optimizer_objects.py`, which is expected to fail.
+
+**Attempts.** None yet.
