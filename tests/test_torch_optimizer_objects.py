@@ -44,8 +44,12 @@ class SharingWithAGroup(Descent):
         self.history = self.param_groups[0]["history"] = [0]
 
     def rate(self, _):
+        group = self.param_groups[0]
+        if "counts" not in group:
+            self.counts = group["counts"] = {"calls": 0}
         self.history.append(0)
-        return 1 / len(self.param_groups[0]["history"])
+        self.counts["calls"] += 1
+        return 1 / len(group["history"]) + 1 / group["counts"]["calls"]
 
 
 def train(name, until):
@@ -67,13 +71,7 @@ def train(name, until):
     log("ended", is_plain=all(map(torch.equal, model.parameters(), plain.parameters())))
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "SharingWithAnObject",
-        pytest.param("SharingWithAGroup", marks=pytest.mark.xfail(reason="journal/bugs/list-shared-with-a-group.md")),
-    ],
-)
+@pytest.mark.parametrize("name", ["SharingWithAnObject", "SharingWithAGroup"])
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
     for until, workers in ((2, 1), (5, 2)):
         cluster.finish(cluster.host(train, workers, {"name": name, "until": until}, dir=cluster.dir / "job"))

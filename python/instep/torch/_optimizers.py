@@ -92,6 +92,10 @@ def load_optimizer(
         if index in saved["state"]:
             entry = _as_saved(optimizer.state[parameter], saved["state"][index], parameter)
             optimizer.state[parameter] = _tied_as_saved(entry, saved["state"][index], made)
+    # PyTorch has copied the groups, which may share containers with the attributes. Those are loaded already.
+    held = {id(it): (it, it) for it in vars(optimizer).values() if isinstance(it, dict | list)} | made
+    for group, settings in zip(optimizer.param_groups, saved["param_groups"], strict=True):
+        group |= {key: held[id(value)][1] for key, value in settings.items() if id(value) in held}
     for key, pairs in shared.items():
         share_again(optimizer.state[parameters[key] if key in olds else key], pairs)
 

@@ -141,8 +141,13 @@ class Training:
         customs = _by_name("custom optimizer", self._custom)
         optimizers = {name: each for name, each in self._innermost.items() if is_custom(each)}
         found = {name: part.state_dict() for name, part in self._own_parts.items()}
-        found |= {name: {"attributes": custom.plain_attributes()} for name, custom in customs.items()}
-        return found | {name: {"state": plain_entries(each)} for name, each in optimizers.items()}
+        attributes = {name: custom.plain_attributes() for name, custom in customs.items()}
+        found |= {name: {"attributes": each} for name, each in attributes.items()}
+        held = {id(value) for each in attributes.values() for value in each.values()}
+        for name, optimizer in optimizers.items():
+            groups = [{key: it for key, it in group.items() if id(it) in held} for group in optimizer.param_groups]
+            found[name] = {"state": plain_entries(optimizer)} | ({"param_groups": groups} if any(groups) else {})
+        return found
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         if odd := state.keys() ^ {"model", *self._innermost, *self._parts}:
