@@ -367,3 +367,16 @@ fn the_new_store_is_enough_once_a_command_that_accepts_a_loss_has_returned() {
         job.settle();
     });
 }
+
+/// Known issue: journal/bugs/finished-job-moves-without-its-snapshot.md. Its workers load the state, and leave at once.
+#[test]
+#[should_panic(expected = "the command has ended")]
+fn a_finished_job_that_is_run_again_saves_its_snapshot_in_its_first_store() {
+    Setup { last_step: Some(10), ..Setup::default() }.play(|job| {
+        job.run_until("the hosts have left", |job| (0..3).all(|host| !job.is_running(host)));
+        let store = job.new_store();
+        job.begin_decision(change_to(Some(store)), false);
+        job.start_all();
+        job.await_decision();
+    });
+}
