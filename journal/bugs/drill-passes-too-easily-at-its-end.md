@@ -19,3 +19,5 @@ So does `an_exit_after_the_end_is_an_error_until_some_machine_stops_its_processe
 
 **Also tried, without a finding.** The review that found this read the checker's rules for agreement, conduct, samples, sums, progress and admission. It ran a job with etcd, S3 and TLS while the wall clock of each coordinator and host
 jumped between 1970 and forty years ahead, through takeovers and restarts. It sent `--http` numbers out of range, malformed requests, foreign host names and 500 idle connections, before `init`, during steps and during a recovery.
+
+A further review took the rule out of the report, and saw the unit test fail.

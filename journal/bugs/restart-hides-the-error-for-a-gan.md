@@ -37,3 +37,4 @@ needs `shared_losses=True`, as one that makes both always did. A job with more t
 advise, was refused in the next step, since its last pass without the trunk was filed under the new flags. A parameter that a step thaws and no pass reaches now counts as frozen in that step.
 `test_a_trunk_with_its_own_optimizer_may_be_thawed_after_backward` fails without that.
 A third review found that a trunk which is frozen after `backward` was refused likewise. A parameter that a pass has reached now counts as thawed, and `test_such_a_trunk_may_also_be_frozen_after_backward` fails without that.
+A fourth ran seven sound loops that freeze and thaw at other moments, and two faulty GANs that freeze after `backward`. Only the last two were refused.

@@ -465,3 +465,35 @@ fn an_older_state_is_saved_while_the_disk_of_a_newer_reserve_is_away() {
         });
     }
 }
+
+/// The leader removes some of them before it goes too, so the last host may be left with a whole snapshot, or with none.
+#[test]
+fn the_last_host_keeps_every_step_if_the_others_fall_silent_one_by_one() {
+    for finish in FINISHES {
+        for gap in [20, 400, 1_000, 2_500].map(ms) {
+            for (has_notice, state_bytes) in [(true, 1 << 10), (true, 64 << 20), (false, 1 << 10), (false, 64 << 20)] {
+                Setup { state_bytes, timings: 1, ..six_hosts(finish) }.play(|job| {
+                    job.run_steps(30);
+                    for host in 1..6 {
+                        job.pause_host(host);
+                        job.run_for(gap);
+                    }
+                    let confirmed = job.committed();
+                    job.kill_coordinator(0);
+                    lose_the_others(job);
+                    if has_notice {
+                        job.give_notice(0);
+                    } else {
+                        job.start_coordinator(0);
+                    }
+                    job.run_for(secs(25));
+                    if !has_notice {
+                        job.kill_coordinator(0);
+                    }
+                    job.start_coordinator(0);
+                    expect_recovery_from(job, confirmed);
+                });
+            }
+        }
+    }
+}
