@@ -19,7 +19,7 @@ That covers the last 1,024 removals, which at one loss in 10 s are three hours. 
 
 **Review.** An independent review found that a reserve still counted if the job had no hash of its step at all. `instep recover` went on from a drifted state in two such cases: a spare had been cut off, for which no hash was kept,
 or the ledger had been lost and the job had gone on with a new one. Now a state from before the job's snapshot is saved or counts only if it is compared with the members' hash.
-So that a sound one still counts, the job keeps the hashes of the last two seconds of steps, 128 at most, when a spare stops following and when a term begins, and [they outlast the ledger](reserve-lost-with-the-ledger.md).
+So that a sound one still counts, the job keeps the hashes of the last four seconds of steps, 128 at most, when a spare stops following and when a term begins, and [they outlast the ledger](reserve-lost-with-the-ledger.md).
 `the_reserve_of_a_spare_that_was_cut_off_is_recovered_unless_it_has_drifted` and `a_reserve_is_compared_although_the_ledger_was_lost_while_its_host_was_away` fail without that.
 
 If every record of the members' later steps is lost too, the reserve looks like a lone survivor's, and [is believed](drift-that-nobody-else-has-hashed.md).

@@ -25,8 +25,8 @@ const MOST_OPENED: usize = 1_024;
 
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
 const FAREWELLS: usize = 2048;
-/// A spare that is cut off stops being a listener well within this time.
-const SPARE_MISSED_WITHIN_MS: u64 = 2_000;
+/// A spare that is cut off stops being a listener well within this time. That takes 2.5 s if it can still be heard.
+const SPARE_MISSED_WITHIN_MS: u64 = 4_000;
 /// So that a few lost spares of a job with very short steps don't displace all other hashes.
 const MOST_HASHES_FOR_A_SPARE: u64 = 128;
 /// Evicted workers whose ids are kept: four times the largest job.
@@ -199,8 +199,10 @@ pub struct Record {
     pub farewells: VecDeque<(HostId, AttemptId)>,
     /// Without a store, the members' hashes of the last two results before each such removal. A host that was cut off may
     /// offer one of those states as a [`Reserve`] long after the log has lost its hash. So may a spare that has stopped
-    /// following, for which those of the last two seconds are kept.
+    /// following, for which those of the last four seconds are kept.
     pub farewell_hashes: VecDeque<ResultHash>,
+    /// A spare has stopped following during the newest step. Its links may have that result, so that hash is kept too.
+    pub has_lost_listener: bool,
     /// The workers that an operator has evicted, newest last. Their hosts may not have heard of it yet.
     pub evicted: VecDeque<WorkerId>,
 
@@ -520,20 +522,23 @@ impl Record {
         self.evicted.drain(..self.evicted.len().saturating_sub(EVICTIONS));
     }
 
-    /// How many of the newest results a host may have been left with, if `next` is agreed with these listeners.
-    fn steps_left_behind(&self, next: &AgreedStep, listeners: &[HostInfo]) -> u64 {
+    /// How many of the newest results a host may have been left with, if `next` is agreed.
+    fn steps_left_behind(&self, next: &AgreedStep, loses_listener: bool) -> u64 {
         // A new leader doesn't know who was listening. Each term has a range of indices of its own.
         let is_first_of_term = next.attempt.index >> 32 != self.last_agreed.index >> 32;
-        let staying: FxHashSet<HostId> = listeners.iter().map(|host| host.id).collect();
-        if is_first_of_term || self.listeners.iter().any(|host| !staying.contains(&host.id)) {
+        if is_first_of_term || loses_listener {
             return (2 + SPARE_MISSED_WITHIN_MS / u64::from(self.typical_ms.max(1))).min(MOST_HASHES_FOR_A_SPARE);
         }
         // A removed member may or may not have applied its last step.
-        if self.farewells.back().is_some_and(|(_, last)| *last == self.last_agreed) { 2 } else { 0 }
+        let has_removed = self.farewells.back().is_some_and(|(_, last)| *last == self.last_agreed);
+        if has_removed { 2 } else { u64::from(self.has_lost_listener) }
     }
 
     fn keep_farewell_hashes(&mut self, next: &AgreedStep, listeners: &[HostInfo]) {
-        let count = if self.commit.store.is_none() { self.steps_left_behind(next, listeners) } else { 0 };
+        let staying: FxHashSet<HostId> = listeners.iter().map(|host| host.id).collect();
+        let loses_listener = self.listeners.iter().any(|host| !staying.contains(&host.id));
+        let count = if self.commit.store.is_none() { self.steps_left_behind(next, loses_listener) } else { 0 };
+        self.has_lost_listener = loses_listener;
         let newest_kept = self.farewell_hashes.back().map(|it| it.attempt.index);
         let earlier = (self.agreed.next().0.saturating_sub(count)..self.agreed.0).map(Step).filter_map(|step| {
             let of_snapshot = self.commit.snapshot.as_ref().filter(|it| it.step == step).map(|it| it.attempt);

@@ -366,6 +366,47 @@ fn the_reserve_of_a_spare_that_was_cut_off_is_recovered_unless_it_has_drifted() 
     }
 }
 
+/// The next step's result waits on the spare's links, so it applies that step when it wakes, and never hears its hash.
+#[test]
+fn a_spare_that_was_paused_saves_its_state_although_it_applies_one_more_step() {
+    for finish in FINISHES {
+        for drifts in [false, true] {
+            Setup { spares: 1, compute: secs(5), state_bytes: 1 << 20, ..six_hosts(finish) }.play(|job| {
+                job.run_steps(8);
+                job.run_until("the spare has the newest step", |job| job.applied_on(6) == [job.ledger().agreed]);
+                let step = job.ledger().agreed.0;
+                if drifts {
+                    job.make_drift(6, 0);
+                }
+                let pause = job.pause_host(6);
+                await_newer_snapshots(job, 2);
+                (0..6).for_each(|host| job.lose_disk(host));
+                job.end(pause);
+                job.run_for(secs(25));
+                job.kill_host(6);
+                expect_recovery_from(job, if drifts { 0 } else { step + 1 });
+            });
+        }
+    }
+}
+
+/// The leader still hears that it follows, until it gives up its link.
+#[test]
+fn so_does_a_spare_that_nothing_has_reached_although_it_was_heard() {
+    let setup = Setup { spares: 1, compute: ms(20), state_bytes: 1 << 20, ..six_hosts(Finish::Advance) };
+    setup.play(|job| {
+        job.run_steps(10);
+        let cut = job.cut_towards_host(6);
+        let step = job.applied_on(6)[0].0;
+        await_newer_snapshots(job, 2);
+        (0..6).for_each(|host| job.lose_disk(host));
+        job.end(cut);
+        job.run_for(secs(25));
+        job.kill_host(6);
+        expect_recovery_from(job, step);
+    });
+}
+
 /// The job goes on with a new ledger, and only then does the removed host come back.
 #[test]
 fn a_reserve_is_compared_although_the_ledger_was_lost_while_its_host_was_away() {

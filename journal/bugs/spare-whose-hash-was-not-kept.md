@@ -1,0 +1,15 @@
+# A spare saved no reserve, since the job had not kept the hash of its state
+
+**Status:** fixed.
+
+**How it showed.** Without a store, a spare was out of touch while the members saved newer snapshots, and all members were then lost with their disks. The spare saved nothing, and `instep recover` gave up every step.
+An independent review found two such cases in 96 scripts, as it attacked the rule that [such a state needs the members' hash](drifted-reserve.md).
+
+| case | cause | fix (`record.rs`) |
+| --- | --- | --- |
+| The spare's host was paused, and steps took 7 s. | The next result waited on its links, so it applied that step when it woke. The job had kept only the hashes before that step. | The hash of the step during which a spare stops following is kept too. |
+| Nothing reached the spare, but it was heard. | It stayed a listener for 2.5 s, and the hashes of 2 s were kept. | Those of 4 s are kept. |
+
+**Test.** `a_spare_that_was_paused_saves_its_state_although_it_applies_one_more_step` and the next in `crates/sim/tests/scripts/removed_member.rs`, which fail without the fix.
+
+**Cost.** The ledger's state has one more flag. Each lost spare and each takeover adds up to twice as many hashes, so older ones are [dropped sooner](reserve-lost-with-the-ledger.md).
