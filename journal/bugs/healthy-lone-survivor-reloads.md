@@ -18,7 +18,7 @@ it can't replay, so `instep export --store` fails until the job is run again. Th
 
 A replacement that no host knows of within two seconds is not awaited, since every job without one would stand still for as long. A member that was only paused, and hashed only a share of the result, is not asked for more.
 
-**Test.** `tests/test_unwitnessed_drift.py` kills a worker inside its `apply`, and has two expected failures for what is left. `crates/sim/tests/scripts/unconfirmed_results.rs` has spares and replacements for two to eight
+**Test.** `tests/test_unwitnessed_drift.py` kills a worker inside its `apply`, and has two expected failures for what is left, which the job `sole_survivor` of the check of the promises shows too. `crates/sim/tests/scripts/unconfirmed_results.rs` has spares and replacements for two to eight
 members and up to 16 GiB, with takeovers, `break`, a spare that drifts, and one that gets nowhere.
 
 **Cost.** If nobody comes, the replay begins up to 1.5 s later than before, and a loss of saved data in that time has the survivor believed. A worker that is on its way but stuck costs ten seconds, or 40 s at 15.8 GB.

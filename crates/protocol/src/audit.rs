@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::ms;
-use crate::record::{Cause, Dispute, Record};
+use crate::record::{Cause, Record};
 use crate::saved::part_range;
 use crate::{Step, WorkerId};
 
@@ -77,7 +77,7 @@ impl Duty {
 
     /// Whether this member is to hash the whole state in the open attempt, in place of a share.
     pub fn is_whole(record: &Record, worker: WorkerId) -> bool {
-        record.cause == Some(Cause::Audit) || record.dispute == Dispute::Open || record.newcomers.contains(&worker)
+        record.cause == Some(Cause::Audit) || record.dispute.is_open() || record.newcomers.contains(&worker)
     }
 
     /// Members that have the same share are far apart in rank, and so usually on different hosts.
@@ -298,8 +298,7 @@ impl Audit {
         let Consensus { hash, votes } = self.consensus()?;
         let veterans: Vec<WorkerId> = veterans(record).take(2).collect();
         let is_alone = |only| self.by_worker.get(only).is_some_and(|hashes| hashes.share == Share::WHOLE);
-        (votes >= 2 || (record.dispute != Dispute::Open && matches!(&veterans[..], [only] if is_alone(only))))
-            .then_some(hash)
+        (votes >= 2 || (!record.dispute.is_open() && matches!(&veterans[..], [only] if is_alone(only)))).then_some(hash)
     }
 
     /// Whether two members differ in something that both have hashed.
@@ -338,7 +337,7 @@ impl Audit {
     /// In a dispute, that one must have replayed the step.
     pub fn unanimous(&self, record: &Record) -> Option<u64> {
         let Consensus { hash, votes } = self.consensus()?;
-        let is_one_enough = record.dispute != Dispute::Open || record.must_replay();
+        let is_one_enough = !record.dispute.is_open() || record.must_replay();
         (votes >= 2 || (self.by_worker.len() == 1 && is_one_enough)).then_some(hash)
     }
 

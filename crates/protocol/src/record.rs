@@ -130,6 +130,14 @@ pub enum Dispute {
     Open,
     /// The remaining veterans are known to be right.
     Settled,
+    /// No two hashes have differed, but only one member has hashed the result. It counts as open until that member leaves.
+    Unconfirmed,
+}
+
+impl Dispute {
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Open | Self::Unconfirmed)
+    }
 }
 
 impl fmt::Display for Cause {
@@ -298,7 +306,7 @@ impl Record {
     pub fn must_replay(&self) -> bool {
         let is_undecided = match self.dispute {
             Dispute::None => false,
-            Dispute::Open => self.veteran_count() < 2,
+            Dispute::Open | Dispute::Unconfirmed => self.veteran_count() < 2,
             Dispute::Settled => self.veteran_count() == 0,
         };
         is_undecided && self.hash_after(self.agreed).is_none()
@@ -501,7 +509,8 @@ impl Record {
         self.attempt = self.head;
         self.note_opened(self.agreed.next(), self.attempt.hash);
         match cause {
-            Some(Cause::Dispute | Cause::Unconfirmed) => self.dispute = Dispute::Open,
+            Some(Cause::Dispute) => self.dispute = Dispute::Open,
+            Some(Cause::Unconfirmed) => self.dispute = Dispute::Unconfirmed,
             Some(Cause::Settlement) => self.dispute = Dispute::Settled,
             _ => {}
         }
@@ -553,6 +562,7 @@ impl Record {
     }
 
     fn change(&mut self, proposal: &Proposal) {
+        let had_veteran = self.veteran_count() > 0;
         let next = Membership { epoch: self.next_epoch, ..self.membership.changed_by(proposal) };
         self.next_epoch = self.next_epoch.next();
         let staying: BTreeSet<HostId> = next.crews.iter().map(|crew| crew.host.id).collect();
@@ -575,6 +585,10 @@ impl Record {
         self.history.push_back(EpochNote { epoch: next.epoch, step, members: next.len() as u32, reason });
         self.history.drain(..self.history.len().saturating_sub(HISTORY));
         self.membership = Arc::new(next);
+        // Members that return would otherwise all drop their states, before any host of theirs has read the saved data.
+        if self.dispute == Dispute::Unconfirmed && had_veteran && self.veteran_count() == 0 {
+            self.dispute = Dispute::None;
+        }
     }
 }
 

@@ -31,7 +31,7 @@ use crate::message::{Report, Rest, ToHost, ToLeader};
 use crate::mismatch::Mismatch;
 use crate::notice::LINGER;
 use crate::plan::Plan;
-use crate::record::{Body, Cause, Dispute, Entry};
+use crate::record::{Body, Cause, Entry};
 use crate::saved::AgreedStep;
 use crate::status::StepTimes;
 use crate::trace::{self, Trace, Traces};
@@ -401,7 +401,7 @@ impl Leader {
             return None;
         }
         if self.result_hashes.is_replay_due(cx) {
-            return Some(Body::Retry { cause: Cause::Unconfirmed, proposal: None });
+            return Some(Body::Retry { cause: self.result_hashes.cause_of_replay(), proposal: None });
         }
         if let Some(reserve) = cx.fleet.awake(cx.now).find_map(|(_, it)| it.reserve.as_ref()?.if_news_to(&cx.record)) {
             return Some(Body::Reserve(reserve));
@@ -462,7 +462,7 @@ impl Leader {
                 return None;
             }
             Some(Finding::Drifted(workers))
-                if cx.record.dispute == Dispute::Open
+                if cx.record.dispute.is_open()
                     && let Some(hash) = negotiation.audit.confirmed_without(workers) =>
             {
                 self.result_hashes.handle_settled(&cx.record, hash);

@@ -307,6 +307,12 @@ impl ResultHashes {
         self.is_ready_to_replay(&cx.record) && self.awaited_opinion(cx).is_none()
     }
 
+    /// A hash that differs makes it a dispute, which outlasts the member.
+    pub fn cause_of_replay(&self) -> Cause {
+        let is_contradicted = self.is_contested || !self.replays.is_empty() || self.audit.is_contradictory();
+        if is_contradicted { Cause::Dispute } else { Cause::Unconfirmed }
+    }
+
     fn is_wanted(&self, record: &Record) -> bool {
         self.attempt == record.last_agreed && record.hash_after(record.agreed).is_none()
     }

@@ -128,7 +128,10 @@ impl Records {
             }
             // Not `Record::must_replay`, or a mistake in that would be its own excuse.
             let veterans = state.membership.workers().filter(|worker| !state.newcomers.contains(worker)).count();
-            let has_nobody_to_ask = matches!((state.dispute, veterans), (Dispute::Open, 0 | 1) | (Dispute::Settled, 0));
+            let has_nobody_to_ask = matches!(
+                (state.dispute, veterans),
+                (Dispute::Open | Dispute::Unconfirmed, 0 | 1) | (Dispute::Settled, 0)
+            );
             let has_snapshot = state.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == state.agreed);
             if !has_hash && !has_snapshot && has_nobody_to_ask {
                 self.undecided_results.insert(state.last_agreed);

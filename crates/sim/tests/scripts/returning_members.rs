@@ -1,6 +1,5 @@
 //! Two members of three are paused before their hashes of a result arrive. The third is lost, and the two wake up.
-//!
-//! The expected failures are an open bug: journal/bugs/returning-members-drop-their-state.md.
+//! See journal/bugs/returning-members-drop-their-state.md.
 
 use instep_protocol::message::ToLeader;
 use instep_sim::script::{Request, Script, Setup, ms, secs};
@@ -56,7 +55,6 @@ fn they_keep_their_states_if_the_third_is_lost_before_its_replay() {
 }
 
 #[test]
-#[should_panic(expected = "healthy members have reloaded")]
 fn they_keep_their_states_if_the_third_is_lost_during_its_replay() {
     three_hosts(false).play(|job| {
         assert_eq!(lose_the_third(job, Moment::DuringItsReplay, |_| {}), 0, "healthy members have reloaded");
@@ -69,7 +67,33 @@ fn they_repair_the_store_if_the_third_is_lost_before_its_replay() {
 }
 
 #[test]
-#[should_panic(expected = "a host or a store that holds")]
 fn they_repair_the_store_if_the_third_is_lost_during_its_replay() {
     three_hosts(true).play(|job| _ = lose_the_third(job, Moment::DuringItsReplay, lose_the_saved_data));
+}
+
+#[test]
+fn one_that_wakes_alone_with_a_drifted_state_is_not_believed() {
+    three_hosts(true).play(|job| {
+        job.run_until_committed(5);
+        job.run_for(ms(100));
+        let fifth = job.ledger().last_agreed;
+        let hashes = job.hold(move |request| {
+            matches!(request, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { attempt, .. }, .. }
+                if attempt.index > fifth.index)
+        });
+        job.make_drift(1, 0);
+        job.run_until("all have applied step 6", |job| (0..3).all(|host| job.applied_on(host)[0].0 == 6));
+        let pause = job.pause_host(1);
+        job.kill_host(2);
+        job.run_until("the third must replay", |job| job.ledger().must_replay());
+        job.lose_disk(0);
+        // The next leader has seen no hash that differs.
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_for(secs(5));
+        job.end(pause);
+        job.release(hashes);
+        job.run_until_committed(9);
+        assert_eq!(job.count("drifts healed"), 1);
+    });
 }

@@ -9,6 +9,7 @@ use instep_sim::script::{Ongoing, Request, Route, Script, Setup, ms, secs};
 
 const LARGE: u64 = 64 << 20;
 const REPLAYS: &str = "only one member has hashed the last step's result";
+const DISPUTES: &str = "workers disagree about the last step's result";
 
 fn with_store(hosts: usize) -> Setup {
     Setup { hosts, store: true, compute: ms(300), steady: true, ..Setup::default() }
@@ -186,7 +187,8 @@ const SIZES: [(usize, u64); 4] = [(2, 1 << 10), (2, 16 << 30), (4, LARGE), (8, 1
 /// Runs the job on, and checks that the survivor has replayed the step only if it had drifted.
 fn expect_second_opinion(job: &mut Script, drifts: bool) {
     job.run_until_committed(9);
-    assert_eq!((job.count("drifts healed"), job.has_logged(REPLAYS)), (drifts.into(), drifts));
+    assert_eq!((job.count("drifts healed"), job.has_logged(DISPUTES)), (drifts.into(), drifts));
+    assert!(!job.has_logged(REPLAYS));
 }
 
 #[test]
@@ -270,7 +272,21 @@ fn a_spare_that_has_drifted_costs_a_sound_survivor_one_replay_and_is_healed() {
         kill_the_others(job, 2);
         job.run_until_committed(12);
         job.run_until_members(2);
-        assert!(job.has_logged(REPLAYS));
+        assert!(job.has_logged(DISPUTES));
+    });
+}
+
+#[test]
+fn a_spare_that_has_drifted_is_not_believed_because_the_survivor_is_lost_during_its_replay() {
+    Setup { spares: 1, ..with_store(2) }.play(|job| {
+        job.run_until_committed(5);
+        job.run_for(ms(100));
+        job.make_drift(2, 0);
+        apply_unconfirmed(job, false);
+        kill_the_others(job, 2);
+        job.run_until("the survivor must replay", |job| job.ledger().must_replay());
+        job.kill_host(0);
+        expect_healing(job);
     });
 }
 
