@@ -14,7 +14,7 @@ use instep_protocol::local::{ARENA_TENSORS, Introduction};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Hello, Sink, ToHost, ToLeader};
 use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
-use instep_protocol::record::Cause;
+use instep_protocol::record::Dispute;
 use instep_protocol::tensor::{DType, Op, Shape, Signature};
 use instep_protocol::{AttemptId, HostId, JobId, Serial, Step, Time, encode};
 
@@ -137,7 +137,7 @@ impl Site {
         let record = self.machine.record();
         let epoch = record.step(record.agreed).map(|step| step.epoch);
         let had_several = record.history.iter().any(|note| Some(note.epoch) == epoch && note.members > 1);
-        record.must_replay() && record.cause != Some(Cause::Dispute) && had_several && self.team().count() == 1
+        record.must_replay() && record.dispute == Dispute::Unconfirmed && had_several && self.team().count() == 1
     }
 
     fn close(&mut self, facts: &mut Vec<Fact>) {

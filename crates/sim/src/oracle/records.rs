@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
 use instep_protocol::lineage::Ballot;
@@ -12,6 +13,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ledger::LedgerId;
 use crate::storage::StoreId;
+
+/// How long a lost member's replacement has to appear, before a sole survivor may be made to replay a step.
+const SECOND_WORKER_AWAITED: Duration = Duration::from_secs(2);
 
 const BEFORE_ANY_HOST: &str = "excused: a ledger rolled back to before any host, and none there";
 
@@ -69,8 +73,10 @@ pub struct Records {
     unknown_results: FxHashSet<AttemptId>,
     /// Those whose results were disputed while a ledger had nothing but a replay to say who was right.
     undecided_results: FxHashSet<AttemptId>,
-    /// Those of whose results a leader has said that it has only one member's hash.
+    /// Those of whose results a leader has said that it has only one member's hash, after it had waited for another.
     unconfirmed_results: FxHashSet<AttemptId>,
+    /// When each was first the last agreed attempt in a ledger.
+    agreed_at: FxHashMap<AttemptId, Time>,
     /// Those after which a ledger has had this newcomer, only one veteran, and no hash of the result; and since when.
     unhashed_admissions: FxHashMap<(AttemptId, WorkerId), Time>,
     /// The last step that each term kept from before.
@@ -141,7 +147,8 @@ impl Records {
                     self.unhashed_admissions.entry((state.last_agreed, *worker)).or_insert(now);
                 }
             }
-            if state.cause == Some(Cause::Unconfirmed) {
+            let agreed_at = *self.agreed_at.entry(state.last_agreed).or_insert(now);
+            if state.cause == Some(Cause::Unconfirmed) && now >= agreed_at + SECOND_WORKER_AWAITED {
                 self.unconfirmed_results.insert(state.last_agreed);
             }
         }
