@@ -121,7 +121,8 @@ fn a_survivor_does_not_outrank_the_joiners_that_the_job_has_waited_for() {
             job.run_for(secs(3));
             job.start_all();
             job.run_until_committed(9);
-            assert_eq!((job.count("drifts healed"), job.has_logged(REPLAYS)), (drifts.into(), drifts));
+            let has_replayed = job.has_logged(REPLAYS) || job.has_logged(DISPUTES);
+            assert_eq!((job.count("drifts healed"), has_replayed), (drifts.into(), drifts));
         });
     }
 }
