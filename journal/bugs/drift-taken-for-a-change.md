@@ -14,6 +14,7 @@ happened. A survivor without such a hash says so, and gets the error, since an e
 
 **What is left.** With eight or more members and a larger state, survivors that have all drifted alike, in the very step in which the hashers of that part are lost, get the error. No wrong step is
 committed, and `instep run --mended` goes on from the saved state. A whole hash by every member would close this too, but would take 2 s in every step at 15.8 GB, in place of 46 ms.
+That fix is possible, and has been neither tried nor applied, since every large job would pay it to be spared a rare and needless error.
 
 **Why nothing cheaper can do.** Take a byte that the survivor has not read between `apply` and its loop. In A, its `apply` wrote a wrong value there. In B, `apply` was right, and the loop wrote that same value. The others
 hashed the right result and died before they ended the next step. The survivor's memory and every hash are the same in both, but A needs a reload, and in B a reload drops the user's change in silence.

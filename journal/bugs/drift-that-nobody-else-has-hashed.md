@@ -24,6 +24,7 @@ Now the survivor's hash proves only a reserve while the host of a former member 
 A spare that can replay the step is awaited too. While the disks lack a piece, the hash is not saved and no step is agreed before the new snapshot. If two hashes differ, no dispute is opened, since it would make the survivor drop its state.
 Both keep theirs, and a reserve is saved, until a third worker's hash makes a majority, the saved data can be read again, or an operator stops one host and runs `instep recover`.
 A sound survivor with a drifted member looks the same as the reverse, so it waits too. Only the leader knows of the difference, so it is forgotten if the leader and one of the two hosts are both lost.
+An entry in the ledger could keep it. That has not been tried, and has no test.
 
 **Test.** `tests/test_unwitnessed_drift.py`, and `crates/sim/tests/scripts/unconfirmed_results.rs` for two to eight members, pauses, takeovers, joiners, the last step, `break` and unreadable data.
 Its last eight scripts are of members that return, and of a spare. The one with hosts that stay away is expected to fail.

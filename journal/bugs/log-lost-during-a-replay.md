@@ -18,5 +18,6 @@ Saving the state as a reserve first needs the same disk, so it was not tried.
 
 **Test.** `a_host_keeps_the_log_that_it_has_read_until_its_worker_has_replayed_it` in `crates/sim/tests/scripts/unconfirmed_results.rs`, and the three scripts after it: a long log, a disk that is full or hangs,
 and the loss of the log beside a full disk, which is expected to fail.
+On real processes the copy was run once by hand, with the limit set to zero. No test does that.
 
 **Cost.** Up to 512 MiB of one host's memory during that replay. A longer log takes its size on that host's disk until the next snapshot, about twice the state, and the replay waits for that write: half a minute for 32 GB at 1 GB/s, by arithmetic.
