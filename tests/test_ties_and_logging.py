@@ -287,6 +287,67 @@ def first_value_beside_a_logged_one(logs):
     return state, apply
 
 
-@pytest.mark.xfail(reason="`apply` assigns to an item of that dict, so all its items seem to follow the state")
 def test_a_load_does_not_write_into_a_constant_in_a_dict_that_apply_changes(cluster):
     check_resumed(cluster, first_value_beside_a_logged_one)
+
+
+def first_value_beside_a_computed_key(logs):
+    notes = {"start": np.ones(2)}
+    state = {"w": notes["start"]}
+
+    def apply(step):
+        notes[f"step {step}"] = step
+        state["w"] = state["w"] + step * notes["start"]
+
+    return state, apply
+
+
+@pytest.mark.xfail(reason="`apply` may assign to any item of that dict, so all its items seem to follow the state")
+def test_a_load_does_not_write_into_a_constant_in_a_dict_with_computed_keys(cluster):
+    check_resumed(cluster, first_value_beside_a_computed_key)
+
+
+def items_that_follow_under_literal_keys(logs):
+    """One dict is only used with literal keys, and the other is also passed on."""
+    own, passed = {"w": np.ones(2), "rate": np.ones(2)}, {"b": np.ones(2)}
+    state = {"w": own["w"], "rate": own["rate"], "b": passed["b"]}
+
+    def move(items, step):
+        items["b"] = items["b"] + step
+
+    def apply(step):
+        own["w"] = own["w"] + step * own["rate"]
+        passed["step"] = step
+        move(passed, step)
+        state["w"], state["b"] = own["w"], passed["b"]
+
+    return state, apply
+
+
+def test_a_load_refills_the_items_that_apply_may_assign(cluster):
+    check_resumed(cluster, items_that_follow_under_literal_keys)
+
+
+def buffer_that_is_stored_in_every_step(logs):
+    """A worker that has loaded the state replaces the entry by another value, and any other changes it in place."""
+    scratch, state = functools.cache(lambda: np.empty(2)), {"w": np.ones(2)}
+
+    def apply(step):
+        state["change"] = np.multiply(state["w"], step, out=scratch())
+        state["w"] += state["change"]
+
+    return state, apply
+
+
+def test_a_log_can_be_replayed_with_a_buffer_that_is_stored_in_every_step(cluster):
+    check_with_one_that_logs(cluster, buffer_that_is_stored_in_every_step)
+
+
+def entry_that_is_adopted_on_first_use(logs):
+    state = {}
+    total = functools.cache(lambda: state["total"].copy() if state else np.zeros(2))
+    return state, lambda step: state.update(total=np.add(total(), step, out=total()))
+
+
+def test_a_worker_that_has_applied_a_step_loads_into_an_array_that_it_has_adopted(cluster):
+    check_resumed(cluster, entry_that_is_adopted_on_first_use, first_step=True)

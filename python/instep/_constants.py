@@ -18,6 +18,7 @@ from typing import Any
 
 import numpy as np
 
+from ._origins import _is_array
 from ._tensors import is_torch
 
 _LARGEST = 1000
@@ -106,13 +107,27 @@ class Variables:
         They are in a variable to which `apply`'s code assigns, or in an object of a library, whose code is not read.
         """
         written = {name for code in self._code for name in _written_in(code)}
-        found = [each.value for each in self._all if each.name.rpartition(".")[2] in written or self._is_opaque(each)]
+        found, assigned = [], set()
+        for each in self._all:
+            name = each.name.rpartition(".")[2]
+            if self._is_opaque(each):
+                found.append(each.value)
+            elif name in written and each.value is not self._state:
+                assigned.add(id(each.value))
+                found += self._changeable(name, each.value)
         seen = {id(self._state)}
         for value in found:
             if id(value) not in seen and len(seen) < _MOST_FOLLOWED:
                 seen.add(id(value))
                 found += [part for part in _parts(value) if type(part) not in (int, float, str)]
-        return seen
+        return seen | assigned
+
+    def _changeable(self, name: str, value: Any) -> list[Any]:
+        """A variable's value, or its items without the arrays that the code only looks up by a literal key."""
+        keys = _assigned_keys(self._code, name) if type(value) is dict else None
+        if keys is None:
+            return [value]
+        return [item for key, item in value.items() if key in keys or not _is_array(item)]
 
     def _is_opaque(self, variable: Variable) -> bool:
         kind = type(variable.value)
@@ -139,6 +154,23 @@ def _written_in(code: types.CodeType) -> Iterator[str]:
     for index, instruction in enumerate(instructions):
         if instruction.opname in _STORES or (instruction.opname in _LOADS and _is_filled(instructions[index + 1 :])):
             yield instruction.argval
+
+
+def _assigned_keys(codes: list[types.CodeType], name: str) -> set[object] | None:
+    """The keys in `name["key"] = ...`. `None` if the code does anything with the name but that and `name["key"]`."""
+    keys: set[object] = set()
+    for code in codes:
+        instructions = list(dis.get_instructions(code))
+        for index, instruction in enumerate(instructions):
+            if instruction.opname not in _LOADS | _STORES or instruction.argval != name:
+                continue
+            key, use, *_ = [*instructions[index + 1 : index + 3], instruction, instruction]
+            is_item = use.opname in ("BINARY_SUBSCR", "STORE_SUBSCR") or use.argrepr == "[]"
+            if instruction.opname in _STORES or key.opname != "LOAD_CONST" or not is_item:
+                return None
+            if _is_filled(instructions[index + 1 :]):
+                keys.add(key.argval)
+    return keys
 
 
 def _is_filled(instructions: list[dis.Instruction]) -> bool:
