@@ -203,10 +203,79 @@ def in_numpy(model):
     return None, lambda: np.copyto(average, 0.99 * average + 0.01 * model.weight.numpy(force=True))
 
 
-@pytest.mark.parametrize("keep", [vector, pytest.param(in_numpy, marks=pytest.mark.xfail(reason="it is no tensor"))])
+class InNumpy:
+    def __init__(self, model):
+        self.model = model
+        self.shadow = {name: each.numpy(force=True).copy() for name, each in model.named_parameters()}
+
+    def update(self):
+        for name, each in self.model.named_parameters():
+            self.shadow[name] = 0.99 * self.shadow[name] + 0.01 * each.numpy(force=True)
+
+
+def in_an_object(model):
+    average = InNumpy(model)
+    return lambda: average.shadow, average.update
+
+
+@pytest.mark.parametrize("keep", [vector, in_numpy, in_an_object])
 def test_so_is_one_in_another_form(keep):
     with pytest.raises(instep.UsageError, match="an average of weight"):
         train(keep, "after")
+
+
+@pytest.mark.xfail(reason="the local variables of a running function can't be read without side effects")
+def test_so_is_a_numpy_array_in_a_local_variable():
+    model = linear()
+    average = model.weight.numpy(force=True).copy()
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        with instep.torch.join(model, torch.optim.AdamW(model.parameters()), batch=1) as job:
+            for step in job.steps(STEPS):
+                model(torch.randn(4, 6)).square().mean().backward()
+                step.advance()
+                average += 0.01 * (model.weight.numpy(force=True) - average)
+
+
+def test_the_search_leaves_the_result_of_locals_alone():
+    rate = 0.1
+    config = locals()
+    model = linear()
+    run(model, torch.optim.SGD(model.parameters(), rate), lambda _: None)
+    assert "model" not in config
+
+
+@pytest.mark.parametrize(
+    "form", [np.copy, np.ravel, torch.tensor, np.ndarray.tolist, np.ndarray.tobytes, np.array_repr]
+)
+def test_a_saved_numpy_array_is_not_refused(form):
+    def keep(model):
+        state_dict, update = in_an_object(model)
+        return lambda: {name: form(each) for name, each in state_dict().items()}, update
+
+    train(keep, "on_apply", is_saved=True)
+
+
+class AveragingInNumpy(torch.optim.SGD):
+    def step(self):
+        super().step()
+        weight = self.param_groups[0]["params"][0].numpy(force=True)
+        self.average = 0.9 * getattr(self, "average", weight) + 0.1 * weight
+
+
+def test_a_numpy_array_that_an_optimizer_saves_is_not_refused():
+    model = linear()
+    run(model, AveragingInNumpy(model.parameters(), 0.01), lambda _: None)
+
+
+def test_other_numpy_arrays_of_that_shape_are_not_refused():
+    model, kept = linear(), {"integers": np.zeros((6, 6), int), "swapped": np.zeros((6, 6), ">f4"), "locked": np.eye(6)}
+    kept["locked"].flags.writeable = False
+
+    def before(_):
+        weight = model.weight.numpy(force=True)
+        kept.update(older=kept.get("copy"), copy=weight.copy(), view=weight[::-1], batch=np.random.rand(6, 6))
+
+    run(model, torch.optim.AdamW(model.parameters()), before)
 
 
 def test_a_saved_vector_is_not_refused():

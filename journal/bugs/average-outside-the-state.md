@@ -1,6 +1,6 @@
 # An average of the weights outside the state began again on every restart
 
-**Status:** partly fixed. An average that is not kept as tensors is not found, and no check can find every form.
+**Status:** partly fixed. An average in NumPy arrays that only a local variable holds is not found, nor is one outside the process, and no check can find every form.
 
 **How it showed.** A program kept an exponential average of the weights, and did not pass it in `extra_state`. After a restart,
 or on a joiner, the average began again from the untrained weights, and nothing said so. Such an average is often the model that is shipped.
@@ -10,11 +10,14 @@ or on a joiner, the average began again from the untrained weights, and nothing 
 **Fix.** When the first loop begins, after each of a process's first 16 steps, and after every 32nd step of the job, `torch/_averages.py` lists the process's tensors that have the shape of one chosen
 parameter, or of all of them as a vector. An average is wrong only in a process that has missed a part of it, and that makes its own in its first steps, or at the next update. After
 each step it compares up to 128 of their elements. If they have twice in a row moved part of the way straight towards the parameter, and the state
-does not have their values, the worker raises `UsageError`, and is [not restarted](501-restart-hides-a-usage-error.md). Refusing every second model would have refused teachers and copies for evaluation.
+does not have their values, the worker raises `UsageError`, and is [not restarted](501-restart-hides-a-usage-error.md). The collector lists no NumPy arrays, so each search also looks for those in closures and in the program's own modules and objects, through
+three levels of containers with up to 10,000 items. It watches up to 32 of them. Refusing every second model would have refused teachers and copies for evaluation.
 
-**Test.** `tests/test_torch_averages.py`, whose first test fails without the fix. So do those for a late average, a vector and `gc.freeze`. The case `in_numpy` shows what is left, and is expected to fail.
+**Test.** `tests/test_torch_averages.py`, whose first test fails without the fix. So do those for a late average, a vector and `gc.freeze`. The cases `in_numpy` and `in_an_object` fail without the search for arrays.
+`test_so_is_a_numpy_array_in_a_local_variable` shows what is left, and is expected to fail.
 
-**Cost.** Each search reads the list of the process's objects, and up to three more follow if a watched tensor is freed. One took 40 to 90 ms for 350,000 objects on a busy machine. The steps
+**Cost.** Each search reads the list of the process's objects, and up to three more follow if a watched tensor is freed. One took 40 to 90 ms for 350,000 objects on a busy machine. The search for arrays makes that about two and a half times as long,
+also with a data set of three million records. NumPy can't `resize` a watched array in place. The steps
 before the error are committed. They are right, but their part of the average is lost. A job's state can't gain a part, so the mended program needs a new job.
 
 **Review.** An independent review found three sound programs that were refused: one copied a saved average into a teacher at the top of each step,
@@ -30,6 +33,9 @@ A third review saw the tests of late averages fail without their fix, and found 
 - Reading only the garbage collector's young generations after each step took under a millisecond. But each collection of the second moves objects out of sight, and a full search must follow.
   The program's allocations would then set the cost, and workers would pause in different steps. It was undone in favour of the fixed schedule.
 - NumPy arrays are not in the collector's list, nor are the dicts that hold them. A search through all references found them, but took six times as long, and 3.9 s in place of 0.04 s in
-  a process with a data set of three million records. An average that is replaced in each update needs several such searches, and every member would wait for each.
+  a process with a data set of three million records. An average that is replaced in each update needs several such searches, and every member would wait for each. The bounded search took its place.
+- Reading the local variables of the calling functions found an array there. But Python 3.11 writes them into the dict that `locals()` has returned, so a program's `config = locals()` gained the model.
+  `test_the_search_leaves_the_result_of_locals_alone` failed with that.
 
 **Why no check finds every form.** An average may be kept in a file, or in another process. A loop that sends its weights there looks the same whether the receiver averages them or only stores a checkpoint.
+docs/pytorch.md says "An average of the weights belongs in `extra_state`."

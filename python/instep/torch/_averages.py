@@ -2,11 +2,14 @@
 
 Such an average is a tensor with a parameter's shape that moves part of the way towards that parameter, again and again.
 A copy moves all the way, and anything else moves in another direction. A few elements of one parameter are compared.
-Of a vector as long as all parameters together, those at that parameter's place are.
+Of a vector as long as all parameters together, those at that parameter's place are. A NumPy array counts as a tensor.
 """
 
+import gc
+import sys
+import types
 import weakref
-from collections import Counter
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import pairwise, takewhile
 from typing import Any, NamedTuple
@@ -15,7 +18,9 @@ import numpy as np
 import torch
 
 from .._errors import changed_state
+from .._tensors import Array
 from ._guard import leaves
+from ._objects import _is_library
 from ._optimizers import parameters_of
 from ._schedulers import objects_of, objects_since, subclasses
 from ._training import Training
@@ -41,12 +46,22 @@ _SEARCH_PERIOD = 32
 _EARLY_REVIEWS = 16, 128
 _REVIEW_PERIOD = 1024
 """After these steps, what seemed to be saved is looked at again, since it may have been only nearly so."""
+_NUMPY_TYPES = frozenset(map(np.dtype, ["f2", "f4", "f8"]))
+_CONTAINERS = frozenset([dict, OrderedDict, defaultdict, list, tuple])
+_LONGEST_SEARCHED = 10_000
+"""A longer container is taken for data, and is not searched for NumPy arrays."""
+_MOST_SEARCHED = 200_000
+_SEARCH_DEPTH = 4
+_MOST_ARRAYS = 32
+"""The records of a data set may have the parameter's shape, and each watched array costs time in every step."""
+
+_Candidate = torch.Tensor | Array
 
 
 class _Watched(NamedTuple):
     """A tensor that may be an average."""
 
-    tensor: weakref.ref[torch.Tensor]
+    tensor: weakref.ref[_Candidate]
     sample: torch.Tensor
     moves: int = 0
     """How often it, or a tensor that it has replaced, has moved as an average does."""
@@ -105,7 +120,7 @@ class Averages:
                 "That takes a new job, which may begin with this one's exported weights"
             )
 
-    def _follow(self, tensor: torch.Tensor, earlier: list[_Watched]) -> _Watched:
+    def _follow(self, tensor: _Candidate, earlier: list[_Watched]) -> _Watched:
         """`earlier` has the tensor at the last look, or those that it may have replaced."""
         now = _Watched(weakref.ref(tensor), _sample(self._part(tensor)))
         for old in earlier:
@@ -117,7 +132,7 @@ class Averages:
                     return now._replace(is_saved=True)
                 arrays = dict(self._arrays_in_state())
                 parts = [self._part(each) for each in arrays.values() if self._has_part(each)]
-                in_state = [_sample(each).to(tensor.dtype).double() for each in parts]
+                in_state = [_sample(each).to(self._part(tensor).dtype).double() for each in parts]
                 # A copy of a saved average, such as a teacher, may be one step behind it.
                 is_copy = any(_has_moved_to(each, old.sample, now.sample) for each in (*in_state, *old.in_state))
                 if is_copy or self._may_be_saved_in_another_form(self._part(tensor), arrays):
@@ -125,7 +140,7 @@ class Averages:
                 return now._replace(moves=old.moves + 1, in_state=in_state)
         return now
 
-    def _search(self, found: list[Any]) -> list[torch.Tensor]:
+    def _search(self, found: list[Any]) -> list[_Candidate]:
         """The tensors that may have an average of the parameter, but for the memory of the model and of optimizers."""
         self._searches += 1
         trained: list[object] = list(self._training.model.parameters())
@@ -134,17 +149,23 @@ class Averages:
                 trained += parameters_of(each)
                 trained += [leaf for _, leaf in leaves("", list(each.state.values()))]
 
-        def alike(values: list[Any]) -> list[torch.Tensor]:
-            return [each for each in values if type(each) in _PLAIN_TENSORS and self._has_part(each)]
+        def alike(values: list[Any]) -> list[_Candidate]:
+            kinds = *_PLAIN_TENSORS, np.ndarray
+            return [each for each in values if type(each) in kinds and self._has_part(each)]
 
         excluded = {self._part(each).data_ptr() for each in alike(trained)}
-        return [each for each in alike(found) if self._part(each).data_ptr() not in excluded]
+        candidates = alike(found) + alike(_numpy_arrays())[:_MOST_ARRAYS]
+        return [each for each in candidates if self._part(each).data_ptr() not in excluded]
 
-    def _has_part(self, tensor: torch.Tensor) -> bool:
+    def _has_part(self, tensor: _Candidate) -> bool:
+        if isinstance(tensor, np.ndarray):
+            # Memory that an array has borrowed may be gone.
+            return tensor.shape in self._places and tensor.flags.owndata and _fits_a_tensor(tensor)
         return not tensor.is_nested and tensor.shape in self._places and _is_usable(tensor)
 
-    def _part(self, tensor: torch.Tensor) -> torch.Tensor:
+    def _part(self, candidate: _Candidate) -> torch.Tensor:
         """The elements that stand for the parameter."""
+        tensor = torch.from_numpy(candidate) if isinstance(candidate, np.ndarray) else candidate
         place = self._places[tensor.shape]
         return tensor if place is None else tensor.detach()[place]
 
@@ -161,12 +182,44 @@ class Averages:
         return False
 
     def _arrays_in_state(self) -> Iterator[tuple[str, torch.Tensor]]:
+        """Where only the size of a value is of interest, a tensor without memory stands for it."""
+        numbers = 0
         for name, leaf in leaves("", self._training.state_dict()):
             if isinstance(leaf, torch.Tensor):
                 yield name, leaf
-            elif isinstance(leaf, np.ndarray | bytes):
-                # Only its size is of interest.
-                yield name, torch.empty(len(leaf) if isinstance(leaf, bytes) else leaf.size, device="meta")
+            elif isinstance(leaf, np.ndarray):
+                yield name, torch.empty(leaf.size, device="meta")
+                if leaf.shape in self._places and leaf.dtype in _NUMPY_TYPES:
+                    yield f"{name}/values", torch.from_numpy(leaf if _fits_a_tensor(leaf) else leaf.copy())
+            elif isinstance(leaf, bytes | str):
+                yield name, torch.empty(len(leaf), device="meta")
+            elif isinstance(leaf, float) and name.startswith("/extra/"):
+                numbers += 1
+        yield "/extra/", torch.empty(numbers, device="meta")
+
+
+def _numpy_arrays() -> list[Any]:
+    """Those in closures, and in the program's own modules and objects. The garbage collector lists no arrays."""
+    modules = {name: module for name, module in sys.modules.copy().items() if not _is_library(name)}
+    hashable = (kind for kind in subclasses(object) if type(kind).__hash__ is object.__hash__)
+    classes = {kind for kind in hashable if str(vars(kind).get("__module__")) in modules}
+    holders = [*modules.values(), *objects_of({types.CellType, types.SimpleNamespace, *classes})]
+    arrays: dict[int, Any] = {}
+    for _ in range(_SEARCH_DEPTH):
+        items: list[Any] = []
+        for holder in holders[:_MOST_SEARCHED]:
+            items += gc.get_referents(holder)[:_LONGEST_SEARCHED]
+            if len(items) > _MOST_SEARCHED:
+                break
+        arrays |= {id(each): each for each in items if type(each) is np.ndarray}
+        holders = [each for each in items if type(each) in _CONTAINERS and len(each) <= _LONGEST_SEARCHED]
+    return list(arrays.values())
+
+
+def _fits_a_tensor(array: Array) -> bool:
+    if array.dtype not in _NUMPY_TYPES or not array.flags.writeable:
+        return False
+    return all(stride > 0 and stride % array.itemsize == 0 for stride in array.strides)
 
 
 def _places(training: Training, parameter: torch.Tensor) -> dict[tuple[int, ...], slice | None]:
