@@ -1,7 +1,7 @@
 # A duration in a hand-written optimizer was hashed
 
-**Status:** partly fixed. A time that has lost its mark is still hashed if the step's result may depend on it and it is kept elsewhere than in an attribute of the optimizer itself,
-or if the adapter can't see in the source that it comes from a clock. Two members that hash it then disagree, but a lone worker notices nothing until its log can't be replayed.
+**Status:** partly fixed. A time that has lost its mark and steers is still hashed if the source doesn't show that it comes from a clock, and no check can be complete.
+Outside the optimizer's own attributes, the source must show that for every assignment to its name. Two members that hash it then disagree, but a lone worker notices nothing until its log can't be replayed.
 
 **How it showed.** An optimizer kept the duration of its last step in an attribute. A lone worker was killed, and every
 later run ended with "this worker's state has drifted from the job's 3 times".
@@ -15,10 +15,11 @@ as "the clock plus 60". The state holds the formula. A hook gives the program's 
 
 A time loses its mark in an array, a tensor, a string or `int`, and one from `datetime` has none. `_flows.py` finds the names of those in the source. If such a time
 [steers nothing](optimizer-state-in-globals.md), the state has a one or an empty string in its place. If it may steer and is an attribute of the optimizer, the first step that stores it raises `UsageError`.
+So does one that stores it in `state`, a group or a helper object, if its name is assigned nothing but such times.
 
 **Test.** `tests/test_torch_resumed_state.py::test_the_log_of_an_optimizer_that_keeps_durations_can_be_replayed`, and
 `tests/test_torch_clocks.py`. `TimedInAnArray`, and `ReportingTimes` and the last test in `tests/test_torch_outside_state.py`, fail without the second part.
-`KeepingAStartInTheState` there shows what is left, and is expected to fail.
+So do `KeepingAStartInTheState` and `KeepingAStartInAHelper`. `KeepingAStartFromALibrary` there shows what is left, and is expected to fail.
 
 **Cost.** After a load, a reading is the present one and a duration is a millisecond, so an optimizer's limit on its own
 time begins again. A duration that a subclass adds to its `state_dict` after PyTorch's hooks have run keeps its class, and
@@ -43,5 +44,7 @@ dates as strings stopped the job, and is now left alone ([508](508-optimizer-sav
 
 **Attempts.** Running each of the first three steps twice and comparing the states refused a time in a string. It passed one in whole seconds, which both runs share, and
 [harmed sound programs](optimizer-state-in-globals.md). It was not kept. No check can be complete: a step that stores a number from a library or a file looks the same whether that is a constant or a slow clock.
+Refusing every name in `state` that is assigned a time anywhere refused `ReadingNoClock`, which is sound.
+docs/pytorch.md says to keep a time that steers "as the float that the `time` module returns".
 
 A later review found that a reported time [blanked another optimizer's counter](misread-optimizer-source.md) of the same name, and mended that.

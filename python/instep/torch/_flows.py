@@ -30,6 +30,7 @@ _COLLECTING = "append appendleft extend add".split()
 _MARKED_CLOCK = re.compile(r"(time|perf_counter|monotonic|process_time|thread_time)(_ns)?")
 _OTHER_CLOCKS = "now utcnow today strftime ctime asctime localtime gmtime elapsed_time".split()
 _KEEPING_MARKS = "round abs min max sum dict list tuple get".split()
+_CONVERSIONS = "int float str round floor ceil array tensor isoformat timestamp total_seconds timedelta".split()
 _STEERS = "the step"
 """Stands for whatever a statement may do that is no assignment to a name."""
 _RETURNS = "whether it returns"
@@ -79,6 +80,7 @@ class Flows:
         """Like assignments, what each call passes to the parameters of any function of that name."""
         self._functions: set[str] = set()
         """The names of those that return something. The name stands for the result."""
+        self._parameters: set[str] = set()
         self.accumulated: set[str] = set()
         """The names whose new value is computed from their old one."""
         scopes = {
@@ -134,6 +136,25 @@ class Flows:
             if found == before:
                 return found
 
+    def certain_times(self, clocks: Iterable[str]) -> set[str]:
+        """The names that are assigned nothing but times without a mark, whichever branch is taken."""
+        assigned = defaultdict(list)
+        for name, value, scope in self._assignments:
+            assigned[name].append((value, scope))
+        found: dict[str, bool] = {}
+        followed = dict.fromkeys(clocks, True)
+        while True:
+            before = len(found)
+            # A parameter has another value until it is assigned.
+            for name in sorted(assigned.keys() - found.keys() - self._parameters):
+                marks = [_certain_marks(it, scope, followed, self._functions) for it, scope in assigned[name]]
+                if all(marks):
+                    found[name] = any(map(all, marks))
+                    if assigned[name][0][1].is_local(name) or name in self._functions:
+                        followed[name] = found[name]
+            if len(found) == before:
+                return {name for name, is_marked in found.items() if not is_marked}
+
     def _note_arguments(self, scopes: dict[_Definition, _Scope]) -> None:
         functions = defaultdict(list)
         for each, scope in scopes.items():
@@ -153,6 +174,7 @@ class Flows:
         for each, scope in scopes.items():
             for node in () if isinstance(each, ast.Module) else ast.walk(each.args):
                 if isinstance(node, ast.arg):
+                    self._parameters.add(scope.prefix + node.arg)
                     default = default_name(scope.name, node.arg)
                     self._depend({scope.prefix + node.arg}, {default})
                     self.writes.aliases[scope.prefix + node.arg].add(default)
@@ -257,6 +279,18 @@ def _marks(node: ast.AST, scope: _Scope, times: dict[str, bool]) -> set[bool]:
         children += [node.func.value] if isinstance(node.func, ast.Attribute) else []
         loses_marks = called not in _KEEPING_MARKS and called not in times
     return {mark and not loses_marks for child in children for mark in _marks(child, scope, times)}
+
+
+def _certain_marks(value: ast.expr, scope: _Scope, times: dict[str, bool], functions: set[str]) -> set[bool]:
+    """Like `_marks`, but none if a choice or a call may drop the time. `functions` are the program's own."""
+    for node in ast.walk(value):
+        if isinstance(node, ast.IfExp | ast.BoolOp):
+            return set()
+        if isinstance(node, ast.Call) and (called := scope.name_of(node.func) or "") not in times:
+            is_known = called in (*_CONVERSIONS, *_OTHER_CLOCKS) or _MARKED_CLOCK.fullmatch(called)
+            if not is_known or called in functions:
+                return set()
+    return _marks(value, scope, times)
 
 
 def _writes_to_an_array(definition: _Definition) -> bool:

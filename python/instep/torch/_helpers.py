@@ -59,7 +59,7 @@ _LARGEST_WATCHED_ARRAY = 1 << 16
 _READ_BY_OTHERS = "step data grad state param_groups attributes parts helpers made modules class".split()
 """Names that steer although the optimizer's own code may not read them, and those of the parts of the saved state."""
 _CLOCK_STEERS = (
-    "a step has computed optimizer.{name} from a clock and uses it, so no other worker would reach the same state\n"
+    "a step has computed {name} from a clock and uses it, so no other worker would reach the same state\n"
     "hint: keep it as the float that time.monotonic() or time.time() returns, with nothing but arithmetic done to it. "
     "Or keep it in an object whose class's name ends in Logger"
 )
@@ -98,6 +98,8 @@ class Helpers:
         """The names of times that have lost their mark and steer nothing. The state has a blank for each."""
         direct = self._flows.times(clocks, is_direct=True)
         self._steering_times = {name for name in direct.keys() & self._flows.steering if not direct[name]}
+        self._certain_times = self._flows.certain_times(clocks) & self._flows.steering - {*_READ_BY_OTHERS, *settings}
+        """Elsewhere than in the optimizer's attributes only these are refused, since a name may have several uses."""
         self._named: set[str] = set()
         """The holders that only the step's code leads to."""
         self._search_places(reach, set(times))
@@ -173,7 +175,11 @@ class Helpers:
         held: list[object] = []
         old = dict(self._unsaved())
         before = {slot: self._signature(value, slot, held) for slot, value in old.items()}
+        times = self._times_in_entries()
         yield
+        for place, value in self._times_in_entries().items():
+            if value is not times.get(place) and _has_unmarked_time(value):
+                raise UsageError(_CLOCK_STEERS.format(name=f'"{place[1]}" in the optimizer\'s state'))
         after = {slot: self._signature(value, slot, held) for slot, value in self._unsaved()}
         plain = Values(parameters_of(self._optimizer))
         for slot in before.keys() | after.keys():
@@ -184,8 +190,9 @@ class Helpers:
                 continue
             if slot[0] in self._named and not self._is_state(slot, old.get(slot, ABSENT)):
                 continue
-            if slot[0] == _ROOT and slot[1] in self._steering_times and _has_unmarked_time(self._get(slot)):
-                raise UsageError(_CLOCK_STEERS.format(name=slot[1]))
+            refused = self._steering_times if slot[0] == _ROOT else self._certain_times
+            if slot[1] in refused and _has_unmarked_time(self._get(slot)):
+                raise UsageError(_CLOCK_STEERS.format(name=".".join(slot)))
             # `Attributes` saves these.
             is_plain = slot[0] == _ROOT and all(
                 value is ABSENT or _can_encode(plain, value)
@@ -193,6 +200,15 @@ class Helpers:
             )
             if not is_plain:
                 self._saved.add(slot)
+
+    def _times_in_entries(self) -> dict[tuple[int, str], object]:
+        """What the entries of `state` and the groups have under the names of times that steer."""
+        if not self._certain_times:
+            return {}
+        state = getattr(self._optimizer, "state", {})
+        entries = [*(state.values() if isinstance(state, dict) else ()), *self._optimizer.param_groups]
+        dicts = [each for each in entries if isinstance(each, dict)]
+        return {(id(each), name): each[name] for each in dicts for name in sorted(self._certain_times) if name in each}
 
     def _is_state(self, slot: _Slot, old: object) -> bool:
         """Whether a change to a place that the step's code names is more than the filling of a cache, or a flag."""
