@@ -9,6 +9,7 @@ import os
 import random
 import time
 import types
+import uuid
 from time import time as reading
 
 import numpy as np
@@ -245,6 +246,56 @@ class KeepingAStartInTheState(Descent):
         return 1 if self.state[parameter]["start"] / 1e6 > time.time() - 86_400 else 0
 
 
+class KeepingAStartInAHelper(Descent):
+    def begin(self):
+        self.timer = types.SimpleNamespace(start=None)
+
+    def rate(self, parameter):
+        if self.timer.start is None:
+            self.timer.start = milliseconds()
+        return 1 if milliseconds() < self.timer.start + 86_400_000 else 0
+
+
+class KeepingAStartFromALibrary(Descent):
+    def rate(self, parameter):
+        if "start" not in self.state[parameter]:
+            self.state[parameter]["start"] = uuid.uuid1(node=0).time
+        return 1 if uuid.uuid1(node=0).time < self.state[parameter]["start"] + 10**12 else 0
+
+
+class ReadingNoClock(Descent):
+    """Each of its entries has the name of a time, or would be one with other settings."""
+
+    def begin(self):
+        self.seed, self.budget = 3, None
+
+    def rate(self, parameter, offset=2):
+        entry, line = self.state[parameter], {}
+        line["count"] = milliseconds()
+        entry["count"] = entry.get("count", 0) + 1
+        entry["seed"] = self.seed or milliseconds()
+        entry["bound"] = min(7, milliseconds())
+        if offset is None:
+            offset = milliseconds()
+        entry["offset"] = offset
+        if self.budget:
+            entry["end"] = milliseconds() + self.budget
+        else:
+            entry["end"] = 5
+        began = time.time()
+        entry["norm"] = self.norm_of(parameter, began)
+        entry["phase"] = int(self.time())
+        numbers = entry["count"] + entry["seed"] + entry["bound"] + entry["offset"] + entry["end"]
+        return 1 / (numbers + entry["norm"] + entry["phase"])
+
+    def norm_of(self, parameter, began):
+        print(time.time() - began)
+        return parameter.norm()
+
+    def time(self):
+        return self.seed
+
+
 def build(names):
     reset()
     torch.manual_seed(0)
@@ -324,7 +375,8 @@ def resumed(name, saved_after, until):
     [
         *SOUND,
         pytest.param(InALibrarysObject, marks=pytest.mark.xfail(reason="it can't be told from a progress bar")),
-        pytest.param(KeepingAStartInTheState, marks=pytest.mark.xfail(reason="it has lost its mark, and steers")),
+        ReadingNoClock,
+        pytest.param(KeepingAStartFromALibrary, marks=pytest.mark.xfail(reason="the source shows no clock")),
     ],
 )
 def test_a_worker_that_has_loaded_the_state_reaches_that_of_one_that_has_not(kind, saved_after):
@@ -336,3 +388,9 @@ def test_a_worker_that_has_loaded_the_state_reaches_that_of_one_that_has_not(kin
 def test_a_time_without_a_mark_that_steers_the_steps_is_refused_at_once():
     with pytest.raises(instep.UsageError, match=r"optimizer\.deadline from a clock"):
         train(["KeepingADeadlineInAnInteger"], 1)
+
+
+@pytest.mark.parametrize("kind", [KeepingAStartInTheState, KeepingAStartInAHelper])
+def test_so_is_one_that_is_not_in_an_attribute_of_the_optimizer(kind):
+    with pytest.raises(instep.UsageError, match=r"start.* from a clock"):
+        train([kind.__name__], 1)
