@@ -1,5 +1,7 @@
 """A loop that sets a dropout rate or `training` once, and workers that were not there when it did."""
 
+import os
+
 import pytest
 import torch
 from torch import nn
@@ -139,3 +141,26 @@ def test_a_restart_between_two_epochs_does_not_undo_the_call_of_train_that_begin
     for epochs in 1, 2:
         cluster.finish(cluster.host(train_the_epochs_that_are_left, 1, {"epochs": epochs}, dir=cluster.dir / "job"))
     assert [event.is_training for event in cluster.events("trained")] == [False] * 3 + [True] * 3
+
+
+def train_and_validate(until):
+    """The layer is frozen in each of the first three steps. The validation after them ends with `train()`."""
+    model = nn.Sequential(nn.Linear(2, 1), nn.Dropout(0.5))
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:
+        for step in job.steps(5):
+            if step.number > until:
+                os._exit(1)
+            if step.number <= 3:
+                model[1].eval()
+            log("trained", is_training=model[1].training)
+            model(torch.ones(2)).sum().backward()
+            step.commit()
+            if step.number % 3 == 0:
+                model.eval()(torch.ones(2))
+                model.train()
+
+
+def test_a_kill_after_a_validation_does_not_undo_the_call_of_train_that_ends_it(cluster):
+    assert cluster.host(train_and_validate, 1, {"until": 3}, dir=cluster.dir / "job", restarts=0).wait() != 0
+    cluster.finish(cluster.host(train_and_validate, 1, {"until": 5}, dir=cluster.dir / "job"))
+    assert [event.is_training for event in cluster.events("trained")] == [False] * 3 + [True] * 2

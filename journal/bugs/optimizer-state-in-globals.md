@@ -23,9 +23,18 @@ refused if any code returns it or passes it on, so `test_a_step_and_the_loop_may
 **Attempts.** Watching every attribute of a class took lazily filled caches for state. A general check was then tried: in each of the first three steps, save, step, load, step again, and compare.
 It refused an optimizer that divides by a progress bar's count, but passed one that halves its rate when that count reaches 1,000. In sound programs it doubled the bar's count and the lines of a log file.
 It also needs a second copy of the state, 15.8 GB a worker. It was not kept.
+Saving each kind of place was tried too, and each broke a sound program:
+
+| what was saved once a step changed it | what happened |
+| --- | --- |
+| the attributes of libraries' objects | `InALibrarysObject` was mended, but `KeepingStatistics`, which only shows a progress bar, got another state on each worker. |
+| those of loggers | An optimizer in `tests/test_torch_helpers.py` that shares a logger with the loop was refused. |
+| flags | After a load, `FillingCaches` took its setup for done, and failed with `KeyError`. |
+| a dict's entries that are written once | The state of `FillingCaches` depended on whether the worker's loop or its step had filled the cache. |
 
 **Why no check can do it.** That optimizer and one that only shows the bar make the same changes, and give the same results until the count is reached. One must be refused, and the other not.
 In a job whose workers are restarted before that, it is never reached. The same holds for a counter that the loop raises too.
+docs/pytorch.md says "A hand-written optimizer must keep no state inside another library's objects or a logger", and rules out flags and such entries as well.
 
 **Review.** An independent review ran about 25 more optimizers, with `torch.compile`, decorators, ranks that differ and no source. It found [wrong models and refused programs](misread-optimizer-source.md), and mended them.
 A job of be907a1 is refused, with a stock optimizer or such a one, since the saved format has been raised.

@@ -29,4 +29,4 @@ With either, the sound program `constant_that_is_made_late` got other hashes aft
 
 **Why no fix is possible.** Let `x` be at `state["a"]` since an earlier step, and let the program also refer to it, as a log does. Three programs now set `state["b"]`: to `state["a"]`, to the constant `x` from a cache, or to a copy that they log.
 Without a load, the first two leave the same objects. After a load, the last two do. Any workers may write the slices of one snapshot, so each program must be saved alike with and without a load, and hence all three alike.
-But a later write to `state["b"]` must change `state["a"]` in the first, and not in the third.
+But a later write to `state["b"]` must change `state["a"]` in the first, and not in the third. docs/api.md says that such a tie "is restored only once `apply` has changed that container in a later step".

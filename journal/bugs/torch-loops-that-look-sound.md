@@ -1,6 +1,6 @@
 # Three wrong PyTorch loops look like sound ones
 
-**Status:** open. No complete fix is possible, and a partial one for attributes has failed.
+**Status:** open. No complete fix is possible, and the partial ones for attributes and for statistics have failed.
 
 **How it showed.** By reading, and then in `tests/test_torch_unseen.py`, where each has a case that is expected to fail.
 
@@ -11,6 +11,7 @@ but step 3 needs the new value in one and the old value in the other. Refusing t
 **Statistics that are moved between two steps.** An evaluation in training mode moves those of BatchNorm and spectral normalisation, and that worker's next step begins with them. A restart
 just there drops them, which with spectral normalisation changes later weights slightly. A worker that was killed before its evaluation and one that was killed after it leave the same
 saved data. Such an evaluation [was once an error](../review-users-loop.md#a-second-review-of-the-adapter), which refused ordinary programs such as the DCGAN tutorial. `model.eval()` or `job.evaluation()` avoids it.
+Dropping such statistics in every step, and not only in a restart, mended the test. But it lost those that a sound program recomputes between two loops (`tests/test_torch_sound_loops.py`).
 
 **A GAN that doesn't freeze.** If it trains its halves in alternate steps, the error comes only in the second kind of step, or [in the fourth step](509-gan-that-freezes-its-generator.md), after one or two wrong ones.
 If both losses reach both optimizers and nothing is cleared, it never comes. In each of those steps one `backward` reaches two optimizers and both are stepped, exactly as in a sound loop with Muon and AdamW.
@@ -24,7 +25,14 @@ two kinds of program wrong, in silence, that resume rightly here and in plain Py
 - The other puts a value back after the last `advance` before a restart. The job kept the changed value.
 
 The documents allow the first of those, and tell users not to set such values only once. So the new bug was the worse one, and the fix was undone. In `tests/test_torch_settings.py` both programs now pass, and the loops
-that set a value once are expected to fail. Saving where the last loop was to end might tell the first program apart, but not the second. It was not tried.
+that set a value once are expected to fail.
+
+**Two more attempts.** Both built on 15644d5, and both failed on `train_and_validate` in that file. It calls `eval()` on a layer in each of steps 1 to 3, validates after step 3, ends that with `train()`, and is then killed.
+- The state also held where the last loop was to end, and nothing was restored there. That spared the two programs above, but this one trained on with the layer in `eval()`.
+- Nothing was restored, and a resumed worker raised `UsageError` if its first step left a setting other than the job's last step had it. That refused this program.
+
+Take the `train()` out of that program, and it needs the layer in `eval()` in step 4. Up to the kill both have committed the same steps with the same settings, and after it both do the same, so no rule suits both.
+docs/pytorch.md says of `eval()` and dropout rates: "Set such things in every step, from `step.number`."
 
 Other attributes can't be saved at all. A module's number may be a setting, or the size of a cache that only this process has filled. Both change in one step and then stay, but a joiner must get the first, and would
 read past its own cache if it got the second.
