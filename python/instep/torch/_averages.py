@@ -47,7 +47,8 @@ _EARLY_REVIEWS = 16, 128
 _REVIEW_PERIOD = 1024
 """After these steps, what seemed to be saved is looked at again, since it may have been only nearly so."""
 _NUMPY_TYPES = frozenset(map(np.dtype, ["f2", "f4", "f8"]))
-_CONTAINERS = frozenset([dict, OrderedDict, defaultdict, list, tuple])
+_CONTAINERS = frozenset(map(id, [dict, OrderedDict, defaultdict, list, tuple]))
+"""By address, since a class need not be hashable."""
 _LONGEST_SEARCHED = 10_000
 """A longer container is taken for data, and is not searched for NumPy arrays."""
 _MOST_SEARCHED = 200_000
@@ -212,7 +213,7 @@ def _numpy_arrays() -> list[Any]:
             if len(items) > _MOST_SEARCHED:
                 break
         arrays |= {id(each): each for each in items if type(each) is np.ndarray}
-        holders = [each for each in items if type(each) in _CONTAINERS and len(each) <= _LONGEST_SEARCHED]
+        holders = [each for each in items if id(type(each)) in _CONTAINERS and len(each) <= _LONGEST_SEARCHED]
     return list(arrays.values())
 
 
