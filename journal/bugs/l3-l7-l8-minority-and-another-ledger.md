@@ -27,3 +27,6 @@ The first harm needs no mistake by anybody, and the bug needs one. So the rules 
 
 **Review.** An independent review ran the first rule again, now that hosts save reserves. It still closes all four cases, and still loses every step of that spot fleet. That harm comes from replacing no copy during the wait.
 So one fix is left to try: the first rule, with a waiting leader that has arriving hosts copy the pieces. It would need an operator after any blackout that costs one disk, from which docs/promises.md says that the job goes on by itself.
+
+**One more case.** In `pieces_of_steps_that_only_the_ledger_has_given_up_still_outweigh_old_disks`, let host 0 answer the starting leader and be killed before the two restored disks come. The leader forgets that host's pieces,
+and begins a term without the steps, as if the host had never come. An independent review found that, and has not tried a fix. Four other orders of those events kept the steps.
