@@ -29,6 +29,8 @@ pub struct Control {
     inquiry: Option<Inquiry>,
     /// The last request for a trial read that it sent, and to whom.
     trial_read: Option<(Vec<HostId>, AttemptId)>,
+    /// The requests for hashes of a whole result that it has sent, and to whom.
+    hash_requests: Vec<(Vec<HostId>, AttemptId)>,
     /// Its last claim, which it reads again while it recovers.
     claim: Option<Page>,
 }
@@ -67,6 +69,7 @@ impl Control {
             reading: None,
             inquiry: None,
             trial_read: None,
+            hash_requests: Vec::new(),
             claim: None,
         }
     }
@@ -109,6 +112,12 @@ impl Control {
             ToHost::TrialRead(attempt) => {
                 let request = (hosts.to_vec(), *attempt);
                 self.trial_read.replace(request.clone()) == Some(request)
+            }
+            ToHost::HashResult(attempt) => {
+                let request = (hosts.to_vec(), *attempt);
+                let is_repeated = self.hash_requests.contains(&request);
+                self.hash_requests.extend((!is_repeated).then_some(request));
+                is_repeated
             }
             _ => false,
         }
