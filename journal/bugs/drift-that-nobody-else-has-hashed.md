@@ -32,7 +32,7 @@ Its last eight scripts are of members that return, and of a spare. The one with 
 **Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise [a wait for another worker's hash](healthy-lone-survivor-reloads.md) and one more read of the log, and if nobody confirms the result, one restore and the next step's
 computation. A spare with a large state that `--min-workers` needs just then, and whose hash differs, waits 10 s for a saved hash, and reloads.
 A survivor that has left by `break` can't replay, so an unconfirmed step gets no snapshot. A program whose log can't be replayed now stops at this point, where its survivor used to go on.
-A sound survivor's reload [breaks the second sentence of D7](healthy-lone-survivor-reloads.md), and D16 can't hold without it. A former member that hangs delays a believed survivor's commit by 10 s and more. There are four new messages, a heartbeat has one more field, and a retry has a new cause.
+A sound survivor's reload [breaks the second sentence of D7](healthy-lone-survivor-reloads.md), and D16 can't hold without it. A former member that hangs delays a believed survivor's commit by 10 s and more. There are five new messages, a heartbeat has one more field, and a retry has a new cause.
 
 **Attempts that failed.** Comparing that spare with the survivor's unsaved hash ended its wait, but a sound spare was then charged with the survivor's drift. That was undone.
 Counting a returning member's whole hash among those from before the loop gave the survivor the error for a changed state, so the two kinds are kept apart.

@@ -216,6 +216,8 @@ pub enum ToLeader {
     TrialReadDone(AttemptId),
     /// Answers [`ToHost::HashResult`]. Unlike [`Self::Hashed`], these were taken after the loops had got the state.
     HashedLater(AttemptId, Audit),
+    /// It has nothing more to add to those. [`Heartbeat::hashed_result`] repeats that.
+    HashedAll(AttemptId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 //!
 //! Such a worker may have reported only a share of the result, or nothing, so its host is asked for a hash of all of it.
 //! A host that has just woken may be the second disk that a commit needs. So it is awaited from the moment that it is
-//! heard, until a heartbeat says that it has no such hash to give. A spare that is about to hash its replay of the step is awaited too.
+//! heard, until it says that it has no such hash to give. A spare that is about to hash its replay of the step is awaited too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

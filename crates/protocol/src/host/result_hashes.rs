@@ -24,6 +24,8 @@ pub struct ResultHashes {
     asked: BTreeSet<Serial>,
     /// The answers.
     later: Audit,
+    /// The leader has asked for them, and has not been told yet that there are no more.
+    is_end_due: bool,
 }
 
 impl ResultHashes {
@@ -112,6 +114,17 @@ impl ResultHashes {
                 let chore = Chore { snapshot, step, count: 1, copy: Vec::new(), duty: Some(Duty::Whole), hold: false };
                 cx.tell(serial, ToWorker::Chore(chore));
             }
+        }
+        self.is_end_due = true;
+        self.report_end(cx, workers);
+    }
+
+    /// Tells the leader as soon as its request is answered in full.
+    pub fn report_end(&mut self, cx: &mut Context, workers: &BTreeMap<Serial, Worker>) {
+        if self.is_end_due && self.hashed_result(cx, workers) == self.attempt {
+            self.is_end_due = false;
+            self.report(cx);
+            cx.send(ToLeader::HashedAll(self.attempt));
         }
     }
 

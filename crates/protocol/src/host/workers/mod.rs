@@ -349,6 +349,7 @@ impl Host {
             }
             ToAgent::Hashed { attempt, hashes } => {
                 self.result_hashes.handle_hashed(cx, serial, attempt, hashes);
+                self.result_hashes.report_end(cx, workers);
                 // One message serves all of the host's members. If some are slow, the next tick sends the others'.
                 if self.result_hashes.count() >= self.crew.0.len() {
                     self.result_hashes.report(cx);
@@ -476,6 +477,7 @@ impl Host {
         }
         self.result_hashes.report(&mut self.cx);
         self.workers = workers;
+        self.result_hashes.report_end(&mut self.cx, &self.workers);
         self.trial_read.advance(&mut self.cx, &mut self.supply);
         self.supply.end_pass(&mut self.cx, self.starting > 0);
         self.saving.iter_mut().for_each(|saving| saving.check(&mut self.cx, &self.workers, &self.crew.0));
