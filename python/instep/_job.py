@@ -10,7 +10,7 @@ import sysconfig
 from collections.abc import Callable, Generator, Iterator
 from typing import Any, Literal, TypeVar
 
-from . import _native, _rejoining
+from . import _native, _rejoining, _tracebacks
 from ._callbacks import Callbacks
 from ._errors import UsageError, whole_number
 from ._records import Receipt
@@ -206,6 +206,7 @@ def join(
         borrows_state: Has no effect. Any loop may change the state for a while, as to evaluate averaged weights, if it
             puts the same bits back before `advance`, `commit`, `flush`, `aside` or the next step.
     """
+    _tracebacks.print_whole_from_now_on()
     if (batch is None) == (global_batch is None):
         raise UsageError("give exactly one of batch= and global_batch=")
     size = whole_number("batch", batch, 1) if global_batch is None else whole_number("global_batch", global_batch, 1)

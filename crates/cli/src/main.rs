@@ -8,10 +8,11 @@ macro_rules! println {
         writeln!(std::io::stdout(), $($text)*).ok();
     }};
 }
+// A line takes one write, since a command that a worker runs shares its stderr with the other workers.
 macro_rules! eprintln {
     ($($text:tt)*) => {{
         use std::io::Write as _;
-        writeln!(std::io::stderr(), $($text)*).ok();
+        std::io::stderr().write_all((format!($($text)*) + "\n").as_bytes()).ok();
     }};
 }
 

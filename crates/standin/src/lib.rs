@@ -53,7 +53,9 @@ pub fn run(args: Args) -> ExitCode {
     match start(&args) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("stand-in {}: {error}", args.label);
+            // One write, since a host's workers share their stderr.
+            let line = format!("stand-in {}: {error}\n", args.label);
+            eprint!("{line}");
             ExitCode::FAILURE
         }
     }
