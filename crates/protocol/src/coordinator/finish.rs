@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::Context;
+use super::fleet::GONE;
 use crate::commit::ResultHash;
+use crate::membership::Crew;
 use crate::message::{Rest, Roster};
 use crate::record::Record;
 use crate::{DiskId, Step};
@@ -89,8 +91,10 @@ pub fn has_member_in_a_loop(cx: &Context) -> bool {
 /// Whether `status` calls the job finished. While samples are left, another loop may follow, until a worker has closed
 /// the job and the members have gone.
 pub fn has_finished(cx: &Context) -> bool {
+    // If all members are silent, none is removed, since nobody waits for them.
+    let is_gone = |crew: &Crew| cx.fleet.get(crew.host.id).is_none_or(|peer| cx.since(peer.heard) >= GONE);
     (cx.record.finished && cx.record.is_over())
-        || (cx.record.closed && is_at_an_end(cx) && cx.record.membership.is_empty())
+        || (cx.record.closed && is_at_an_end(cx) && cx.record.membership.crews.iter().all(is_gone))
 }
 
 /// Whether the job has finished or its members have left it, and it has its last steps only as a log.

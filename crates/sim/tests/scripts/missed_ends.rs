@@ -28,3 +28,16 @@ fn a_host_that_has_taken_the_record_of_such_a_leader_does_no_harm_when_the_other
         }
     }
 }
+
+#[test]
+fn status_calls_a_job_finished_although_its_other_members_vanished_as_it_ended() {
+    for store in [false, true] {
+        Setup { hosts: 4, store, last_step: Some(20), steady: true, ..Setup::default() }.play(|job| {
+            job.run_until("the ledger says that it has finished", |job| job.ledger().finished);
+            (1..4).for_each(|host| job.power_off_host(host));
+            job.run_until("the last host has exited", |job| !job.is_running(0));
+            job.kill_host(0);
+            job.expect_within(secs(10), "status says so", |job| job.status().finished);
+        });
+    }
+}
