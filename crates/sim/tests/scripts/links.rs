@@ -226,3 +226,32 @@ fn a_new_leader_knows_for_whose_link_a_healthy_host_has_just_been_removed() {
         job.expect_within(secs(60), "the healthy hosts are the members", |job| member_hosts(job) == names(&[1, 2]));
     });
 }
+
+/// See journal/bugs/sole-member-that-nobody-reaches.md.
+fn cut_off_one_of_two_members_as_a_third_host_comes(job: &mut Script) {
+    job.cut(&nodes(&[0]), &nodes(&[1, 2]));
+    job.start_host(2);
+    job.run_for(secs(10));
+}
+
+#[test]
+#[should_panic(expected = "in vain until the healthy hosts commit steps")]
+fn without_a_store_a_sole_member_that_nobody_reaches_makes_way() {
+    Setup { hosts: 2, late_hosts: 1, steady: true, ..Setup::default() }.play(|job| {
+        cut_off_one_of_two_members_as_a_third_host_comes(job);
+        let goal = job.committed() + 3;
+        job.expect_within(secs(90), "the healthy hosts commit steps", |job| job.committed() >= goal);
+    });
+}
+
+#[test]
+fn it_does_so_if_it_is_evicted() {
+    Setup { hosts: 2, late_hosts: 1, finish: Finish::Commit, steady: true, ..Setup::default() }.play(|job| {
+        cut_off_one_of_two_members_as_a_third_host_comes(job);
+        job.run_until_waiting_for("a second host");
+        let member = job.ledger().membership.workers().next().unwrap();
+        job.command(Command::Evict(member.to_string()));
+        job.run_steps(3);
+        job.settle();
+    });
+}

@@ -538,3 +538,62 @@ fn the_last_host_keeps_every_step_if_the_others_fall_silent_one_by_one() {
         }
     }
 }
+
+/// Host 0 hears nobody, has its notice, and is the only one that is left.
+fn give_notice_to_the_last_host_while_it_is_cut_off(job: &mut Script) -> Ongoing {
+    job.run_steps(30);
+    let cut = job.isolate_host(0);
+    lose_the_others(job);
+    job.give_notice(0);
+    job.run_until("its reserve is saved", |job| job.disk(0).reserve.is_some());
+    cut
+}
+
+/// See journal/bugs/cut-off-host-stays-after-its-notice.md.
+#[test]
+#[should_panic(expected = "in vain until the host has left")]
+fn a_host_that_is_cut_off_obeys_its_notice_once_its_reserve_is_saved() {
+    six_hosts(Finish::Commit).play(|job| {
+        give_notice_to_the_last_host_while_it_is_cut_off(job);
+        job.expect_within(secs(60), "the host has left", |job| !job.is_running(0));
+    });
+}
+
+#[test]
+fn it_hands_its_state_to_new_hosts_if_the_cut_ends_before_its_machine_and_its_disk_are_taken() {
+    for finish in FINISHES {
+        six_hosts(finish).play(|job| {
+            let cut = give_notice_to_the_last_host_while_it_is_cut_off(job);
+            let step = job.committed();
+            (1..6).for_each(|host| job.start_host(host));
+            job.run_for(secs(90));
+            job.end(cut);
+            job.run_at_most(secs(30), |job| !job.is_running(0));
+            job.lose_disk(0);
+            job.run_for(secs(10));
+            job.start_host(0);
+            job.expect_within(secs(60), "the job goes on", |job| job.committed() > step + 3);
+        });
+    }
+}
+
+/// See journal/bugs/reserve-ends-the-stay.md.
+#[test]
+#[should_panic(expected = "is lost")]
+fn a_reserve_that_needs_an_operator_outlasts_its_disk_if_new_hosts_were_there() {
+    six_hosts(Finish::Commit).play(|job| {
+        job.run_steps(30);
+        let cut = job.isolate_host(0);
+        job.run_until_members(5);
+        let step = lose_the_others(job);
+        job.give_notice(0);
+        (1..6).for_each(|host| job.start_host(host));
+        job.run_for(secs(20));
+        job.end(cut);
+        job.run_at_most(secs(30), |job| !job.is_running(0));
+        job.lose_disk(0);
+        job.run_for(secs(10));
+        job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().commit.step.0 >= step, "step {step} is lost");
+    });
+}

@@ -4,7 +4,7 @@
 //! this disk lacks a piece, the worker goes on replaying, and leaves only when one of these holds.
 //!
 //! - A step that began later has been agreed, so the members were alive.
-//! - The state is saved, in a new snapshot or in a [reserve](crate::reserve).
+//! - The state is saved in a new snapshot. A [reserve](crate::reserve) is not enough, since it is on this disk alone.
 //! - It has waited for long enough for the leader to have noticed a loss, and this host is saving no snapshot.
 //!
 //! A spare that can get its next step from nowhere offers its state for a snapshot too, with or without a notice.
@@ -107,9 +107,8 @@ impl Worker {
             (stay.agreed, stay.snapshot) = (cx.record.agreed, cx.record.commit.snapshot_id());
         }
         let stay = *stay;
-        let is_reserved = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.step >= self.reached);
         let is_new = |snapshot: &Manifest| Some(snapshot.id) != stay.snapshot && snapshot.step >= self.reached;
-        let is_saved = is_reserved || cx.committed.snapshot.as_deref().is_some_and(is_new);
+        let is_saved = cx.committed.snapshot.as_deref().is_some_and(is_new);
         let is_writing = is_saving && !cx.disk.is_failing(cx.now);
         if self.checks.is_verifying() {
             // The snapshot can be ordered only afterwards.
