@@ -45,16 +45,13 @@ def start(cluster, **args):
     return hosts
 
 
-WAITS_FOR_HALF_A_TIMEOUT = pytest.mark.xfail(reason="see journal/bugs/member-that-hangs-at-the-end.md")
-
-
 @pytest.mark.parametrize(
     ("hangs", "end", "timeout"),
     [
         ("apply", "until", 600),
         ("after advance", "samples", 600),
         ("compute", "break", 60),
-        pytest.param("compute", "break", 600, marks=WAITS_FOR_HALF_A_TIMEOUT),
+        ("compute", "break", 600),
     ],
 )
 def test_the_others_end_the_job_with_its_last_snapshot(cluster, hangs, end, timeout):
@@ -170,3 +167,33 @@ def test_a_member_that_evaluates_is_not_stopped_because_the_other_has_left_by_a_
         cluster.host(evaluate_while_the_other_leaves, 1, args)
     cluster.finish()
     assert cluster.events("ended", host="host-0")[0].outcome == (None if stops_too else "finished")
+
+
+def test_one_that_leaves_by_a_break_does_not_wait_for_its_timeout_if_most_members_hang(cluster):
+    cluster.coordinator(store=cluster.store(), min_workers=3)
+    first, *_ = [cluster.host(hang_in_the_last_apply_on_two_hosts, 1, {"breaks": True}) for _ in range(3)]
+    cluster.finish(first)
+    assert "left, while the others were still in their loops" in cluster.leader().output()
+    assert "It leaves without one" not in first.output()
+    cluster.flag("go")
+    cluster.finish()
+    assert cluster.status()["snapshot"] == LAST
+
+
+def evaluate_on_one_machine():
+    with instep.join({"w": np.zeros(2)}, lambda update: None, batch=1) as job:
+        for step in job.steps():
+            if step.number > LAST:
+                break
+            if step.commit() and step.number == LAST and first_to("evaluate"):
+                await_flag("go")
+    log("ended", outcome=job.outcome, applied=job.applied)
+
+
+def test_on_one_machine_the_others_leave_while_a_member_evaluates(cluster):
+    host = cluster.host(evaluate_on_one_machine, 3, min_workers=3)
+    cluster.wait_events("ended", 2, timeout=120)
+    cluster.flag("go")
+    cluster.finish(host)
+    assert [(event.outcome, event.applied) for event in cluster.events("ended")] == [(None, LAST)] * 3
+    assert "warning" not in host.output()

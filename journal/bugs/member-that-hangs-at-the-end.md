@@ -1,6 +1,6 @@
 # A member that hung at the end of the loop held all others for their whole `timeout`
 
-**Status:** partly fixed. It is open if more than half of the members hang, and the others leave by `break`. If fewer hang, those who leave by `break` still wait for half of their `timeout`.
+**Status:** partly fixed. After a `break` it is open in a fleet without a store, and for the last snapshot if all members but one hang in `apply`.
 
 **How it showed.** An independent review hung one of three members in the `apply` of the last step, after its last `advance`, and just before the others' `break`. The other two waited for their whole `timeout`,
 10 minutes by default, and then exited with 0. The job was not finished, and with `until` or `break` it had no last snapshot. With `samples=`, status said that it waited for nothing.
@@ -22,7 +22,11 @@ where it used to go on with a replacement. Members that would desert the job now
 So does a minority that has reached its loop's end, which used to wait in vain. `test_a_member_that_evaluates_is_not_stopped_because_the_other_has_left_by_a_break` and
 `test_the_last_snapshot_is_saved_if_most_members_hang` fail without that. An evaluation that is longer still is taken for a hang.
 
-**What is left.** If more than half hang and the others leave by `break`, these wait for their `timeout`, and leave with a warning and without the last snapshot. The log has every step.
-`test_also_if_the_others_leave_by_a_break` is expected to fail. Removing the majority was not tried, since one worker's `break` would then stop a fleet that is only evaluating.
-If fewer hang, those who leave by `break` wait 5 minutes by default. The test of that allows 120 s, and is [expected to fail](../second-readings-last.md). A shorter wait has not been tried,
-nor has a removal after which the job does not count as deserted.
+**Those who leave by `break` no longer wait for the others.** That rule made them wait for 5 minutes by default, or for all 10 if most hung. Now, after the same 10 s, they save the last snapshot by themselves and go,
+and the others stay members (`coordinator/early_leavers.rs`). If at least half have left and no other is back after half a `timeout`, the job is deserted, as before. A new leader forgets that it should do so.
+A first version left the job below `--min-workers`, so a member that came back was never offered the step at whose top it would have left too. It now still begins the step that it had been offered, which is refused.
+The case of `test_the_others_end_the_job_with_its_last_snapshot` with the default `timeout`, and the scripts in `early_leavers.rs`, fail without this.
+
+**What is left.** A fleet without a store keeps the long waits, since the hosts that would exit have copies that only the others' loops can replace (`they_are_let_go_as_soon_in_a_fleet_without_a_store`).
+And if all others hang before they have hashed the last result, a single worker leaves after 10 s without a snapshot (`test_also_if_the_others_leave_by_a_break`). It may have drifted, and only a replay could show that,
+which a worker that has left its loop [doesn't do](healthy-lone-survivor-reloads.md). The log has every step. Both tests are expected to fail, and neither fix was tried.

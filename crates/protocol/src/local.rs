@@ -257,6 +257,8 @@ pub enum ToWorker<B> {
     },
     /// Nothing is known against the state, although [`ToWorker::Drifted`] follows. A replay is to check it.
     Unconfirmed,
+    /// See [`crate::message::ToHost::TakeOffer`].
+    TakeOffer(AttemptId),
 }
 
 /// Where a job has finished, or was deserted.
@@ -325,6 +327,7 @@ impl<B> ToWorker<B> {
             Self::GivenUp(kept) => ToWorker::GivenUp(kept),
             Self::KeptGivingUp { times } => ToWorker::KeptGivingUp { times },
             Self::Progress => ToWorker::Progress,
+            Self::TakeOffer(attempt) => ToWorker::TakeOffer(attempt),
             Self::StopWaiting => ToWorker::StopWaiting,
             Self::Verify { request, step, hash } => ToWorker::Verify { request, step, hash },
             Self::CatchUp(step) => ToWorker::CatchUp(step),

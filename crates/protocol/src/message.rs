@@ -360,6 +360,10 @@ pub struct Roster {
     pub resting: Vec<(Serial, Rest)>,
     /// A member has ended or left its loop, and has spent half of its `timeout` waiting for the others to end theirs.
     pub is_end_overdue: bool,
+    /// The shortest `timeout` of the members that have left their loops early.
+    pub timeout_of_leavers: Option<Duration>,
+    /// While no attempt can run: members that have stayed in their own code since the last one was aborted.
+    pub away: Vec<Serial>,
     /// Members that are to leave at the next boundary.
     pub going: Vec<Serial>,
     /// Members that are behind, while the host keeps failing to fetch what they lack.
@@ -757,6 +761,8 @@ pub enum ToHost {
     KeepSnapshots(Vec<u64>),
     /// The trace of the step that the next entry agrees, to be kept for a later leader.
     Trace(Arc<crate::trace::Trace>),
+    /// The next entry aborts this attempt, and perhaps no other follows. Members that were offered it begin it all the same.
+    TakeOffer(AttemptId),
 }
 
 /// How often hosts speak. The leader's load is messages, so larger fleets speak less often.

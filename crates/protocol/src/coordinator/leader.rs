@@ -10,6 +10,7 @@ use super::changed_state::{self, ChangedState};
 use super::culprits::{Consequences, Culprits};
 use super::decisions;
 use super::durability::{Durability, Protection, Snapshots, lone_disk};
+use super::early_leavers::EarlyLeavers;
 use super::finish;
 use super::fleet::Peer;
 use super::inquest::Inquest;
@@ -65,6 +66,7 @@ pub struct Leader {
     pub admission: Admission,
     pub snapshots: Snapshots,
     last_snapshot: LastSnapshot,
+    early_leavers: EarlyLeavers,
     pub failed_downloads: FailedDownloads,
     pub durability: Durability,
     /// As of the last step that was agreed. Finding it out walks the whole log.
@@ -97,6 +99,7 @@ impl Leader {
             failed_downloads: FailedDownloads::default(),
             snapshots: Snapshots::new(cx),
             last_snapshot: LastSnapshot::default(),
+            early_leavers: EarlyLeavers::default(),
             durability: Durability::new(cx, start),
             protection: None,
             census: Census::default(),
@@ -418,6 +421,10 @@ impl Leader {
         }
         let body = self.troubles.decide(cx, &mut self.liveness).or_else(|| self.wind_down(cx));
         let body = body.filter(|body| !(is_in_question && matches!(body, Body::Finish)));
+        let body = body.or_else(|| {
+            let is_hash_known = self.census.resting > 0 && self.newest_result_hash(cx).is_some();
+            self.early_leavers.decide(cx, self.census, &mut self.snapshots, is_hash_known)
+        });
         let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.troubles.why_broken().is_some());
         let is_data_lost = !cx.record.can_step() && self.failed_downloads.shows_loss(cx);
         let mut proposal = || {

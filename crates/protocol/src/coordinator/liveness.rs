@@ -227,6 +227,11 @@ impl Liveness {
         (ms(cx.record.typical_ms.into()) * LATE.0).max(LATE.1)
     }
 
+    /// How long members whose loops have ended wait for the others to end theirs.
+    pub fn wait_at_end(cx: &Context) -> Duration {
+        Self::lateness(cx).max(LEAST_WAIT_AFTER_STOP)
+    }
+
     /// The time that a member may need beyond a typical step's, to hash its whole state before the step and at its end.
     fn hashing_time(cx: &Context, worker: WorkerId) -> Duration {
         let state_bytes = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
@@ -520,7 +525,7 @@ impl Liveness {
         let do_others_wait = (do_members_wait || do_spares_wait) && cx.committed.step >= record.agreed;
         self.ended_since = do_others_wait.then(|| self.ended_since.unwrap_or(cx.now));
         let Some(waited) = self.ended_since.map(|since| cx.since(since)) else { return };
-        let limit = Self::lateness(cx).max(LEAST_WAIT_AFTER_STOP);
+        let limit = Self::wait_at_end(cx);
         if waited < limit || self.awaits_replay(cx) {
             return;
         }
@@ -573,6 +578,8 @@ fn activities<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (Work
 /// | the same, but they would desert the job, which can end the others' loops early | after half of a `timeout` |
 /// | fewer, and one has reached the end of its loop | after half of a `timeout` |
 /// | fewer, who have all left early | never, since the job seems to go on |
+///
+/// Those who have left early are usually let go before any of these waits is over: see [`super::early_leavers`].
 fn is_ending(cx: &Context, census: Census) -> bool {
     let membership = &cx.record.membership;
     let rests = || membership.crews.iter().flat_map(|crew| resting(cx, crew)).map(|(_, rest)| rest);

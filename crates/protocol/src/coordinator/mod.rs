@@ -13,6 +13,7 @@ mod context;
 mod culprits;
 mod decisions;
 mod durability;
+mod early_leavers;
 mod explain;
 mod failing_samples;
 mod final_snapshot;

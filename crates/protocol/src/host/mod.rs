@@ -333,6 +333,7 @@ impl Host {
             ToHost::ResultHash(result) => self.check_learners(result),
             ToHost::KeepSnapshots(ids) => self.exported = Some((ids, self.cx.now)),
             ToHost::Trace(trace) => self.traces.push_copy(trace, self.cx.record.membership.clone()),
+            ToHost::TakeOffer(attempt) => self.handle_take_offer(attempt),
             ToHost::SkipSnapshot(step) => self.handle_skip_snapshot(step),
             ToHost::Progress => {
                 self.workers.values_mut().for_each(|worker| worker.keep_waiting(self.cx.now));

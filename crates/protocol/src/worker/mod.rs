@@ -506,6 +506,15 @@ impl<B> Worker<B> {
                     self.begin(process, start, Some(Outcome::Aborted(Refusal::Mismatch(mismatch))))?;
                 }
             }
+            // This is what would have happened had the loop asked for the step a little earlier.
+            ToWorker::TakeOffer(attempt) if !matches!(self.presence, Presence::Resting(_)) => {
+                if let Some(start) = self.offer.take_if(|offer| offer.attempt == attempt) {
+                    if self.presence == Presence::Unconfirmed {
+                        self.report_position(process)?;
+                    }
+                    self.begin(process, start, None)?;
+                }
+            }
             ToWorker::Forgotten(_) => self.offer = None,
             other => self.handle_anytime(process, other)?,
         }

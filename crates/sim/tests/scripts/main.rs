@@ -3,6 +3,7 @@
 mod abandoned_snapshots;
 mod copies;
 mod decisions;
+mod early_leavers;
 mod excuses;
 mod failed_copies;
 mod failover;

@@ -8,7 +8,7 @@ use crate::host::{Context, Host};
 use crate::local::{Ending, ToWorker};
 use crate::message::{Holdup, Rest};
 use crate::record::Record;
-use crate::{Serial, Step, Time};
+use crate::{AttemptId, Serial, Step, Time};
 
 impl Worker {
     /// Whether its loop has ended at the job's newest step, of which there is no snapshot yet. One that has taken part
@@ -158,6 +158,14 @@ impl Host {
     pub(in crate::host) fn handle_skip_snapshot(&mut self, step: Step) {
         for worker in self.workers.values_mut() {
             worker.skips_snapshot |= worker.is_done() && worker.reached == step;
+        }
+    }
+
+    pub(in crate::host) fn handle_take_offer(&mut self, attempt: AttemptId) {
+        for (serial, worker) in &self.workers {
+            if worker.has_opened(attempt) && worker.rest.is_none() {
+                self.cx.tell(*serial, ToWorker::TakeOffer(attempt));
+            }
         }
     }
 

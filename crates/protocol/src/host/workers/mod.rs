@@ -53,6 +53,8 @@ pub struct Worker {
     present: bool,
     /// It was removed in the middle of a step, and has not said since that it is back.
     is_in_void_step: bool,
+    /// It has been told that an attempt is void, and has not asked for a step since.
+    is_away: bool,
     healing: bool,
     /// It has been sent a snapshot to load and has hashed or copied nothing for the leader since, so a verdict that
     /// arrives now is about the state that it had before.
@@ -338,7 +340,7 @@ impl Host {
             ToAgent::Reached(step) => {
                 worker.stop_resting();
                 (worker.reached, worker.present, worker.is_flushing) = (step, true, false);
-                worker.is_in_void_step = false;
+                (worker.is_in_void_step, worker.is_away) = (false, false);
                 worker.catch_up.handle_reached(cx, step);
                 self.failed_replays.handle_reached(step);
             }

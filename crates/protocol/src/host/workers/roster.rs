@@ -119,7 +119,12 @@ impl Host {
             let has_served = worker.tenure.is_some() && worker.introduction.pace == cx.record.pace;
             has_served && !worker.going && (worker.rest == Some(Rest::Aside) || worker.candidate)
         };
+        let members = || self.workers.iter().filter(|(serial, _)| crew.contains(serial));
+        let leavers = members().filter(|(_, worker)| worker.rest == Some(Rest::Left));
+        let away = members().filter(|(_, worker)| worker.is_away && !cx.record.can_step());
         Roster {
+            timeout_of_leavers: leavers.map(|(_, worker)| worker.introduction.timeout).min(),
+            away: away.map(|(serial, _)| *serial).collect(),
             replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
             failed_replay: self.failed_replays.last(),
             stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),

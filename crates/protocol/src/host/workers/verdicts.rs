@@ -58,7 +58,10 @@ impl Host {
                 (Verdict::Forgotten | Verdict::Agreed, None) => cx.tell(serial, ToWorker::Forgotten(over.id)),
                 // The next opening says it, and lets the worker carry its gradients.
                 _ if goes_on && may_carry && worker.sent.is_some() => {}
-                _ => cx.tell(serial, ToWorker::Void { attempt: over.id, mismatch: mismatch.clone() }),
+                _ => {
+                    worker.is_away = true;
+                    cx.tell(serial, ToWorker::Void { attempt: over.id, mismatch: mismatch.clone() });
+                }
             }
             // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.
             worker.is_in_void_step = !cx.record.membership.contains(WorkerId { host: cx.id(), serial });

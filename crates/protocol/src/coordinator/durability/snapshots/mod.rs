@@ -8,6 +8,7 @@ mod slices;
 mod sources;
 mod taking;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ use crate::message::{SnapshotReport, ToHost};
 use crate::record::Body;
 use crate::saved::Manifest;
 use crate::transfer::{FetchFailure, STALL};
-use crate::{HostId, Step, Time};
+use crate::{HostId, Step, Time, WorkerId};
 
 /// A snapshot is due when the log is twice the state and this old, which keeps a learner's replay short...
 const USUAL_AGE: Duration = ms(4_000);
@@ -212,6 +213,13 @@ impl Snapshots {
         self.gathering = sources::awaits_replays(cx).then(|| self.gathering.unwrap_or(cx.now));
         if lacks_newest(cx) && self.gathering.is_none_or(|since| cx.since(since) >= GATHERING) {
             self.order(cx, Comparison::Whole);
+        }
+    }
+
+    /// Orders a snapshot of the newest step from members that have left their loops. No other member is asked.
+    pub fn order_from_leavers(&mut self, cx: &mut Context, leavers: &BTreeSet<WorkerId>) {
+        if let Some(sources) = Sources::of_leavers(cx, leavers) {
+            self.begin(cx, sources);
         }
     }
 

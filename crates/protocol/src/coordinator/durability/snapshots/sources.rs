@@ -1,7 +1,7 @@
 //! Which workers a snapshot is copied from, and which ones hash the state to prove it.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::super::proof::Comparison;
@@ -44,6 +44,18 @@ impl Sources {
         }
         let step = lone_disk::step_of_waiting_members(cx).unwrap_or(cx.record.agreed);
         Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison, old_state: None })
+    }
+
+    /// Only these members, if a host of theirs can save.
+    pub fn of_leavers(cx: &Context, leavers: &BTreeSet<WorkerId>) -> Option<Self> {
+        let mut copiers = members(cx);
+        for (host, serials) in &mut copiers {
+            serials.retain(|&serial| leavers.contains(&WorkerId { host: host.id, serial }));
+        }
+        copiers.retain(|(_, serials)| !serials.is_empty());
+        let hashers = leavers.iter().map(|worker| (*worker, Duty::Whole)).collect();
+        let sources = Self { step: cx.record.agreed, copiers, hashers, comparison: Comparison::Whole, old_state: None };
+        (!sources.copiers.is_empty()).then_some(sources)
     }
 
     /// Initial states differ, so snapshot 0 is one worker's. Also returns the size of its state.
