@@ -16,7 +16,8 @@ loading, replaying or hashing, until that has shown no progress for ten seconds 
 first, and D7 forbids it in the second. Waiting for ever would hang both, so no rule keeps all the promises. The survivor replays, and prints that no second worker has confirmed its state. If it has left by `break`
 it can't replay, so `instep export --store` fails until the job is run again. The drill's checker counts exactly this case as a replay, and not as a violation.
 
-A replacement that no host knows of within two seconds is not awaited, since every job without one would stand still for as long. A member that was only paused, and hashed only a share of the result, is not asked for more.
+A replacement that no host knows of within two seconds is not awaited, since every job without one would stand still for as long. That includes a slow program that `instep run` has not started itself:
+the drill's Python stand-in once took 3.2 s to join on a busy machine. A member that was only paused, and hashed only a share of the result, is not asked for more.
 
 **Test.** `tests/test_unwitnessed_drift.py` kills a worker inside its `apply`, and has two expected failures for what is left, which the job `sole_survivor` of the check of the promises shows too. `crates/sim/tests/scripts/unconfirmed_results.rs` has spares and replacements for two to eight
 members and up to 16 GiB, with takeovers, `break`, a spare that drifts, and one that gets nowhere.

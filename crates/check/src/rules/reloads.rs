@@ -15,7 +15,7 @@ use crate::{Promise, Verdict};
 
 /// A member that lives this long after its `apply` has hashed the result and reported that.
 const HASH_REPORTED_US: u64 = 500_000;
-/// A survivor must wait for a worker that is there this long after it has applied the step.
+/// A survivor must wait for a worker that has joined this long after it has applied the step.
 const REPLACEMENT_AWAITED_US: u64 = 1_000_000;
 /// With more members than this, each hashes only a share of the state, so one further hash confirms nothing.
 const MOST_WITH_WHOLE_HASHES: usize = 3;
@@ -87,7 +87,9 @@ fn is_sole_survivor(run: &Run, survivor: usize, step: &Agreed, time: &Range<u64>
 
     let awaited_us = applied_us + REPLACEMENT_AWAITED_US;
     let could_confirm = |history: usize| {
-        let is_there = run.histories[history].birth.at_us <= awaited_us;
+        // A history begins before its program has started, which may take seconds. No host knows of it until it joins.
+        let mut so_far = run.histories[history].records.iter().take_while(|(at_us, _)| *at_us <= awaited_us);
+        let is_there = so_far.any(|(_, record)| matches!(record, Record::Joined { .. }));
         let has_only_a_share = !has_whole_hashes && others.contains(&Some(history));
         history != survivor && is_there && !has_only_a_share && !is_hit(history, awaited_us.min(time.end)..time.end)
     };

@@ -57,6 +57,14 @@ fn a_replacement_that_comes_late_or_is_lost_too_could_not_have_spared_it() {
 }
 
 #[test]
+fn nor_could_one_whose_program_was_still_starting() {
+    let mut fake = survivors(2, 1);
+    let started_us = fake.now_us;
+    wait(&mut fake, 3 * SECOND_US).join(1).histories[2].birth.at_us = started_us;
+    replay(&mut fake).steps(1).end().passes();
+}
+
+#[test]
 fn it_must_wait_for_a_replacement_that_comes_soon() {
     for reload_after_us in [300_000, 5 * SECOND_US] {
         expect_violation(wait(wait(&mut survivors(2, 1), 200_000).join(1), reload_after_us));
