@@ -95,12 +95,13 @@ def test_so_is_the_data_of_format_3(cluster, lost):
         archive.extractall(old, filter="data")
     if lost == "ledger":
         shutil.rmtree(old / "run/ledger")
-    before = contents(old / "run/pieces"), contents(old / "store")
+    before = contents(old)
     for command in [
         ["run", "--workers", 1, "--dir", old / "run", "--", "true"],
+        ["recover", "--dir", old / "run", "--accept-data-loss", "--timeout", 30],
         ["export", "--dir", old / "run", "--out", old / "model.safetensors"],
         ["export", "--store", (old / "store").as_uri(), "--out", old / "model.safetensors"],
     ]:
         result = cluster.command(*command)
         assert_refused(result.returncode, result.stderr)
-    assert (contents(old / "run/pieces"), contents(old / "store")) == before
+    assert contents(old) == before

@@ -20,5 +20,8 @@ was tried by hand.
 **Format 4.** Later fixes changed what is hashed for [shared containers](shared-dicts-and-lists.md) and for [hand-written optimizers](508-optimizer-saved-in-part.md). The log of such a job
 from be907a1 would have replayed to other hashes, and looked like a drift. So the number is now 4, and all jobs of be907a1 are refused too. `test_so_is_the_data_of_format_3` fails without that.
 
+The files of format 3 have the same form of name as those of format 4, so at first `instep run` started its own coordinator on such a directory. That opened the ledger, or created one, and
+in 27 of 150 runs on a busy machine both it and the host printed the error, which failed that test. The commit record and the promise are now read first. The test also demands that no file of the ledger changes.
+
 **Review.** An independent review read the refusal, and the decoding of saved commit records, ledger items and states, which now refuses bytes that are left over. Each is
 given its exact bytes, so the padding of a slot does no harm.

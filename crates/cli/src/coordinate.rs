@@ -145,6 +145,7 @@ pub enum Purpose {
 pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -> anyhow::Result<String> {
     // Before the ledger is touched, or the version that saved the pieces might no longer be able to go on.
     Disk::check_format(&dir.join("pieces"))?;
+    Disk::check_format_of_records(&dir.join("pieces"))?;
     let runtime = crate::runtime()?;
     let ledger = Ledger::embedded(&dir.join("ledger"))?;
     let listener = runtime.block_on(Listener::bind("127.0.0.1:0", security))?;

@@ -114,6 +114,15 @@ impl Disk {
         Ok(())
     }
 
+    /// Fails if the commit record or the promise in `dir` is of another format, which the files' names need not show.
+    /// It changes nothing.
+    pub fn check_format_of_records(dir: &Path) -> Result<()> {
+        let Ok(dir) = LockedDir::open_unlocked(dir).map(Arc::new) else { return Ok(()) };
+        Slots::<Arc<CommitRecord>>::load(&dir, "record", RECORD_SLOT_BYTES, false)?;
+        Slots::<Ballot>::load(&dir, "promise", PROMISE_SLOT_BYTES, false)?;
+        Ok(())
+    }
+
     /// Also returns the segments that hold nothing.
     fn load(dir: &Arc<LockedDir>, names: &[String], sync: bool, pins: Pins) -> Result<(Self, Vec<Name>)> {
         let record = Slots::load(dir, "record", RECORD_SLOT_BYTES, sync)?;
