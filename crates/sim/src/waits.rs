@@ -328,8 +328,8 @@ impl Cluster {
         match wait {
             Wait::NoJob => {
                 self.clear_hosts(|disk| !disk.is_empty());
-                if self.world.operator.store.is_some_and(|it| self.world.storage.store(it).contents.newest().is_some())
-                {
+                let contents = self.world.operator.store.map(|it| &self.world.storage.store(it).contents);
+                if contents.is_some_and(|it| it.newest().is_some() || !it.objects.is_empty()) {
                     self.world.operator.store = Some(self.world.storage.add_store());
                     self.restart_coordinators();
                 }

@@ -184,6 +184,14 @@ impl Script {
         self.restore_store(&StoreBackup(self.store_id(), rest));
     }
 
+    /// Deletes every commit record and every data object, and leaves the folders.
+    pub fn empty_store(&mut self) {
+        self.damage_store(|store| {
+            store.records.clear();
+            store.objects.clear();
+        });
+    }
+
     /// Every read of this object ends in an error from now on.
     pub fn make_unreadable(&mut self, object: ObjectName) {
         self.damage_store(|store| store.make_unreadable(object));

@@ -48,7 +48,7 @@ fn no_job_may_be_created_in_an_emptied_store_whose_listing_shows_another() {
             matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. })
         });
         job.pause_coordinator(job.stray_coordinator());
-        job.damage_store(|store| store.records.clear());
+        job.empty_store();
         job.release(record);
         job.start_coordinator(0);
         job.begin_decision(DecisionKind::Init, false);

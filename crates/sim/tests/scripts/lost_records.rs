@@ -42,7 +42,7 @@ fn a_store_in_which_no_record_can_be_read_is_not_fenced_since_it_may_be_another_
         job.run_steps(3);
         job.kill_coordinator(0);
         job.allow_excused_fork();
-        job.damage_store(|store| store.records.clear());
+        job.empty_store();
         let stray = job.start_stray_run();
         job.run_until("the other job has put a record", |job| !job.store().records.is_empty());
         job.kill_host(stray);

@@ -27,7 +27,7 @@ fn hold_records(job: &mut Script, of: usize) -> Hold {
 /// Empties the store, and lets a stray run create another job there and put `records` records. It is then killed.
 fn create_another_job(job: &mut Script, records: u64) {
     job.allow_excused_fork();
-    job.damage_store(|store| store.records.clear());
+    job.empty_store();
     let stray = job.stray_coordinator();
     let later = job.hold(move |request| match request {
         Request::Store { coordinator, request: StoreRequest::CreateRecord { sequence, .. } } => {
@@ -332,7 +332,7 @@ fn a_job_that_is_created_as_another_puts_a_record_into_its_emptied_store_is_a_kn
         job.run_steps(2);
         let record = intercept_record(job, job.stray_coordinator());
         job.pause_coordinator(job.stray_coordinator());
-        job.damage_store(|store| store.records.clear());
+        job.empty_store();
         job.start_coordinator(0);
         job.begin_decision(DecisionKind::Init, false);
         let fence = intercept_record(job, 0);
