@@ -82,6 +82,24 @@ def test_init_is_refused_if_only_a_host_has_a_job(cluster):
     assert_goes_on(cluster)
 
 
+def test_init_is_refused_if_the_store_has_lost_a_jobs_records_and_not_its_data(cluster):
+    coordinator = cluster.coordinator(**with_store(cluster))
+    host = start_host(cluster)
+    warm_up(cluster, [host])
+    job = cluster.status()["job"]
+    kill(coordinator, host)
+    lose(coordinator, host)
+    for record in (cluster.dir / "store" / "records").iterdir():
+        record.unlink()
+
+    coordinator.start()
+    refused = cluster.attempt("init")
+    assert refused.returncode == 1 and f"the store holds data of job {job}" in refused.stderr
+    for piece in (cluster.dir / "store" / "data").iterdir():
+        piece.unlink()
+    assert cluster.attempt("init").returncode == 0
+
+
 def test_one_machine_creates_its_own_job_only_once(cluster):
     first = start_alone(cluster, args={"until": 5}, **with_store(cluster))
     cluster.finish(first)

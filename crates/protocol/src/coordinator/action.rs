@@ -75,6 +75,7 @@ pub const FILLERS: u32 = 8;
 pub enum StoreRequest {
     /// Create the store's folders, and check that it refuses a second conditional put. Answered with `Done` or
     /// `Unsuitable`. No other request creates a folder, since a missing one may be a share that is not mounted.
+    /// A store that has data objects and no commit record answers with `Objects` in place of `Done`.
     Prepare,
     /// Answered with `Records`, or with `Absent` if the store's folders don't exist.
     ListRecords,

@@ -8,6 +8,7 @@ use super::{Context, StoreAnswer, StoreRequest};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
+use crate::piece::ObjectName;
 
 const REPEAT_EVERY: Duration = ms(500);
 
@@ -57,6 +58,8 @@ pub struct StoreScan {
     /// When the highest number was first seen.
     highest_since: Option<Time>,
     result: Option<Listing>,
+    /// The newest data object, if the store had no commit record when it was prepared, and when that was.
+    leftover: Option<(ObjectName, Time)>,
 }
 
 impl StoreScan {
@@ -70,6 +73,7 @@ impl StoreScan {
             highest: None,
             highest_since: None,
             result: None,
+            leftover: None,
         };
         if prepare {
             cx.call_store(url, StoreRequest::Prepare);
@@ -82,6 +86,10 @@ impl StoreScan {
     /// The last complete listing.
     pub fn result(&self) -> Option<&Listing> {
         self.result.as_ref()
+    }
+
+    pub fn leftover(&self) -> Option<(ObjectName, Time)> {
+        self.leftover
     }
 
     pub fn why_unsuitable(&self) -> Option<&str> {
@@ -105,6 +113,10 @@ impl StoreScan {
             _ if answered.url != self.url => {}
             (Progress::Preparing, StoreRequest::Prepare, StoreAnswer::Unsuitable(why)) => {
                 self.progress = Progress::Unsuitable(why);
+            }
+            (Progress::Preparing, StoreRequest::Prepare, StoreAnswer::Objects(objects)) => {
+                self.leftover = objects.into_keys().max_by_key(|object| object.step).map(|object| (object, cx.now));
+                self.list(cx);
             }
             (Progress::Preparing, StoreRequest::Prepare, _) => self.list(cx),
             (Progress::Listing, StoreRequest::ListRecords, answer) => {

@@ -331,7 +331,11 @@ impl World {
         match &call.request {
             StoreRequest::Prepare => {
                 contents.has_folders = true;
-                StoreAnswer::Done
+                if !contents.records.is_empty() || contents.objects.is_empty() {
+                    return StoreAnswer::Done;
+                }
+                let sizes = contents.objects.iter().map(|(name, object)| (*name, size_of_object(object)));
+                StoreAnswer::Objects(sizes.collect())
             }
             StoreRequest::ListRecords if !contents.has_folders => StoreAnswer::Absent,
             StoreRequest::ListRecords => StoreAnswer::Records(contents.records.keys().copied().collect()),

@@ -215,6 +215,18 @@ fn a_step_is_committed_although_a_host_that_voted_for_it_is_lost() {
 /// An open bug: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
 #[test]
 #[should_panic(expected = "two histories (excused: two jobs met in an emptied store)")]
+fn no_job_is_created_in_a_store_that_has_lost_all_that_another_had_there() {
+    with_a_store().play(|job| {
+        job.black_out();
+        job.run_for(ms(500));
+        job.empty_store();
+        job.start_stray_run();
+        job.run_for(secs(30));
+    });
+}
+
+/// Only the commit records are lost, so the snapshot and the log still show the first job.
+#[test]
 fn no_job_is_created_in_the_emptied_store_of_another() {
     with_a_store().play(|job| {
         job.black_out();

@@ -1,7 +1,7 @@
 //! Commit records that a store has lost or damaged, while the ledger and the hosts can't make up for them.
 
 use instep_protocol::coordinator::StoreRequest;
-use instep_protocol::message::DecisionKind;
+use instep_protocol::message::{Answer, DecisionKind};
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
 
@@ -119,4 +119,41 @@ fn the_result_of_a_finished_job_survives_the_loss_of_any_one_record() {
             assert_eq!((job.ledger().commit.step.0, job.snapshot()), (6, Some(6)));
         });
     }
+}
+
+/// The job's ledger and hosts are lost, and so are the commit records in its store.
+fn leave_only_the_data(job: &mut Script) {
+    job.run_steps(3);
+    job.black_out();
+    job.run_for(ms(500));
+    (0..3).for_each(|host| job.lose_disk(host));
+    job.restore_ledger(LedgerBackup::EMPTY);
+    job.damage_store(|store| store.records.clear());
+}
+
+#[test]
+fn init_is_refused_until_the_store_holds_no_data_of_a_job() {
+    with_a_store().play(|job| {
+        leave_only_the_data(job);
+        job.start_all();
+        let answer = job.decide(DecisionKind::Init, false);
+        assert!(matches!(&answer, Answer::Refused(why) if why.contains("holds data of job")), "{answer:?}");
+        job.allow_excused_fork();
+        job.empty_store();
+        assert!(matches!(job.decide(DecisionKind::Init, false), Answer::Done(_)));
+    });
+}
+
+#[test]
+fn a_run_on_one_machine_waits_until_the_store_holds_no_data_of_a_job() {
+    with_a_store().play(|job| {
+        leave_only_the_data(job);
+        job.start_stray_run();
+        job.expect_throughout(secs(10), "no job is created", |job| job.store().records.is_empty());
+        let reason = job.status_of(job.stray_coordinator()).and_then(|status| status.waiting_for);
+        assert!(reason.as_ref().is_some_and(|it| it.contains("holds data of job")), "{reason:?}");
+        job.allow_excused_fork();
+        job.empty_store();
+        job.expect_within(secs(5), "a job is created", |job| !job.store().records.is_empty());
+    });
 }

@@ -25,7 +25,10 @@ impl Store {
     pub async fn answer(&self, request: StoreRequest) -> StoreAnswer {
         let is_prepare = request == StoreRequest::Prepare;
         let answer = match request {
-            StoreRequest::Prepare => self.send(Kind::Upkeep, || self.prepare()).await,
+            StoreRequest::Prepare => match self.send(Kind::Upkeep, || self.prepare()).await {
+                Ok(StoreAnswer::Done) => self.list_leftovers().await,
+                other => other,
+            },
             StoreRequest::ListRecords => {
                 self.list_records().await.map(|found| found.map_or(StoreAnswer::Absent, StoreAnswer::Records))
             }
@@ -101,6 +104,17 @@ impl Store {
                 Err(Unsuitable("it ignores conditional puts (If-None-Match), which fence leaders".into()).into())
             }
         }
+    }
+
+    /// `Objects` if the store has data objects and no commit record, and otherwise `Done`.
+    async fn list_leftovers(&self) -> Answer<StoreAnswer> {
+        if self.list_records().await?.is_some_and(|sequences| !sequences.is_empty()) {
+            return Ok(StoreAnswer::Done);
+        }
+        Ok(match self.list_objects().await? {
+            StoreAnswer::Objects(objects) if objects.is_empty() => StoreAnswer::Done,
+            objects => objects,
+        })
     }
 
     async fn list_records(&self) -> Answer<Option<Vec<u64>>> {
