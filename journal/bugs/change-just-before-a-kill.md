@@ -7,6 +7,11 @@ AdamW's moments once, against the rule that only `apply` changes the state. The 
 
 **Cause.** The next `advance` or `commit` finds such a change, and no worker lived to call it. A replay doesn't run the loop, so the change is never made again.
 
-**Fix.** None. All that is left after the kill is the same, bit for bit, as for a loop that made no change, or had only borrowed the state. A loop that makes its change again in a later step gets the error there.
+**Fix.** None. All that is left after the kill is the same, bit for bit, as for a loop that made no change, or had only borrowed the state.
+
+Trapping the write itself would not help. Take two loops that make the same write between two steps, and are killed at once. The first would have put the old bits back, as [a loop may](../../docs/api.md) in order to evaluate
+averaged weights, and the second would not. Both have run the same instructions. The first must go on by itself and the second must get an error, so no rule is right for both.
+
+A loop that makes its change again in a later step gets the error there.
 
 **Test.** `tests/test_change_before_a_kill.py`, which is expected to fail.

@@ -12,7 +12,8 @@ Under `commit`, and under `advance` if `apply` takes longer than saving, the gap
 
 **Why no fix is possible.** Let `apply` compute the last step, show its result to the user, as by logging the loss, and let the power fail before it returns. The result has been seen, and the runtime has had no turn
 to hash it. The disks are then the same whether that `apply` was `f`, or a `g` that equals `f` on all earlier steps. A restart with `f` must go on in the first case and be refused in the second.
-Under `advance` the whole loop sees the result before anything is saved, which is its purpose. Replaying the step twice doesn't help, since `f` agrees with itself in both cases. A hash on the host's own disk
+Under `advance` the whole loop sees the result before anything is saved, which is its purpose. Replaying the step twice doesn't help, since `f` agrees with itself in both cases. A second replay would find a passing fault of the machine, which is how the script below
+makes its other result, but a lone worker may have the same fault unseen in any step that it takes next. A hash on the host's own disk
 comes after `apply` too, and a job with a store may neither wait for those disks nor count on them.
 
 **Attempts.** Both tried for less: that no worker has a receipt before the result's hash is saved. Hosts withheld the news of a commit until a record had that hash, the leader saved each hash at once, and `commit` waited for that.

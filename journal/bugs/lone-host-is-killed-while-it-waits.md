@@ -14,11 +14,11 @@ never synced, the snapshot is of the step before.
 **Test.** `a_lone_host_that_is_killed_before_a_second_arrives_has_saved_the_state` in `crates/sim/tests/scripts/lone_disk.rs`, which fails without the fix.
 `tests/test_lone_host.py` does the same with real processes.
 
-**Cost.** One more kind of ledger entry, and one more field in the job's state. Going on takes `instep recover`, and a ledger that was not lost. Under `advance` the reserve may have steps that were agreed
+**Cost.** One more kind of ledger entry, and one more field in the job's state. Going on takes `instep recover`, also [if the ledger is lost](reserve-lost-with-the-ledger.md). Under `advance` the reserve may have steps that were agreed
 and then given up. They are applied once, and get no receipts.
 
 **A kill while the reserve is being saved.** When the wave has taken every copy of a piece, the state exists only in the last host's memory, and no write is instant. If that machine goes before the write ends, the bytes
-are nowhere. Only a copy made before the wave can help, and nobody knows which host will be the last, so every host would need every piece. That is `--copies` with the number of hosts; a store does the same job.
+are nowhere. Only a copy made before the wave can help, and nobody knows which host will be the last, so every disk would need enough to rebuild the whole state by itself, which no erasure code makes smaller. That is `--copies` with the number of hosts; a store does the same job.
 `no_step_is_lost_if_the_last_host_is_killed_while_it_saves_the_reserve` in `reserve.rs` shows the loss as an expected failure, and `nor_is_one_if_every_host_keeps_a_copy` passes with the same faults.
 
 **Review.** An independent review varied the wave in the simulator, and found [four cases](no-reserve-in-four-cases.md) in which no reserve was saved. It also tried a dry run before

@@ -27,9 +27,15 @@ with that hash (`Reserve::is_compared`), and each snapshot's manifest has the ne
 In `removed_member.rs`, `a_reserve_from_before_the_snapshot_outlasts_the_ledger`, `a_reserve_that_has_been_compared_needs_no_other_record_of_the_hash` and
 `a_reserve_is_compared_with_the_hash_on_another_disk_if_the_ledger_is_lost` fail without that.
 
-**What is left.** A reserve that was never compared does not count once the job has dropped its hash: after 2,048 newer ones, or 256 if the ledger is lost too. The hash is never kept if a spare is missed only
-after more than 128 steps. A job whose host was sound and one whose host had drifted then have the same ledger and other disks, and nothing says which of two states is right, so no rule can take the first and refuse the second.
-A larger bound only moves the case, since a host may be away for any time. `a_reserve_that_was_never_compared_outlasts_any_absence_of_its_host` is expected to fail.
+**What is left.** A reserve that was never compared does not count once the job has dropped its hash: after 2,048 newer ones, or 256 if the ledger is lost too. A removal adds two, and a takeover those of two seconds of steps. The hash is never kept if a spare is missed only
+after more than 128 steps. Take two jobs in which the host has saved the same state, which the members had in the first and not in the second. The host never heard which, so only the members' hash tells the two apart.
+The job can't know which of its lost hosts will return, or when, so it would have to keep a hash for each of them for ever. No fix is possible with saved data of a bounded size.
+`a_reserve_that_was_never_compared_outlasts_any_absence_of_its_host` is expected to fail. All steps after that state are lost in any case.
+
+**Attempts.** Each made that script's job go on from the reserve.
+- `instep recover` took an uncompared reserve as a last resort. In the same script with a drift, the drifted state became the job's.
+- The manifest kept all of the ledger's hashes. That also refused the drifted state, but only until the ledger's own bound. Without any bound, a hash of 24 bytes and a removal every 10 s add 0.4 MB a day
+  to the ledger and to the record that every host syncs for each step. A file of hashes beside the record, which each new host would fetch, would grow as fast, and has not been tried.
 
 **Review.** An independent review played about 4,500 random scripts of waves, restarts, restored ledgers, notices, recoveries and moves to a store, half of them with a drift, and 400 with steps that were only agreed.
 It found [two ways to recover a drifted state](drifted-reserve.md), [two in which no reserve was saved](removed-member-saves-no-reserve.md), and [a command that returned too early](store-command-returns-too-early.md).
