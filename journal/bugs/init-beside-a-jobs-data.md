@@ -8,7 +8,8 @@ noticed that the script of L12 left those objects in the store. Their names say 
 
 **Cause.** A leader listed only the commit records before it created a job.
 
-**Fix.** Preparing a store that has no record now lists its data objects too (`Recovery::check_store_has_no_data`). If there is one, `instep init` fails, and a run on one machine waits until the store is emptied. Both name the job and its newest step.
+**Fix.** Preparing a store that has no record now lists its data objects too (`Recovery::check_store_has_no_data`). If there is one, `instep init` fails, and a run on one machine waits until it is started again with an empty store. Both name the job and its newest step.
+Such a run first looked again every 4 s, but its status then kept changing, which everyday seed 1001562 found.
 
 **Test.** `no_job_is_created_in_the_emptied_store_of_another` in `crates/sim/tests/scripts/limits.rs`, `init_is_refused_until_the_store_holds_no_data_of_a_job` and
 `a_run_on_one_machine_waits_until_the_store_holds_no_data_of_a_job` in `lost_records.rs`, and `test_init_is_refused_if_the_store_has_lost_a_jobs_records_and_not_its_data` in `tests/test_init.py`.

@@ -58,8 +58,8 @@ pub struct StoreScan {
     /// When the highest number was first seen.
     highest_since: Option<Time>,
     result: Option<Listing>,
-    /// The newest data object, if the store had no commit record when it was prepared, and when that was.
-    leftover: Option<(ObjectName, Time)>,
+    /// The newest data object, if the store had no commit record when it was prepared.
+    leftover: Option<ObjectName>,
 }
 
 impl StoreScan {
@@ -88,7 +88,7 @@ impl StoreScan {
         self.result.as_ref()
     }
 
-    pub fn leftover(&self) -> Option<(ObjectName, Time)> {
+    pub fn leftover(&self) -> Option<ObjectName> {
         self.leftover
     }
 
@@ -115,7 +115,7 @@ impl StoreScan {
                 self.progress = Progress::Unsuitable(why);
             }
             (Progress::Preparing, StoreRequest::Prepare, StoreAnswer::Objects(objects)) => {
-                self.leftover = objects.into_keys().max_by_key(|object| object.step).map(|object| (object, cx.now));
+                self.leftover = objects.into_keys().max_by_key(|object| object.step);
                 self.list(cx);
             }
             (Progress::Preparing, StoreRequest::Prepare, _) => self.list(cx),

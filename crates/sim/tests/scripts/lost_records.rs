@@ -153,7 +153,9 @@ fn a_run_on_one_machine_waits_until_the_store_holds_no_data_of_a_job() {
         let reason = job.status_of(job.stray_coordinator()).and_then(|status| status.waiting_for);
         assert!(reason.as_ref().is_some_and(|it| it.contains("holds data of job")), "{reason:?}");
         job.allow_excused_fork();
+        job.kill_host(job.stray_host());
         job.empty_store();
+        job.start_stray_run();
         job.expect_within(secs(5), "a job is created", |job| !job.store().records.is_empty());
     });
 }

@@ -1,21 +1,16 @@
 //! Which job a starting leader has before it, and in which store. A job is created only when nothing suggests one.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use super::Recovery;
 use super::agreed::ARRIVAL;
 use super::plan::{Plan, wait};
-use crate::clock::ms;
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::store_scan::Listing;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};
 use crate::transfer::STALL;
 use crate::{Epoch, JobId, Step};
-
-/// How often a run on one machine looks whether an operator has emptied a store that held a job's data.
-const LOOK_AGAIN: Duration = ms(4_000);
 
 impl Recovery {
     /// A store that works is never given up, whatever an operator would accept. The leader moves the job out of it.
@@ -185,18 +180,15 @@ impl Recovery {
     /// A store that has lost a job's records may still have its snapshot and log, and that job's ledger and hosts may only be
     /// elsewhere. So `instep init` is refused, and a run on one machine waits.
     fn check_store_has_no_data(&mut self, cx: &mut Context) -> Result<(), Holdup> {
-        let Some((object, seen)) = self.scan.as_ref().and_then(|scan| scan.leftover()) else { return Ok(()) };
+        let Some(object) = self.scan.as_ref().and_then(|scan| scan.leftover()) else { return Ok(()) };
         let why = format!(
             "the store holds data of job {} up to step {}, and no commit record of it. To go on with that job, start it \
              with its ledger or its hosts. To begin again, run `instep init` or `instep run` with an empty store",
             object.owner.job, object.step
         );
-        let init = cx.decisions.current().map(|decision| decision.id);
-        if let Some(id) = init {
+        if let Some(id) = cx.decisions.current().map(|decision| decision.id) {
             cx.decisions.conclude(id, Answer::Refused(why.clone()));
-        }
-        // The store may be emptied before the next try, and only preparing it again shows that.
-        if init.is_some() || cx.since(seen) >= LOOK_AGAIN {
+            // The store may be emptied before the next command, and only preparing it again shows that.
             self.is_prepared = false;
         }
         wait(format!("an operator: {why}"))
