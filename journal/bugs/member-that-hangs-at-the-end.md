@@ -25,7 +25,7 @@ So does a minority that has reached its loop's end, which used to wait in vain. 
 **Those who leave by `break` no longer wait for the others.** That rule made them wait for 5 minutes by default, or for all 10 if most hung. Now, after the same 10 s, they save the last snapshot by themselves and go,
 and the others stay members (`coordinator/early_leavers.rs`). If at least half have left and no other is back after half a `timeout`, the job is deserted, as before. A new leader forgets that it should do so.
 A first version left the job below `--min-workers`, so a member that came back was never offered the step at whose top it would have left too. It now still begins the step that it had been offered, which is refused.
-The case of `test_the_others_end_the_job_with_its_last_snapshot` with the default `timeout`, and the scripts in `early_leavers.rs`, fail without this.
+The case of `test_the_others_end_the_job_with_its_last_snapshot` with the default `timeout`, and five scripts in `early_leavers.rs`, fail without this.
 
 **What is left.** A fleet without a store keeps the long waits, since the hosts that would exit have copies that only the others' loops can replace (`they_are_let_go_as_soon_in_a_fleet_without_a_store`).
 And if all others hang before they have hashed the last result, a single worker leaves after 10 s without a snapshot (`test_also_if_the_others_leave_by_a_break`). It may have drifted, and only a replay could show that,
