@@ -114,6 +114,42 @@ def linear():
     return nn.Linear(6, 6)
 
 
+@pytest.mark.parametrize("saved", ["settings " * 20, [0.5] * 100], ids=["text", "losses"])
+def test_other_things_in_the_extra_state_hide_no_average(saved):
+    model = linear()
+    _, update = stock(model)
+    extra_state = {"run": types.SimpleNamespace(state_dict=lambda: {"saved": saved}, load_state_dict=id)}
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run(model, torch.optim.AdamW(model.parameters()), lambda _: update(), extra_state=extra_state)
+
+
+def test_a_tensor_that_is_saved_as_lists_is_not_refused():
+    def keep(model):
+        state_dict, update = replacing(model)
+        return lambda: {name: each.tolist() for name, each in state_dict().items()}, update
+
+    train(keep, "on_apply", is_saved=True)
+
+
+def test_a_numpy_copy_in_every_step_hides_no_average_that_is_seldom_replaced():
+    model, logged = linear(), {}
+    _, update = replacing(model)
+
+    def before(step):
+        logged["weight"] = model.weight.numpy(force=True).copy()
+        if step % 20 == 0:
+            update()
+
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run(model, torch.optim.AdamW(model.parameters(), 0.01), before, steps=130)
+
+
+@pytest.mark.xfail(reason="NumPy resizes no array to which the check has a weak reference")
+def test_an_array_with_the_shape_of_an_average_can_be_resized():
+    model, losses = linear(), np.zeros(42)
+    run(model, torch.optim.AdamW(model.parameters()), lambda step: losses.resize(42 + step, refcheck=False))
+
+
 def test_a_teacher_that_is_copied_from_a_saved_average_is_not_refused():
     model, teacher = linear(), linear()
     average = swa_utils.AveragedModel(model, multi_avg_fn=swa_utils.get_ema_multi_avg_fn(0.9))

@@ -16,7 +16,7 @@ three levels of containers with up to 10,000 items. It watches up to 32 of them.
 **Test.** `tests/test_torch_averages.py`, whose first test fails without the fix. So do those for a late average, a vector and `gc.freeze`. The cases `in_numpy` and `in_an_object` fail without the search for arrays.
 `test_so_is_a_numpy_array_in_a_local_variable` shows what is left, and is expected to fail.
 
-**Cost.** Each search reads the list of the process's objects, and up to three more follow if a watched tensor is freed. One took 40 to 90 ms for 350,000 objects on a busy machine. The search for arrays makes that about two and a half times as long,
+**Cost.** Each search reads the list of the process's objects, and up to three more follow if a watched tensor is freed, and three if an array is. One took 40 to 90 ms for 350,000 objects on a busy machine. The search for arrays makes that about two and a half times as long,
 also with a data set of three million records. NumPy can't `resize` a watched array in place. The steps
 before the error are committed. They are right, but their part of the average is lost. A job's state can't gain a part, so the mended program needs a new job.
 
@@ -28,6 +28,8 @@ A second review resumed jobs with saved averages, a half-precision copy of one, 
 A tensor that the loop worked out from a saved average, by correcting its bias, was refused. A multiple of a saved tensor now passes, if it is ten times nearer to that than it has just moved.
 So a saved copy of the first weights hides no slow average. Both have tests.
 A third review saw the tests of late averages fail without their fix, and found that the frequent searches [crashed other threads](search-crashes-another-thread.md).
+A fourth found that the search for arrays hid averages in tensors that had been refused before. Any long string or list of losses in `extra_state` passed for the saved average, and a NumPy copy in every step used up the searches.
+Now those count by their size only for an array, and arrays have searches of their own. Both have tests. It also found that `resize` fails on a watched array, which has an expected failure. That is a loud error, and the old bug was silent, so the search stays.
 
 **Attempts.**
 - Reading only the garbage collector's young generations after each step took under a millisecond. But each collection of the second moves objects out of sight, and a full search must follow.

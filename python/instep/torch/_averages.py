@@ -38,7 +38,10 @@ _COPY_ERROR = 0.1
 """A tensor that ends this near the weights, as a share of its move, is a copy, perhaps in a coarser type."""
 _MOVES_NEEDED = 2
 _MOST_SEARCHES = 4
-"""Each reads the list of all the process's objects. One is needed after each step that has replaced the average."""
+"""Each reads the list of all the process's objects. One is needed after each step that has replaced the average.
+
+Tensors and NumPy arrays have so many each, or a copy that is logged in every step would leave none for an average.
+"""
 _FIRST_SEARCHES = 16
 """A process searches after each of its first steps. That is when it makes an average whose start it has missed."""
 _SEARCH_PERIOD = 32
@@ -64,6 +67,7 @@ class _Watched(NamedTuple):
 
     tensor: weakref.ref[_Candidate]
     sample: torch.Tensor
+    is_numpy: bool
     moves: int = 0
     """How often it, or a tensor that it has replaced, has moved as an average does."""
     in_state: Sequence[torch.Tensor] = ()
@@ -83,7 +87,8 @@ class Averages:
         self._name = min(usable, key=lambda name: (shapes[usable[name].shape], -usable[name].dim()), default=None)
         self._places = {} if self._name is None else _places(training, usable[self._name])
         self._checks = 0
-        self._searches = 0
+        self._searches = Counter[bool]()
+        """Since the last regular one, by whether they were for NumPy arrays."""
         self._watched: list[_Watched] = []
         self._weights: list[torch.Tensor] = []
         """Samples of the parameter at the last three looks."""
@@ -92,8 +97,8 @@ class Averages:
         if self._name is not None:
             self._weights = [_sample(self._training.parameters[self._name])] * 3
             if not self._searches:
-                found = self._search(objects_since(self._training.optimizers, _searched_classes()))
-                self._watched = [_Watched(weakref.ref(each), _sample(self._part(each))) for each in found]
+                found = self._search(objects_since(self._training.optimizers, _searched_classes()), {False, True})
+                self._watched = [self._follow(each, []) for each in found]
 
     def check(self, step: int) -> None:
         """Called after each step. Raises `UsageError` once a tensor outside the state has moved as an average does."""
@@ -109,9 +114,10 @@ class Averages:
         tensors = {id(tensor): tensor for tensor, _ in alive if self._has_part(tensor)}
         is_due = self._checks <= _FIRST_SEARCHES or step % _SEARCH_PERIOD == 0
         if is_due:
-            self._searches = 0
-        if (is_due or replaced) and self._searches < _MOST_SEARCHES:
-            tensors |= {id(each): each for each in self._search(objects_of(_searched_classes()))}
+            self._searches.clear()
+        wanted = {False, True} if is_due else {each.is_numpy for each in replaced}
+        if wanted := {is_numpy for is_numpy in wanted if self._searches[is_numpy] < _MOST_SEARCHES}:
+            tensors |= {id(each): each for each in self._search(objects_of(_searched_classes()), wanted)}
         self._watched = [self._follow(each, earlier.get(id(each), replaced)) for each in tensors.values()]
         if any(each.moves >= _MOVES_NEEDED for each in self._watched):
             raise changed_state(
@@ -123,15 +129,15 @@ class Averages:
 
     def _follow(self, tensor: _Candidate, earlier: list[_Watched]) -> _Watched:
         """`earlier` has the tensor at the last look, or those that it may have replaced."""
-        now = _Watched(weakref.ref(tensor), _sample(self._part(tensor)))
+        now = _Watched(weakref.ref(tensor), _sample(self._part(tensor)), isinstance(tensor, np.ndarray))
         for old in earlier:
             if torch.equal(old.sample, now.sample):
-                return old._replace(tensor=now.tensor)
+                return old._replace(tensor=now.tensor, is_numpy=now.is_numpy)
         for old in earlier:
             if _moves_towards(old.sample, now.sample, self._weights):
                 if old.is_saved:
                     return now._replace(is_saved=True)
-                arrays = dict(self._arrays_in_state())
+                arrays = dict(self._arrays_in_state(tensor))
                 parts = [self._part(each) for each in arrays.values() if self._has_part(each)]
                 in_state = [_sample(each).to(self._part(tensor).dtype).double() for each in parts]
                 # A copy of a saved average, such as a teacher, may be one step behind it.
@@ -141,9 +147,9 @@ class Averages:
                 return now._replace(moves=old.moves + 1, in_state=in_state)
         return now
 
-    def _search(self, found: list[Any]) -> list[_Candidate]:
+    def _search(self, found: list[Any], for_numpy: set[bool]) -> list[_Candidate]:
         """The tensors that may have an average of the parameter, but for the memory of the model and of optimizers."""
-        self._searches += 1
+        self._searches.update(for_numpy)
         trained: list[object] = list(self._training.model.parameters())
         for each in found:
             if isinstance(each, torch.optim.Optimizer) and vars(each).keys() >= {"param_groups", "state"}:
@@ -155,7 +161,7 @@ class Averages:
             return [each for each in values if type(each) in kinds and self._has_part(each)]
 
         excluded = {self._part(each).data_ptr() for each in alike(trained)}
-        candidates = alike(found) + alike(_numpy_arrays())[:_MOST_ARRAYS]
+        candidates = alike(found) + alike(_numpy_arrays() if True in for_numpy else [])[:_MOST_ARRAYS]
         return [each for each in candidates if self._part(each).data_ptr() not in excluded]
 
     def _has_part(self, tensor: _Candidate) -> bool:
@@ -182,9 +188,12 @@ class Averages:
                     return True
         return False
 
-    def _arrays_in_state(self) -> Iterator[tuple[str, torch.Tensor]]:
-        """Where only the size of a value is of interest, a tensor without memory stands for it."""
-        numbers = 0
+    def _arrays_in_state(self, candidate: _Candidate) -> Iterator[tuple[str, torch.Tensor]]:
+        """Where only the size of a value is of interest, a tensor without memory stands for it.
+
+        A NumPy array may be saved as text or as rounded numbers. For a tensor, those are taken for settings and losses.
+        """
+        is_numpy, numbers = isinstance(candidate, np.ndarray), []
         for name, leaf in leaves("", self._training.state_dict()):
             if isinstance(leaf, torch.Tensor):
                 yield name, leaf
@@ -192,11 +201,11 @@ class Averages:
                 yield name, torch.empty(leaf.size, device="meta")
                 if leaf.shape in self._places and leaf.dtype in _NUMPY_TYPES:
                     yield f"{name}/values", torch.from_numpy(leaf if _fits_a_tensor(leaf) else leaf.copy())
-            elif isinstance(leaf, bytes | str):
+            elif isinstance(leaf, bytes) or (is_numpy and isinstance(leaf, str)):
                 yield name, torch.empty(len(leaf), device="meta")
             elif isinstance(leaf, float) and name.startswith("/extra/"):
-                numbers += 1
-        yield "/extra/", torch.empty(numbers, device="meta")
+                numbers.append(leaf)
+        yield "/extra/", torch.tensor(numbers, dtype=self._part(candidate).dtype, device="meta" if is_numpy else "cpu")
 
 
 def _numpy_arrays() -> list[Any]:
