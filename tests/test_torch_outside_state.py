@@ -296,6 +296,42 @@ class ReadingNoClock(Descent):
         return self.seed
 
 
+class AskingOthersForTheTime(Descent):
+    def begin(self):
+        self.count, self.date = 0, datetime.date(2020, 1, 5)
+        self.now = lambda: self.count
+
+    def rate(self, parameter):
+        self.count += 1
+        self.state[parameter]["seen"] = self.now()
+        self.state[parameter]["day"] = int(self.date.strftime("%j"))
+        return 1 / (self.state[parameter]["seen"] + self.state[parameter]["day"])
+
+
+class PrintingTimesUnderItsKeys(Descent):
+    def rate(self, parameter):
+        if parameter not in self.state:
+            self.state[parameter] = {"start": 1}
+        entry, line = self.state[parameter], {}
+        entry.setdefault("end", 2)
+        entry.update(last=3)
+        entry["whole"], entry["rest"] = divmod(9, 2)
+        line["start"] = line["end"] = line["last"] = line["rest"] = milliseconds()
+        print(line)
+        return 1 / (entry["start"] + entry["end"] + entry["last"] + entry["rest"])
+
+
+class LeavingATimeOutOfItsStateDict(Descent):
+    def rate(self, parameter):
+        if time.time() > self.state[parameter].get("synced", 0) + 10:
+            self.state[parameter]["synced"] = int(time.time())
+            torch.cpu.synchronize()
+        return 1
+
+    def state_dict(self):
+        return super().state_dict() | {"state": {}}
+
+
 def build(names):
     reset()
     torch.manual_seed(0)
@@ -376,6 +412,9 @@ def resumed(name, saved_after, until):
         *SOUND,
         pytest.param(InALibrarysObject, marks=pytest.mark.xfail(reason="it can't be told from a progress bar")),
         ReadingNoClock,
+        AskingOthersForTheTime,
+        PrintingTimesUnderItsKeys,
+        LeavingATimeOutOfItsStateDict,
         pytest.param(KeepingAStartFromALibrary, marks=pytest.mark.xfail(reason="the source shows no clock")),
     ],
 )

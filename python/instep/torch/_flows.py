@@ -29,6 +29,7 @@ _REPORT = re.compile(rf"(.*_)?({'|'.join(_REPORT_WORDS)})(_.+)?")
 _COLLECTING = "append appendleft extend add".split()
 _MARKED_CLOCK = re.compile(r"(time|perf_counter|monotonic|process_time|thread_time)(_ns)?")
 _OTHER_CLOCKS = "now utcnow today strftime ctime asctime localtime gmtime elapsed_time".split()
+_CLOCK_OWNERS = "time datetime date".split()
 _KEEPING_MARKS = "round abs min max sum dict list tuple get".split()
 _CONVERSIONS = "int float str round floor ceil array tensor isoformat timestamp total_seconds timedelta".split()
 _STEERS = "the step"
@@ -80,7 +81,8 @@ class Flows:
         """Like assignments, what each call passes to the parameters of any function of that name."""
         self._functions: set[str] = set()
         """The names of those that return something. The name stands for the result."""
-        self._parameters: set[str] = set()
+        self._bound_otherwise: set[str] = set()
+        """The names that may get a value other than by `_assignments`, as a parameter or a key in `{...}` does."""
         self.accumulated: set[str] = set()
         """The names whose new value is computed from their old one."""
         scopes = {
@@ -93,6 +95,7 @@ class Flows:
         self._note_defaults(scopes)
         named = {name for each, scope in scopes.items() for name in scope.names_in([each])}
         for each, scope in scopes.items():
+            self._bound_otherwise.update(_possible_keys(each))
             assigned = self._read(bodies[each], scope)
             self._depend(assigned, {scope.prefix + _RETURNS})
             if _REPORT.fullmatch(scope.name):
@@ -145,8 +148,7 @@ class Flows:
         followed = dict.fromkeys(clocks, True)
         while True:
             before = len(found)
-            # A parameter has another value until it is assigned.
-            for name in sorted(assigned.keys() - found.keys() - self._parameters):
+            for name in sorted(assigned.keys() - found.keys() - self._bound_otherwise):
                 marks = [_certain_marks(it, scope, followed, self._functions) for it, scope in assigned[name]]
                 if all(marks):
                     found[name] = any(map(all, marks))
@@ -174,7 +176,7 @@ class Flows:
         for each, scope in scopes.items():
             for node in () if isinstance(each, ast.Module) else ast.walk(each.args):
                 if isinstance(node, ast.arg):
-                    self._parameters.add(scope.prefix + node.arg)
+                    self._bound_otherwise.add(scope.prefix + node.arg)
                     default = default_name(scope.name, node.arg)
                     self._depend({scope.prefix + node.arg}, {default})
                     self.writes.aliases[scope.prefix + node.arg].add(default)
@@ -238,6 +240,7 @@ class Flows:
     def _assign(self, target: ast.expr, value: ast.expr, scope: _Scope) -> set[str]:
         if isinstance(target, ast.Tuple | ast.List):
             if not isinstance(value, ast.Tuple) or len(value.elts) != len(target.elts):
+                self._bound_otherwise |= scope.names_in([target])
                 return self._depend(scope.names_in([target]), scope.names_in([value]))
             pairs = zip(target.elts, value.elts, strict=True)
             return {name for each, item in pairs for name in self._assign(each, item, scope)}
@@ -287,10 +290,24 @@ def _certain_marks(value: ast.expr, scope: _Scope, times: dict[str, bool], funct
         if isinstance(node, ast.IfExp | ast.BoolOp):
             return set()
         if isinstance(node, ast.Call) and (called := scope.name_of(node.func) or "") not in times:
-            is_known = called in (*_CONVERSIONS, *_OTHER_CLOCKS) or _MARKED_CLOCK.fullmatch(called)
+            # The program's own `self.now()` may count steps, and `strftime` may format a date from its data.
+            *_, owner = _path(node.func)
+            is_clock = called in _OTHER_CLOCKS or _MARKED_CLOCK.fullmatch(called)
+            is_known = called in _CONVERSIONS or (is_clock and scope.name_of(owner) in _CLOCK_OWNERS)
             if not is_known or called in functions:
                 return set()
     return _marks(value, scope, times)
+
+
+def _possible_keys(definition: _Definition) -> Iterator[str]:
+    """Keywords, and strings other than those in `x["key"]`, `x.get("key")` and `"key" in x`."""
+    looked_up: set[ast.AST] = set()
+    for node in ast.walk(definition):
+        match node:
+            case ast.Subscript(_, key) | ast.Call(ast.Attribute(_, "get"), [key, *_]) | ast.Compare(key):
+                looked_up.add(key)
+            case ast.keyword(str(name)) | ast.Constant(str(name)) if node not in looked_up:
+                yield name
 
 
 def _writes_to_an_array(definition: _Definition) -> bool:

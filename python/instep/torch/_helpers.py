@@ -177,9 +177,12 @@ class Helpers:
         before = {slot: self._signature(value, slot, held) for slot, value in old.items()}
         times = self._times_in_entries()
         yield
-        for place, value in self._times_in_entries().items():
-            if value is not times.get(place) and _has_unmarked_time(value):
-                raise UsageError(_CLOCK_STEERS.format(name=f'"{place[1]}" in the optimizer\'s state'))
+        stored = {place: value for place, value in self._times_in_entries().items() if value is not times.get(place)}
+        if names := {name for (_, name), value in stored.items() if _has_unmarked_time(value)}:
+            # The optimizer's own `state_dict` may leave a time out, which is then not hashed.
+            names &= {key for path, _ in leaves("", self._optimizer.state_dict()) for key in path.split("/")}
+        if names:
+            raise UsageError(_CLOCK_STEERS.format(name=f'"{min(names)}" in the optimizer\'s state'))
         after = {slot: self._signature(value, slot, held) for slot, value in self._unsaved()}
         plain = Values(parameters_of(self._optimizer))
         for slot in before.keys() | after.keys():
