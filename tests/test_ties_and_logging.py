@@ -328,6 +328,23 @@ def test_a_load_refills_the_items_that_apply_may_assign(cluster):
     check_resumed(cluster, items_that_follow_under_literal_keys)
 
 
+def item_that_is_changed_in_place_and_copied(logs):
+    own = {"w": np.ones(2), "momentum": np.ones(2)}
+    state = dict(own)
+
+    def apply(step):
+        np.add(own["momentum"], step, out=own["momentum"])
+        own["w"] = own["w"] + own["momentum"]
+        state.update(w=own["w"], momentum=own["momentum"].copy())
+
+    return state, apply
+
+
+@pytest.mark.xfail(reason="`apply` never assigns to that item, so it seems to be a constant")
+def test_a_load_refills_a_first_value_that_apply_changes_in_place_and_stores_copies_of(cluster):
+    check_resumed(cluster, item_that_is_changed_in_place_and_copied)
+
+
 def buffer_that_is_stored_in_every_step(logs):
     """A worker that has loaded the state replaces the entry by another value, and any other changes it in place."""
     scratch, state = functools.cache(lambda: np.empty(2)), {"w": np.ones(2)}
