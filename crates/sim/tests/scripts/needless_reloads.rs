@@ -1,10 +1,12 @@
 //! Agreed steps that are given up, and workers that load the state again, where neither is needed.
 
+use std::time::Duration;
+
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::DecisionKind;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{Request, Setup, ms, secs};
+use instep_sim::script::{Node, Request, Setup, ms, secs};
 
 fn advancing() -> Setup {
     Setup { finish: Finish::Advance, steady: true, ..Setup::default() }
@@ -59,4 +61,43 @@ fn a_worker_that_hangs_keeps_its_state_if_only_steps_that_it_has_not_applied_are
         job.run_steps(3);
         job.settle();
     });
+}
+
+/// Only a new host has an agreed step, and it reaches the next leader after `delay`.
+fn lose_the_members_and_the_leader_beside_a_new_host(delay: Duration) {
+    Setup { hosts: 1, late_hosts: 1, store: true, ..advancing() }.play(|job| {
+        job.run_steps(3);
+        let records =
+            job.hold(|request| matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }));
+        job.run_until("a step waits for its record", |job| job.is_holding(records));
+        let agreements = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        job.start_host(1);
+        let (agreed, term) = (job.ledger().agreed, job.ledger().term);
+        job.run_until("the new host has that step", |job| job.applied_on(1) == [agreed]);
+        job.kill_coordinator(0);
+        job.kill_host(0);
+        [records, agreements].into_iter().for_each(|hold| job.discard(hold));
+        job.start_host(0);
+        let cut = job.cut(&[Node::Coordinator(0)], &[Node::Host(1)]);
+        job.start_coordinator(0);
+        job.run_for(delay);
+        job.end(cut);
+        job.run_until("a term begins", |job| job.ledger().term > term && !job.ledger().recovering);
+        assert!(job.ledger().commit.lineage.current().kept >= Some(agreed), "the agreed step is given up");
+        job.settle();
+    });
+}
+
+/// An open bug: journal/bugs/agreed-step-on-an-unnamed-host.md.
+#[test]
+#[should_panic(expected = "the agreed step is given up")]
+fn an_agreed_step_is_kept_if_a_host_that_no_record_names_has_it() {
+    lose_the_members_and_the_leader_beside_a_new_host(ms(500));
+}
+
+#[test]
+fn it_is_kept_if_that_host_reaches_the_new_leader_at_once() {
+    lose_the_members_and_the_leader_beside_a_new_host(Duration::ZERO);
 }

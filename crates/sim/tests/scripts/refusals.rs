@@ -1,6 +1,8 @@
 //! A step that is refused under one leader, and committed by another after the store has lost the fence between them.
 
+use instep_protocol::Step;
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, Node, Ongoing, Request, Script, Setup, ms, secs};
@@ -120,4 +122,63 @@ fn a_step_that_an_absent_host_has_refused_is_given_to_no_worker() {
         job.start_host(0);
         job.expect_throughout(secs(30), "no worker has the step", |job| job.committed() < race.step);
     });
+}
+
+/// A rival gives up a step that workers have applied, and host 1 tells its worker so before it loses power. The store loses
+/// the rival's fence. The first leader wakes, and host 1 is back before the step's record reaches the store.
+fn give_up_and_commit(is_fence_synced: bool) {
+    Setup { late_hosts: 1, finish: Finish::Advance, steady: true, ..with_two_hosts() }.play(|job| {
+        job.run_steps(2);
+        let step = job.ledger().agreed.0 + 1;
+        let record = job.intercept("the step's record", move |request| {
+            matches!(request, Request::Store { coordinator: 0, request: StoreRequest::CreateRecord { record, .. }, .. }
+                if record.step.0 == step)
+        });
+        job.run_until("both hosts have applied it", |job| (0..2).all(|host| job.applied_on(host)[0].0 == step));
+        let given_up = job.ledger().last_agreed;
+        let (ledger, store) = (job.back_up_ledger(), job.back_up_store());
+        let (leader, first, second) = (job.pause_coordinator(0), job.pause_host(0), job.pause_host(1));
+        let rival = job.start_rival(ledger);
+        job.hold(move |request| {
+            matches!(request, Request::Append { coordinator, item: Item::Entry(entry) }
+                if coordinator == rival && matches!(entry.body, Body::Agree { .. }))
+        });
+        job.start_host(2);
+        job.run_until("the rival has given the step up", |job| {
+            job.status_of(rival).is_some_and(|status| !status.members.is_empty() && status.agreed.0 < step)
+        });
+
+        let fence = job.hold(|request| matches!(request, Request::WriteRecord { host: 1, .. }));
+        job.end(second);
+        job.run_until("host 1 has told its worker", |job| job.count("reloads after steps were given up") > 0);
+        if is_fence_synced {
+            job.release(fence);
+            job.run_for(ms(200));
+        }
+        job.power_off_host(1);
+        job.discard(fence);
+        job.kill_coordinator(rival);
+        job.kill_host(2);
+        job.restore_store(&store);
+
+        [leader, first].into_iter().for_each(|pause| job.end(pause));
+        job.start_host(1);
+        job.run_for(secs(2));
+        job.release(record);
+        job.expect_throughout(secs(10), "the step has no receipt", |job| {
+            job.committed() < step || job.ledger().commit.logged(Step(step)).is_none_or(|it| it.attempt != given_up)
+        });
+    });
+}
+
+#[test]
+fn a_step_that_a_worker_was_told_is_given_up_gets_no_receipt() {
+    give_up_and_commit(true);
+}
+
+/// An open bug: journal/bugs/given-up-before-the-fence-is-synced.md.
+#[test]
+#[should_panic(expected = "the step has no receipt")]
+fn nor_does_it_if_that_workers_host_loses_power_at_once() {
+    give_up_and_commit(false);
 }
