@@ -4,6 +4,8 @@ import os
 import shutil
 import signal
 
+import pytest
+
 from chronicle import kill, newest_receipt, step_on, stop_and_check, train
 from harness import first_to, flagged, log, wait_until
 
@@ -25,7 +27,9 @@ def train_and_stop_the_coordinator(pid, **args):
     train(on_step=on_step, **args)
 
 
-def test_the_last_host_is_killed_while_it_waits_for_a_second_and_no_step_is_lost(cluster):
+@pytest.mark.parametrize("is_back_at_once", [False, True])
+def test_the_last_host_is_killed_while_it_waits_for_a_second_and_no_step_is_lost(cluster, is_back_at_once):
+    """If it is back before the leader has missed it, its snapshot is copied to the new host, and needs no operator."""
     coordinator = cluster.coordinator(copies=2)
     last, *others = [cluster.host(train, 1, ARGS) for _ in range(5)]
     step_on(cluster, members=5)
@@ -37,9 +41,15 @@ def test_the_last_host_is_killed_while_it_waits_for_a_second_and_no_step_is_lost
     wait_until(lambda: "the only host has saved a snapshot" in coordinator.output(), "the lone host's snapshot")
     confirmed = newest_receipt(cluster)
     kill(last)
+    if not is_back_at_once:
+        cluster.wait_status(lambda status: not status["snapshotting"], "the leader to miss the host")
     last.start()
     new = cluster.host(train, 1, ARGS)
-    cluster.wait_status(lambda status: status["data_lost"], "the loss to be found")
+
+    def has_gone_on() -> bool:
+        return is_back_at_once and bool(cluster.events("receipt", host=new.name))
+
+    cluster.wait_status(lambda status: status["data_lost"] or has_gone_on(), "the loss to be found")
     cluster.operate("recover", "--accept-data-loss")
     assert cluster.status()["committed"] >= confirmed
     step_on(cluster, members=2)
