@@ -43,7 +43,7 @@ SCRIPTED = [
     ),
     scripted(
         "dispute-forgotten",
-        [Edit("protocol/src/record.rs", "Dispute::Open => self.veteran_count() < 2,", "Dispute::Open => false,")],
+        [Edit("protocol/src/record.rs", "Unconfirmed => self.veteran_count() < 2,", "Unconfirmed => false,")],
         "a_member_whose_result_another_has_disputed_is_not_believed_when_that_other_dies",
     ),
     scripted(
