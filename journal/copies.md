@@ -143,5 +143,4 @@ snapshot waited for ever on a dead member, which is never removed below `--min-w
 | no store, spares in most runs and more large states; four such sets | 150,000 | 1 |
 | the same clusters, with the everyday faults and with all faults | 50,000 and 40,000 | 2 and 1 |
 
-The changed clusters were a temporary edit of `Scenario::draw`. None of the four failures is about copies. They are listed in
-[open-findings.md](open-findings.md#copies).
+The changed clusters were a temporary edit of `Scenario::draw`. None of the four failures is about copies.

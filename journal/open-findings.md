@@ -1,157 +1,148 @@
 # Open findings
 
 The bugs that are open are ranked under [Known issues](../README.md#known-issues) in the README, and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
-This page has the smaller findings of the reviews up to `17b4704`, by area. Those that have been fixed since are removed, but the rest have not all been checked again.
-The simulator's failing seeds are listed in [sweeps.md](sweeps.md).
+This page has the smaller findings that are still open, worst first, by what they can cost a user. None is known to lose a committed step by itself, or to give a wrong answer.
+The entries were last compared with the code just after `9b1c4605`, mostly by reading. A † marks one that rests on an earlier run, which was not repeated.
 
-## Snapshots
-- With a store, a snapshot in progress is given up and taken again if all three holders of one slice are lost before it is put.
-  That costs time, and [no committed data](copies.md#a-slice-that-loses-its-holders).
-- A worker shows no progress while it copies. The leader waits 10 s and two steps for it, and twice as long after each failure.
-- While a snapshot's puts fail, `status` says so only once it has been given up, which takes 10 s.
-- With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.
-
-## Copies
+## Risks to data
+Each of these leaves less slack, so that a further fault costs more.
+- Without a store, a host that is silent for a quarter of a second stops counting, so steps may be committed with fewer than `--copies` copies until it is heard again.
+  They still [need two](../docs/promises.md#copies-without-a-store). `survives` says so, and a snapshot follows when the host returns.
 - A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
 - A job that has finished, or has no members, replaces no lost copy, as [the promises](../docs/promises.md#what-holds-right-now) say.
-- A host that is silent for a quarter of a second stops counting, so steps may be committed with fewer copies until it is heard again.
-  `survives` says so, and a snapshot follows when it returns.
-- A late witness is left out for 30 s if the others survive as many lost disks. "Fewer than half of the hosts" then means half of the others.
-- The leader looks for a segment's objects by name only. A truncated one is left to the scrub, whose listing has the sizes.
-- With a store, `commit` waits for one more round trip than before, for that lookup ([copies.md](copies.md)).
+- A witness whose disk is late is left out for 30 s if the others survive as many lost disks. "Fewer than half of the hosts" then means half of the others.
+- The leader looks for a segment's objects by name only. If a store confirms a put and truncates it, the step gets its receipt, and the damage is left to the scrub, whose listing has the sizes.
+- In a bucket, another job's commit record can be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records). That job's ledger and hosts repair it.
+- At 15.8 GB, only one host without a store [has run](../docs/performance.md#the-real-size-on-one-machine). The other figures for that size in this journal are arithmetic, or the simulator's.
+- Nothing was run against Amazon's S3. Uploads over TLS were tried once by hand, against a local server, and no test covers them.
 
-## Holding and deleting data
-- What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
-  within the bound, and a full store drops it at once.
-- In a bucket, another job's commit record can still be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records).
-- A damaged commit record is never deleted, since it may be another job's.
+## Waits and lost time
+
+### Waits that need an operator
+- In two [older seeds](sweeps.md#what-the-last-round-left-open) the job waited without naming a command after two ledgers were in use, which the promises don't allow. They were not traced, and the sweeps since `05eda2c` have shown no such wait. †
 - No room is reserved for a snapshot in a bucket, whose quota can't be read. If what is needed fills it, the job waits for an operator.
-  `Room` in `retention/room.rs` takes a free size from any source, so a budget can feed it.
-- A full disk drops only its own held pieces, and the leader goes on holding on the others.
-- An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that
-  a lost record names.
-- **A full store can wait where it went on before `91351af`.** An earlier term's objects of the inherited steps, even a whole snapshot, now stay until those steps are written again,
-  which takes room. With 600 to 800 bytes free of 15,000, a script stood still for its 60 s, where it had gone on for over 600 steps. With 1,500 free it goes on.
-  The wait is safe and names its cause, but the promises don't mention these objects.
-- An export with read-only credentials and no `--join` holds nothing. It says so if it then fails.
-- An `export --dir` that is paused keeps its snapshots' files until it is killed. One that is killed while it writes leaves a folder `.instep-export-*` beside its output.
-- A `store` command that is given up leaves what it has copied in the new store.
-- Commit records are deleted only after a listing, so their number is the rate of commits times the time of a listing. Those of the term before
-  last stay, if the last term was too short to delete them.
-- Snapshots are no longer put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
+  `Room` in `retention/room.rs` takes a free size from any source, so a budget could feed it.
+- A full store keeps an earlier term's objects of the inherited steps, even a whole snapshot, until those steps are written again, which takes room.
+  With 600 to 800 bytes free of 15,000, a script stood still for its 60 s, where before `91351af` it had gone on. † The wait is safe and names its cause, but the promises don't mention these objects.
+- An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that a lost record names. `status` names the command that deletes it.
+- A store that deletes more slowly than the job writes grows, and nothing says so. Only a deletion that fails causes a warning.
+- While a running leader waits for a second host with a step in `commit`, `instep store` waits too, although a store would do in that host's place. It names `instep recover`, which ends the wait.
+- Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store` takes it back.
+- A new store that is full, or has no room for the copy, keeps steps waiting until the command's `--timeout`.
+- If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 
-## The review of the saved data
-The first was reproduced in the simulator, and the rest were found by reading ([review-saved-data.md](review-saved-data.md)).
-- With a store, snapshots that replace damaged ones of the same step are all kept until a later step has one.
-- While a job takes steps, one learner that can't download still causes a snapshot every 2 s.
-- A put that is given up, or given to another host, runs to its end on the first host. A step of one part has no others to be compared with,
-  so it waits for a slow host whose bytes keep moving.
-- A store that deletes more slowly than the job writes grows, and nothing says so.
+### Waits that end by themselves
+- Between two stores, all bytes pass through the leader while steps wait, and a new leader or a new command begins the copy again.
+  S3 could copy on the server. The limit on bytes in flight and the time at the real size are not measured.
+- Spares that have the state wait until the last snapshot of members that have left has all of its copies (seed 111913086: 20 s at 16 GB). They could go on at once. †
+- An admitted learner that has not hashed the newest result waits for the members to save that hash, usually half a second, and reloads after 10 s.
+  If they have all just left their loops there will be none, and the job stands still for those 10 s (seed 112435874). †
+- A worker shows no progress while it copies its state. The leader waits 10 s, two steps and the time of a hash for it, and twice as long after each failure.
+- With a store, a snapshot in progress is given up and taken again if all holders of one slice are lost before it is put. That costs time, and [no committed data](copies.md#a-slice-that-loses-its-holders).
 - An outage of the store of more than 10 s costs the snapshot in progress, and one of more than 15 s may cost an export its hold.
+- While a job takes steps, one learner that can't download causes a snapshot every 2 s.
+- Snapshots are not put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
+- Looking the log up in the store takes one more round trip before each commit. It doubled the median commit lag of the main job, to 0.63 s ([performance.md](../docs/performance.md)). †
+- In PyTorch, each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
-The [second review](review-saved-data.md#a-second-review) left this:
-- A job on one machine may exit before the store has deleted what its last snapshot replaced: 339 MiB were left for a state of 200 MiB.
-
-## Transfers
+### Transfers
 - Through an HTTP proxy (`HTTPS_PROXY`, `aws_proxy_url`), or with certificate checks off, an upload's progress can't be seen.
-  It gets 10 s, and twice as long after each stall, and the leader may give it to a second host meanwhile.
+  It gets 10 s, and twice as long after each stall, and the leader may give it to a second host meanwhile. It also counts against a worker's `timeout` ([K20](bugs/k20-progress-that-is-not-seen.md)).
+- A host's read of its own disk shows no progress until it ends. A large piece gets 10 s, and twice as long after each stall.
 - A put that fits in the socket's buffers, about half a megabyte, shows no progress either. On a thin line it is sent twice
   until the usual delay has been learnt. So is a small write to a slow directory.
-- A host's read of its own disk shows no progress until it ends. A large piece gets 10 s, and twice as long after each stall.
 - A download keeps its slices only while its process lives, and a piece that fails is read again from its start.
+- A put that is given up, or given to another host, runs to its end on the first host. A step of one part has no others to be compared with,
+  so it waits for a slow host whose bytes keep moving.
+
+### Memory and room that are held too long
+- With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.
+- A full disk drops only its own held pieces, and the leader goes on holding on the others.
+- What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
+  within the bound, and a full store drops it at once.
+- An `export --dir` that is paused keeps its snapshots' files until it is killed. One that is killed while it writes leaves a folder `.instep-export-*` beside its output.
+- A job on one machine may exit before the store has deleted what its last snapshot replaced: 339 MiB were left for a state of 200 MiB. †
+- A `store` command that is given up leaves what it has copied in the new store.
+- Commit records are deleted only after a listing, so their number is the rate of commits times the time of a listing. Those of the term before
+  last stay, if the last term was too short to delete them. So does a damaged one, since it may be another job's.
+
+## Refusals and confusing messages
+
+### PyTorch
+Those that can give a wrong model in silence are among the known issues.
+- An optimizer that insists on a closure although its `step` has a default for it fails in `apply`, after the step is agreed.
+- Clipping in the loop is an error only from the first step in which it changes something, which may be late in a job. No wrong step is agreed.
+- An encoder that only some batches reach needs `shared_losses=True` if it has its own optimizer, since it looks like a GAN's generator. The error may come late in a job.
+- Thawing after `advance`, as some GANs do, is refused although it would be right if it happened in every step ([why](review-users-loop.md#a-second-review-of-the-adapter)).
+- An optimizer that keeps a generator from which the loop also draws gets `UsageError`, unless that is a default generator of PyTorch or NumPy.
+- Dividing gradients in the loop by a number other than that of the step's backward passes or samples, such as its tokens, needs `local_edits=True`. So does a mask.
+
+### Commands and messages
+- An export with read-only credentials and no `--join` holds nothing, so the job may delete what it reads. It says so if it then fails.
+- While a leader waits for a quorum of hosts, `status` lists no hosts, although they are connected. Its standbys take over from it in turn, after 4 s at first and up to four minutes.
+  Nothing is lost, but terms are used up, and the log says that the ledger has another leader. The turns are how a standby that reaches the missing hosts gets the office.
+  To claim it only then, a standby would have to know what the leader waits for, and the ledger doesn't say.
+- When the hosts of a finished job return, `status` can advise `instep recover` for about a millisecond, if another host had failed to fetch their last snapshot meanwhile.
+- While a snapshot's puts fail, `status` says so only once it has been given up, which takes 10 s.
+- A deletion that meets SlowDown makes the leader warn that "the store grows", although the deletion is tried again later.
+- A worker that has left by `break` with a borrowed state prints "loading it anew", although it loads nothing and exits.
+
+## Gaps in the oracle and the tests
+
+### Where a bug could pass
+- The oracle excuses a fork if any takeover on one side could not know of the other, even if that one committed nothing and a later one had evidence ([second readings](second-readings-takeovers.md#two-later-changes)).
+- After an excused fork, deletions are judged only for the history that was last in use, and a second job's takeovers are not judged.
+- When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
+  It doesn't demand that the limit is the furthest that any replay reached.
+- The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.
+- No sweep makes a member drift among fewer than three or together with another fault, takes a disk's label away, or gives a dry run before `--accept-data-loss`. Only scripts do.
 - The simulator's thin lines carry puts and the downloads of saved pieces, but not the copying between hosts or the all-reduce.
   It models neither hedging on a host nor the limit on requests in flight, and no test has a real disk that is slow.
-- Uploads over TLS were tried once by hand, against a local server. No test covers them, and nothing was run against Amazon's S3.
+- The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it never damages a snapshot that no host's disk has while members run on.
+- The attack `flush_while_borrowed` passes on `d5c2965` too, so it has not been shown able to fail. †
+- Every script passes without the saved hash in `Worker::waits_at`, since a worker in a `flush` is now sent no steps. Every script also passes if a learner is admitted to save a step
+  while an earlier one waits in `commit` (the condition on `pending` in `Admission::add_writer`). Each rule needs a script, or may no longer be needed.
+- None of the drills of `make planted` has been run since commit records.
+- The planted bug `joiner-behind-bare` fails every seed as a hang, and no longer shows a wrong state. Its missing hashes probably keep every snapshot from being proved. †
+- `old-chunk`, `too-few-witnesses` and `receipt-by-step-number` fail only a few of 1,000 seeds, so a change that gives the seeds other runs may let `make planted` miss them. †
+- `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
+- No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](second-readings.md#the-changes-after-d5c2965)). †
 
-## PyTorch
-Those that can give a wrong model in silence are among the known issues.
-- Thawing after `advance`, as some GANs do, is refused although it would be right if it happened in every step ([why](review-users-loop.md#a-second-review-of-the-adapter)).
-- Clipping in the loop is an error only from the first step in which it changes something, which may be late in a job. No wrong step is agreed.
-- Dividing gradients in the loop by a number other than that of the step's backward passes or samples, such as its tokens, needs `local_edits=True`. So does a mask.
-- An encoder that only some batches reach needs `shared_losses=True` if it has its own optimizer, since it looks like a GAN's generator. The error may come late in a job.
-- An optimizer that keeps a generator from which the loop also draws, other than `torch.default_generator`, gets `UsageError`.
-- An optimizer that insists on a closure although its `step` has a default for it fails in `apply`, after the step is agreed.
-- Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
+### Tests that depend on their timing
+`make test` plays a script with four timings as a rule, always the same ones. These fail at later timings of `INSTEP_SIM_TIMINGS`, so a change to the simulator's delays may make them fail there too.
+All three were traced, and none shows a fault of the runtime. [sweeps.md](sweeps.md#on-be907a1) lists more.
 
-## Recovery
-- A worker is told that steps which it has applied are given up before its host has synced that fence, and so is one whose host's disk has failed. A power cut
-  then erases the evidence, should the store lose the fence too and another leader commit those steps.
+| script (its first words) | timing | what happens |
+| --- | --- | --- |
+| `among_three_members_no_healthy_host` | 4 | Long after the cut, one of the simulator's random slow steps takes a second, and that healthy member is removed as a straggler. The script doesn't set `steady`. |
+| `slow_down_is_answered` | 15 | The store refuses 81 requests in 8 s, where the script allows 79. |
+| `recover_answers_within_20_s` | 97 | The command gives the right answer after 19.9 s, of which the ten tries of the unreadable object take about seven. The oracle's 20 s end while the next fence is being checked. |
+
+- `test_a_trace_sizes_the_fleet` failed once on an overloaded machine, on `059feb4`: the last hosts of the trace were not yet members at its end. It was not diagnosed, and the test still gives them only 2 s.
+- A worker of `test_mismatch.py` was once found asleep, without its parent, four minutes after it had started. The run had been interrupted meanwhile. †
+- The campaigns don't check for free space before they begin. Four jobs of `safeguards` once failed to start on a full disk.
+- `make test` takes about 26 minutes from a fresh clone on 32 cores, where ten are wanted.
+
+### False alarms
 - The oracle doesn't know two things that follow from a reserve, and objects to them in scripts: `instep recover` may go on from one whose agreed steps a term in between has dropped,
   and a job that has just been given a store may go on from one that is only on a disk. No sweep has shown either.
   An independent review reproduced them in 18 and 5 scripts, as "not the job's state" and "reported unsaved". With only those two rules lifted, all ran on, and the oracle confirmed every state and sample.
   The first is the exception that [the promises](../docs/promises.md#steps-that-are-agreed-and-not-yet-committed) state. In the second the steps are on the disk that has the job's only snapshot.
 - Nor does it know that a member which has drifted and is then removed hashes its state only at the newest step, as any learner does. It says that the drift has passed its window. In all 8 such scripts no wrong step followed.
-- If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
-- When the hosts of a finished job return, `status` can advise `instep recover` for about a millisecond, if another host had failed to fetch their last snapshot meanwhile.
-
-## Changing the store
-- Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store`
-  takes it back. The old move found it out before.
-- Between two stores, all bytes pass through the leader while steps wait, and a new leader or a new command begins the copy again.
-  S3 could copy on the server. The limit on bytes in flight and the time at the real size are not measured.
-- While a running leader waits for a second host with a step in `commit`, `instep store` waits too, although a store would do in that host's place. It names `instep recover`, which ends the wait.
-- A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
-
-## The check from outside
-- Four jobs of `safeguards` never started on `6213776`, since the test machine's disk was full (seeds 36961, 36963, 36965 and 36967). The campaigns don't check for free space before they begin.
-- The attack `flush_while_borrowed` passes on `d5c2965` too, so it has not been shown able to fail.
-- A worker that has left by `break` with a borrowed state prints "loading it anew", although it loads nothing and exits.
-- While a leader waits for a quorum of hosts, its standbys take over from it in turn, every 4 to 9 s. Nothing is lost, but terms are used up, and
-  the log says that the ledger has another leader. Status lists no hosts meanwhile, although they are connected. The turns double, up to four minutes.
-  They are how a standby that reaches the missing hosts gets the office. To claim it only then, a standby would have to know what the leader waits for, and the ledger doesn't say.
-- The checker knows that steps were given up only if some worker had applied one. A learner that starts over for another reason is reported, even where `docs/api.md` allows it.
-
-## Second readings
-- When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
-  It doesn't demand that the limit is the furthest that any replay reached.
-- No test needs the saved hash in `Worker::waits_at` any more. Its script passes without it, since a worker in a `flush` is now sent no steps.
-- No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](second-readings.md#the-changes-after-d5c2965)).
-- No sweep makes a lone member drift, takes a disk's label away, or gives a dry run before `--accept-data-loss`. Scripts do the last two.
-- The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.
-- `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
-- The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no
-  longer damages a snapshot that no host's disk has while members run on.
+- The oracle allows 20 s to resume, and more only for new copies of a snapshot that the job says it waits for. Other honest work on 13 to 16 GB can take longer,
+  such as `recover` reading the store ([seed 111105013](sweeps.md#rare-kinds-of-run)).
+- Its bound on a snapshot's age, 2,048 steps, is too tight for steps of 1 ms with a slow store ([seed 810001783](sweeps.md#on-8ef3f401)).
+- It follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
+  disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`. †
+- A store may release a snapshot's log for two later snapshots that no disk has named. If all their records are then lost, the oracle may take the wait for a hang.
+- The campaigns' checker knows that steps were given up only if some worker had applied one. A learner that starts over for another reason is reported, even where `docs/api.md` allows it.
 
 ## Structure
 These come from reading, and no failure is known to follow from them.
+- The coordinator's rules have more than doubled since the rules of saved data began: from 7,894 lines to over 17,000, their unit tests included.
+  `coordinator/leader.rs` (about 800 lines) also holds the end of a job and the healing of drifts.
 - The rule for a witness without a record is three conditions in `recovery/checks.rs`, outside the table in `quorum.rs`, and `crates/model` doesn't cover it. It belongs in both.
-  Two of them, `has_later_pieces` and `check_pieces_are_known`, compare the same piece with two bounds. One value that `Recovery` remembers should serve both.
-- `ResultHashes::disputed` looks for the veterans before it asks whether a hash is wanted, and the leader calls it whenever it decides.
-- `Worker::poll_released` and the wait for a commit each spell out which `Verify` is due, and `coordinator/leader.rs` (607 lines) also holds the end of a job and the healing of drifts.
-- `copies.rs` and `snapshots/recopying.rs` each define for themselves whether a host stays, in four ways. `Protection` should answer that, also for `are_on_heard_disks`.
-- `Leader::dismiss` calls `Replays::decide`, which changes state, only to ask whether an entry is due. `awaits_last_snapshot` can walk every roster twice in one tick.
-
-## Size and speed
-- The coordinator's rules grew by more than half with the rules of saved data: from 7,894 lines to over 13,200, their tests included.
-- Looking the log up in the store doubled the median commit lag of the main job, to 0.63 s ([performance.md](../docs/performance.md)).
-- At 15.8 GB, only one host without a store [has run](../docs/performance.md#the-real-size-on-one-machine). The other figures for that size in this journal are arithmetic, or the simulator's.
-
-## Tests
-- `make test` takes 18 minutes from a fresh clone on 32 cores, where ten are wanted. The tests on real processes that share the machine are 8 of those, and those that don't are 5.
-- A worker of `test_mismatch.py` was once found asleep, without its parent, four minutes after it had started. The run had been interrupted meanwhile.
-- `test_a_trace_sizes_the_fleet` failed once on an overloaded machine, on 059feb4: the last hosts of the trace were not yet members at its end. It was not diagnosed.
-- None of the drills of `make planted` has been run since commit records.
-- The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
-  disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`.
-- After an excused fork, deletions are judged only for the history that was last in use, and a second job's takeovers are not judged.
-- The planted bug `joiner-behind-bare` now fails every seed as a hang, and no longer shows a wrong state. Its missing hashes probably
-  keep every snapshot from being proved.
-- No test fails if a learner is admitted to save a step while an earlier one waits in `commit` (the condition on `pending` in
-  `Admission::add_writer`). The condition may no longer be needed.
-- `old-chunk`, `too-few-witnesses` and `receipt-by-step-number` fail only a few of 1,000 seeds, so a change that gives the seeds other runs may let
-  `make planted` miss them.
-
-## The everyday sweep
-- A new leader doesn't wait for a host that no record names yet. If all members' hosts have restarted, it may give up an agreed step that only such a host has.
-  No committed step is lost, and that host's workers reload.
-- The oracle allows 20 s to resume, and more only for new copies of a snapshot that the job says it waits for. Other honest work on 13 to 16 GB can take longer,
-  such as `recover` reading the store (111105013) ([sweeps.md](sweeps.md#rare-kinds-of-run)).
-- An admitted learner that has not hashed the newest result waits for the members to save that hash, usually half a second, and reloads after 10 s.
-  If they have all just left their loops there will be none, and the job stands still for those 10 s (112435874).
-- Spares that have the state wait until the last snapshot of members that have left has all of its copies (111913086: 20 s at 16 GB). They could go on at once.
-
-## The full sweep
-- The oracle's bound on a snapshot's age, 2,048 steps, is too tight for steps of 1 ms with a slow store ([seed 810001783](sweeps.md#on-8ef3f401)).
-- The oracle excuses a fork if any takeover on one side could not know of the other, even if that one committed nothing and a later one had evidence ([second readings](second-readings-takeovers.md#two-later-changes)).
-- In two [older seeds](sweeps.md#what-the-last-round-left-open) the job waited without naming a command after two ledgers were in use. They were not traced, and the sweeps since `05eda2c` have shown no such wait.
-- A store may release a snapshot's log for two later snapshots that no disk has named. If all their records are then lost, the oracle may take the wait for a hang.
+  Two of them, `has_later_pieces` and `check_pieces_are_known`, compare the same piece with two bounds.
+- `copies.rs` and `snapshots/recopying.rs` define whether a host stays in three ways. `Protection` should answer that.
+- `Worker::poll_released` and the wait for a commit each spell out which `Verify` is due.
+- `awaits_last_snapshot` can walk every roster more than once in one tick.

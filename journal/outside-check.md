@@ -203,7 +203,7 @@ The second repeat, on `9f1827e`, passed. Eight workers in `rollbacks` raised the
 In the third, on `7505487`, one job of `rollbacks` failed, seed 28670. Everything was killed, and the attack then damaged the store's newest commit record. The new leader found no copy of that record on a host or in the ledger,
 so the job waited and said why. The newest receipt was of step 89, which status also called committed. That is a [listed wait](../docs/promises.md#where-the-job-waits): the leader dies just after putting a record,
 which is then damaged, and every host restarts. The attack demands that the job go on, so in that short window it demands more than the documents promise. That no disk had the record is the runtime's word; we did not read the disks.
-The attack was not changed, and that seed was not run again. It is among [the open findings](open-findings.md#the-check-from-outside).
+That seed was not run again. The attack has since been replaced by one that accepts this wait, and demands that `instep recover` then costs no step.
 
 Two more rules were changed after that, for other reasons. The fourth repeat, on `0c96217`, passed. Four workers in `rollbacks` raised the allowed `Unreachable`.
 

@@ -159,7 +159,7 @@ shows that the ledger is behind. Counting any piece after the last commit would 
 
 A further reading found two flaws in that. The pieces counted only on a disk that the ledger named, although a host that joined later shows as much; now any disk of the
 job counts. And steps that a takeover has given up leave their pieces behind, which then look like a sign. The job waits needlessly if a blackout damages a record just then.
-That wait stays, since the alternative is to guess, and it is an [open finding](open-findings.md#recovery).
+That wait stayed, since the alternative was to guess, until the fix of [K32](bugs/k29-k30-k32-takeovers.md) narrowed it.
 
 The next reading found two more. Asking for the job's label overlooked a disk that had lost that too, so now only another job's label counts against the pieces. And a
 ledger that is behind only made the leader hear every named host, which old disks satisfy. Pieces that no record or host in sight accounts for now stop the leader by

@@ -48,7 +48,7 @@ In a script, `instep store` got a job out of a store that had no room for anothe
 A wrong guess: the first try at a slow host, with 50 kB/s and parts of 2 MB, did no harm. Such a put looks silent and is doubled.
 Only a line that is fast enough to be seen moving held the job up.
 
-What is left is in [open-findings.md](open-findings.md#the-review-of-the-saved-data).
+What is left is in [open-findings.md](open-findings.md#waits-and-lost-time).
 
 ## A second review
 Another independent review read what had changed since `d5c2965`: the fallback in the store, the disks' labels, the wait for a holder, the check of a

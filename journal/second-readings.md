@@ -144,7 +144,7 @@ the promises from `d5c2965` to `d769cbb`. It found them from the diffs, the unit
 bugs that the authors had named, and read which check failed. **Two excuses let a planted bug through,** and two others were wider than their reasons.
 
 The tighter forms pass the first 19,200 seeds. Of 280,000 further seeds from 123,000,000, of which 220,000 were aimed at rollbacks and second ledgers, three fail.
-All three fail in the same way without the tightenings, so no false alarm was found, and no defect behind an excuse. They are [open findings](open-findings.md#second-readings).
+All three fail in the same way without the tightenings, so no false alarm was found, and no defect behind an excuse. Two were [K33](bugs/k33-needless-reloads.md). In the third the oracle took a wait for the right store or ledger for a hang.
 
 ### Excuses that were added or widened
 | commit | change | verdict |
@@ -217,7 +217,7 @@ and the promises from `d769cbb` to `24cf2c0`. It confirmed that the table above 
 | `8a19bf4` | A later term outranks a loss only until that is committed | Stricter, but for one corner: a wait is now also allowed for a record whose term lies between an uncommitted loss and a later fence. No operator has given such a record up, so that is right. It doesn't ask that the witness itself has the record, and nor did the old form. The oracle catches `loss-covers-a-later-term` |
 | `a5c74dc` | An earlier job is followed only if the ledger had no other | It only adds a demand, which catches `ledgers-job-left-for-a-disks` |
 | `434e41c`, `e91f676` | A witness without a record counts once no other is away | Keeping the two tests that had failed was right. But the rule and the excuse were **too wide.** Their limit needs a ledger that looks sound, and both also covered one that was empty. So ten committed steps were lost in a script, and excused. The oracle still catches `recordless-witness-counts` |
-| `e91f676` | The limit of a damaged record | **A real pair only if the later pieces are damaged too,** which it now says. In the script the disk still had every piece of the ten steps. With a ledger that looks sound, the rest is an [open finding](open-findings.md#recovery) |
+| `e91f676` | The limit of a damaged record | **A real pair only if the later pieces are damaged too,** which it now says. In the script the disk still had every piece of the ten steps. With a ledger that looks sound, the rest was [a bug](bugs/701-715-later-pieces.md) |
 | `70731ba` | Two scripts pause a flushing worker to have it removed | Right, since a flush no longer does that. No assertion changed. One fails with its fix switched off (`flushing-worker-fed`). The other passes without its own, as its old form did, and needs both removed (`waiting-learner-saves-no-repair`) |
 | `780d1f4`, `dab214f` | Two planted bugs follow the code | The oracle catches `every-missed-loss-is-a-fork`, and its script catches `no-check-before-an-offer` |
 | `894f8a8` | A script can make one worker flush | Only scripts use it, and no draw has changed |
@@ -235,12 +235,12 @@ The review wrote the first three, and the author of `e91f676` read them. It read
 | `dda5e71`, `8f361c6` | A witness without a record doesn't count beside a ledger that is known to be behind | The excuse is only narrower. Every script, the first 19,200 seeds and the two tests on real processes pass unchanged, but for the script below |
 | `54c9bd3` | A script expects a wait again | It is the ending that the script had before `e91f676`. Its ledger is known to be behind, so going on was right there only by luck |
 | `3f7ebdd` | The last member of a disputed step replays it | Right, and no oracle or old test changed. Its two scripts cover both sides of the dispute. [Four cases](bugs/702-lone-member-is-believed.md) are left |
-| `27bb05b` | No borrowed state is taken on trust because hosts have said goodbye | It only adds a script. But it widens a limit to hosts that have left, which is **partly a choice:** the leader has heard them leave, and their disks may be whole. Both sides of that choice are [open findings](open-findings.md#the-check-from-outside) |
+| `27bb05b` | No borrowed state is taken on trust because hosts have said goodbye | It only adds a script. But it widens a limit to hosts that have left, which is **partly a choice:** the leader has heard them leave, and their disks may be whole. Both sides of that choice were [bugs](bugs/703-711-snapshot-after-a-break.md) |
 | `bcc3d66` | An attack creates the folder of its flag | Right: the attack had crashed before its fault. No limit or demand changed |
 
 ### Later pieces, and an optimizer's generator
 A further independent review read the last three commits, which it had not written. **The oracle is stricter than before, but its excuse is still wider than the limit,
-and it allows one wait that the promises don't.** Both were reproduced in scripts, with four timings each, and are [open findings](open-findings.md#recovery).
+and it allows one wait that the promises don't.** Both were reproduced in scripts, with four timings each, and became [701](bugs/701-715-later-pieces.md) and [K32](bugs/k29-k30-k32-takeovers.md).
 
 | commit | change | verdict |
 | --- | --- | --- |
@@ -254,7 +254,7 @@ The oracle has not objected by then, which is three steps after the other member
 
 ### Inherited steps, unnamed disks, and the default generator
 A further independent review read four commits that it had not written, and played scripts with and without them. **One brings a loss back, and the oracle excuses it.**
-That and the other cases are open findings, under [recovery](open-findings.md#recovery) and [deleting data](open-findings.md#holding-and-deleting-data).
+That and the other cases became [701](bugs/701-715-later-pieces.md), [K25](bugs/k25-deleted-snapshot-is-adopted.md) and [an open finding](open-findings.md#waits-that-need-an-operator).
 
 | commit | change | verdict |
 | --- | --- | --- |
@@ -270,7 +270,7 @@ since the first leader doesn't return in that script.
 
 ### Disks without a label, and pieces that nobody accounts for
 A further independent review read four commits that it had not written, and played scripts on them. **The oracle excuses fewer forks than before, and so it shows that the rule still loses steps.
-The waits that it allows are wider than the promises.** The cases are [open findings](open-findings.md#recovery).
+The waits that it allows are wider than the promises.** The cases became [701 and 715](bugs/701-715-later-pieces.md).
 
 | commit | change | verdict |
 | --- | --- | --- |

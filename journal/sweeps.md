@@ -22,7 +22,7 @@ Seven of those are in `large_spares.rs`. The failures were read in their traces,
 | script (its first words) | what happens in that timing | verdict |
 | --- | --- | --- |
 | `among_three_hosts_a_cut_just_as`, `without_a_store_a_cut_just_as` | The host that is cut off ends as the only member, and the healthy two stay out. | The bugs [407](bugs/407-healthy-hosts-removed-for-a-faulty-one.md) and [mended links](bugs/mended-links-count-against-healthy-hosts.md). |
-| `a_job_is_finished_by_workers_that_are_aside` | The simulator restarts the hosts that have left, and `status` names a loss for a millisecond. | A [small finding](open-findings.md#recovery). |
+| `a_job_is_finished_by_workers_that_are_aside` | The simulator restarts the hosts that have left, and `status` names a loss for a millisecond. | A [small finding](open-findings.md#commands-and-messages). |
 | `a_lost_copy_is_replaced_on_a_spare`, `a_spare_that_is_cut_off_keeps`, `a_full_store_lets_the_fallback_go`, `among_three_members_no_healthy_host`, `a_learner_that_is_admitted_between` | Some of the simulator's random slow steps use up the script's time, or get a member removed. | The script depends on its timing. |
 | `a_last_snapshot_with_one_copy` | The member's host is restarted before the spare has exited. The spare has said goodbye, so the new run saves a single copy, as it may. | The same. |
 | `recover_searches_a_host_that_connects_late`, `a_job_that_is_adopted_again_after` | One more step is committed before the script looks, or cuts the power. | The same. |

@@ -39,4 +39,4 @@ The job can't know which of its lost hosts will return, or when, so it would hav
 
 **Review.** An independent review played about 4,500 random scripts of waves, restarts, restored ledgers, notices, recoveries and moves to a store, half of them with a drift, and 400 with steps that were only agreed.
 It found [two ways to recover a drifted state](drifted-reserve.md), [two in which no reserve was saved](removed-member-saves-no-reserve.md), and [a command that returned too early](store-command-returns-too-early.md).
-None recovered another job's state or steps that an operator had given up. The oracle's other objections are [explained](../open-findings.md#recovery).
+None recovered another job's state or steps that an operator had given up. The oracle's other objections are [explained](../open-findings.md#false-alarms).
