@@ -197,3 +197,23 @@ def test_on_one_machine_the_others_leave_while_a_member_evaluates(cluster):
     cluster.finish(host)
     assert [(event.outcome, event.applied) for event in cluster.events("ended")] == [(None, LAST)] * 3
     assert "warning" not in host.output()
+
+
+def change_the_state_after_a_break():
+    state = {"w": np.zeros(2)}
+    with instep.join(state, lambda update: None, batch=1) as job:
+        for step in job.steps():
+            if step.number > LAST:
+                break
+            if step.commit() and step.number == LAST and first_to("evaluate"):
+                await_flag("go")
+        state["w"] += 1
+    log("ended", outcome=job.outcome, applied=job.applied)
+
+
+def test_a_member_that_evaluates_reaches_its_break_although_the_others_have_exited_with_a_changed_state(cluster):
+    host = cluster.host(change_the_state_after_a_break, 3, min_workers=3)
+    wait_until(lambda: "has 1 members" in host.output(), "the removal of the two that have left")
+    cluster.flag("go")
+    cluster.finish(host)
+    assert [(event.outcome, event.applied) for event in cluster.events("ended")] == [(None, LAST)] * 3

@@ -17,10 +17,14 @@ use super::Context;
 use super::durability::Snapshots;
 use super::finish;
 use super::liveness::{self, Census, Liveness};
-use crate::membership::Proposal;
-use crate::message::ToHost;
+use crate::clock::ms;
+use crate::membership::{Crew, Proposal};
+use crate::message::{Rest, ToHost};
 use crate::record::{Body, Dispute};
 use crate::{AttemptId, Time, WorkerId};
+
+/// A member has come back once it has been out of its own code for this long.
+const SURELY_BACK: Duration = ms(3_000);
 
 /// The leader's view of members that have left early.
 #[derive(Clone, Debug, Default)]
@@ -39,6 +43,8 @@ struct Desertion {
     /// How long the others have to come back.
     wait: Duration,
     others: BTreeSet<WorkerId>,
+    /// Since when one of the others has been out of its own code.
+    back_since: Option<Time>,
 }
 
 impl EarlyLeavers {
@@ -78,7 +84,13 @@ impl EarlyLeavers {
         if 2 * leavers.len() >= membership.len() {
             let timeout = cx.fleet.awake(cx.now).filter_map(|(_, roster)| roster.timeout_of_leavers).min();
             let others = membership.workers().filter(|worker| !leavers.contains(worker)).collect();
-            self.desertion = timeout.map(|it| Desertion { after: cx.record.last_agreed, since, wait: it / 2, others });
+            self.desertion = timeout.map(|it| Desertion {
+                after: cx.record.last_agreed,
+                since,
+                wait: it / 2,
+                others,
+                back_since: None,
+            });
         }
         // The others may leave at the top of their next step, which a job below `--min-workers` would never offer them.
         cx.send_to_members(ToHost::TakeOffer(cx.record.attempt));
@@ -89,28 +101,59 @@ impl EarlyLeavers {
     fn conclude_desertion(&mut self, cx: &Context) -> Option<Body> {
         let record = &cx.record;
         self.desertion.take_if(|it| it.after != record.last_agreed || record.has_ended() || record.is_over());
-        let desertion = self.desertion.as_ref().filter(|it| cx.since(it.since) >= it.wait)?;
+        let desertion = self.desertion.as_mut()?;
+        let others = || {
+            let members = record.membership.crews.iter().flat_map(|crew| crew.workers().map(move |it| (crew, it)));
+            members.filter(|(_, worker)| desertion.others.contains(worker))
+        };
+        // One that has come back may be lost before the wait is over. A short absence from the reports shows nothing, since
+        // they lag behind the ledger, and since that member may be about to leave too.
+        let is_any_back = others().any(|(crew, worker)| !is_away(cx, crew, worker));
+        desertion.back_since = is_any_back.then(|| desertion.back_since.unwrap_or(cx.now));
+        let is_due = cx.since(desertion.since) >= desertion.wait;
+        if desertion.back_since.is_some_and(|since| is_due || cx.since(since) >= SURELY_BACK) {
+            self.desertion = None;
+            return None;
+        }
+        if !is_due {
+            return None;
+        }
         let mut proposal = Proposal { changes: record.epoch(), ..Proposal::default() };
-        for crew in &record.membership.crews {
-            let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
-            for worker in crew.workers().filter(|worker| desertion.others.contains(worker)) {
-                let is_away = liveness::busy(cx, crew).any(|busy| busy == worker)
-                    || roster.is_some_and(|roster| roster.away.contains(&worker.serial));
-                if !is_away {
-                    self.desertion = None;
-                    return None;
-                }
-                let (whereabouts, waited) =
-                    (record.membership.whereabouts(worker), cx.since(desertion.since).as_secs());
-                proposal.because(format!("{whereabouts} was still in its loop {waited} s after the others had left"));
-                proposal.leave.insert(worker);
-            }
+        for (_, worker) in others() {
+            let (whereabouts, waited) = (record.membership.whereabouts(worker), cx.since(desertion.since).as_secs());
+            proposal.because(format!("{whereabouts} was still in its loop {waited} s after the others had left"));
+            proposal.leave.insert(worker);
         }
         if record.can_step() && !proposal.is_empty() {
             return Some(Body::Propose(proposal));
         }
         self.desertion = None;
         (!record.can_step()).then_some(Body::Deserted)
+    }
+}
+
+/// Whether a member is in its own code, by its host's last reports.
+fn is_away(cx: &Context, crew: &Crew, worker: WorkerId) -> bool {
+    let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
+    liveness::busy(cx, crew).any(|busy| busy == worker) || roster.is_some_and(|it| it.away.contains(&worker.serial))
+}
+
+/// Lets the other members begin the step that they were offered, if this proposal takes the job below `--min-workers` by
+/// removing one that has left early. That one may have exited without waiting, as it does with a changed state.
+pub fn keep_offer(cx: &mut Context, proposal: &Proposal) {
+    let record = &cx.record;
+    let has_left = |worker: &WorkerId| {
+        let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+        roster.is_some_and(|it| {
+            it.left_by == Some(record.last_agreed) || it.resting.contains(&(worker.serial, Rest::Left))
+        })
+    };
+    if record.can_step()
+        && record.membership.len() < record.min_members() + proposal.leave.len()
+        && proposal.leave.iter().any(has_left)
+        && finish::is_deserted_by(cx, [Rest::Left].into_iter())
+    {
+        cx.send_to_members(ToHost::TakeOffer(cx.record.attempt));
     }
 }
 

@@ -10,7 +10,7 @@ use super::changed_state::{self, ChangedState};
 use super::culprits::{Consequences, Culprits};
 use super::decisions;
 use super::durability::{Durability, Protection, Snapshots, lone_disk};
-use super::early_leavers::EarlyLeavers;
+use super::early_leavers::{self, EarlyLeavers};
 use super::finish;
 use super::fleet::Peer;
 use super::inquest::Inquest;
@@ -417,6 +417,7 @@ impl Leader {
             return Some(Body::Closed);
         }
         if let Some(proposal) = self.liveness.losses(cx, self.census) {
+            early_leavers::keep_offer(cx, &proposal);
             return Some(Body::Propose(proposal));
         }
         let body = self.troubles.decide(cx, &mut self.liveness).or_else(|| self.wind_down(cx));
@@ -758,6 +759,7 @@ fn heal_after_snapshot(cx: &mut Context, finding: &Finding) -> Option<Body> {
         Finding::Agreed(_) => return None,
     };
     proposal.leave.retain(|worker| cx.record.membership.contains(*worker));
+    early_leavers::keep_offer(cx, &proposal);
     (!proposal.is_empty()).then_some(Body::Propose(proposal))
 }
 

@@ -132,3 +132,39 @@ fn they_are_let_go_as_soon_in_a_fleet_without_a_store() {
         see_off(job, 2);
     });
 }
+
+#[test]
+fn a_member_that_has_come_back_and_is_then_replaced_has_not_deserted_the_job() {
+    all_needed(2).play(|job| {
+        let hangs = leave_while_the_others_are_away(job, 1);
+        see_off(job, 1);
+        job.run_for(secs(10));
+        hangs.into_iter().for_each(|hang| job.end(hang));
+        job.run_for(secs(60));
+        job.kill_host(1);
+        job.start_host(1);
+        job.expect_throughout(secs(300), "the job is not deserted", |job| !job.ledger().deserted);
+        job.settle();
+    });
+}
+
+#[test]
+fn the_others_are_offered_that_step_if_the_leavers_are_removed_for_another_reason() {
+    for is_killed in [false, true] {
+        all_needed(3).play(|job| {
+            let hangs = leave_while_the_others_are_away(job, 2);
+            job.run_for(secs(2));
+            if is_killed {
+                job.kill_worker(0, 0)
+            } else {
+                job.make_drift(0, 0)
+            }
+            job.expect_within(secs(25), "one is removed", |job| job.ledger().membership.len() < 3);
+            (0..2).for_each(|host| job.kill_host(host));
+            job.run_for(secs(20));
+            job.make_leave(2, 0);
+            hangs.into_iter().for_each(|hang| job.end(hang));
+            job.expect_within(secs(10), "it has left too", |job| job.ledger().deserted);
+        });
+    }
+}
