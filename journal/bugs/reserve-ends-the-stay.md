@@ -13,5 +13,13 @@ When the cut ended, its worker left within 0.1 s and the host 2 s later. Its dis
 
 **Cost.** A last host without a second stays up to 6 s, or six steps' time, after its notice, even if its reserve is saved sooner. One that has saved a reserve while it was cut off writes the state a second time.
 
-**What is left.** The steps are still lost with that last disk if the worker's state is older than the last committed step, or if the leader is starting and waits for the lost hosts. Both need `instep recover`,
-which must be run before the machine goes. `a_reserve_that_needs_an_operator_outlasts_its_disk_if_new_hosts_were_there` is expected to fail. Copying a reserve to the hosts that are there would mend it, and has not been tried.
+**The reserve is copied too.** If the worker's state is older than the last committed step, the job needs `instep recover`, and the steps were lost if the disk went before an operator came.
+While a piece is lost and no member has the state, the leader now gives the reserve `--copies` copies, replaces those that are lost, and names them in the ledger (`coordinator/durability/reserve_copies.rs`).
+A leaving host stays for that for up to 10 s. `a_reserve_that_needs_an_operator_outlasts_its_disk_if_new_hosts_were_there` and the two scripts after it fail without this.
+
+**What is left.** A host that is gone before its reserve is copied takes it along, and 10 s are too few for 15.8 GB on a line of less than 13 Gbit/s.
+A leader that is starting, and waits for the lost hosts, orders no copies: `a_reserve_is_copied_although_a_starting_leader_waits_for_the_lost_hosts` is expected to fail.
+
+**Attempts.** A starting leader was made to order the same copies, hosts without a leader to make them, and the leaving host to stay. That script then passed. But a new host has no commit record until a term begins,
+so its copies named no job. When such a host restarted, it exited with "its directory holds data, and nothing says of which job", and the job waited for a slice after `instep recover` had counted it. About 30 scripts of the reserve failed too, and were not traced. It was not kept.
+It would need a leader without a term to assign empty disks to its job, and that was not tried.

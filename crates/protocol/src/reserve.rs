@@ -1,4 +1,4 @@
-//! The reserve: a snapshot with one copy, which a job saves while it waits for a second host.
+//! The reserve: a snapshot, at first with one copy, which a job saves while it waits for a second host.
 //!
 //! If the lone host's disk lacks a piece, its workers have the only whole state. A commit record can't name their snapshot,
 //! since that would release the one that the absent hosts have. So the ledger names it, and it releases nothing.

@@ -356,6 +356,7 @@ impl Leader {
         let writers = self.durability.writers();
         for (host, since) in departing {
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
+            let saving = saving || self.durability.reserve_copies.is_under_way();
             // After a crash, a starting leader would wait for a witness that has left.
             let sets = || cx.record.commit.quorums.all().chain(cx.committed.quorums.all());
             let is_witness = !idle && cx.config.store.is_none() && sets().any(|set| set.contains(&host.disk));
@@ -409,6 +410,9 @@ impl Leader {
         }
         if let Some(reserve) = cx.fleet.awake(cx.now).find_map(|(_, it)| it.reserve.as_ref()?.if_news_to(&cx.record)) {
             return Some(Body::Reserve(reserve));
+        }
+        if let Some(body) = self.durability.reserve_copies.due_entry(cx) {
+            return Some(body);
         }
         if let Some(body) = self.replays.decide(cx) {
             return Some(body);
@@ -646,6 +650,13 @@ impl Leader {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
             }
             Body::Forecast(forecast) => decisions::handle_forecast_recorded(cx, forecast),
+            Body::Reserve(reserve) if reserve.snapshot.replicas.iter().all(|hosts| hosts.len() > 1) => {
+                cx.note(format!(
+                    "several hosts have a snapshot of step {}, from which `instep recover` can go on",
+                    reserve.snapshot.step
+                ));
+                self.snapshots.handle_reserved(cx);
+            }
             Body::Reserve(reserve) => {
                 cx.note(format!(
                     "the only host has saved a snapshot of step {}, from which `instep recover` can go on if its workers die",

@@ -577,9 +577,7 @@ fn it_hands_its_state_to_new_hosts_if_the_cut_ends_before_its_machine_and_its_di
     }
 }
 
-/// See journal/bugs/reserve-ends-the-stay.md.
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_reserve_that_needs_an_operator_outlasts_its_disk_if_new_hosts_were_there() {
     six_hosts(Finish::Commit).play(|job| {
         job.run_steps(30);
@@ -595,5 +593,125 @@ fn a_reserve_that_needs_an_operator_outlasts_its_disk_if_new_hosts_were_there() 
         job.run_for(secs(10));
         job.decide(DecisionKind::Recover, true);
         assert!(job.ledger().commit.step.0 >= step, "step {step} is lost");
+    });
+}
+
+/// Host 0 is removed, and saves a reserve at its notice. The others are lost meanwhile, and replaced. Returns its step.
+fn leave_only_an_old_reserve(job: &mut Script, newer_snapshots: usize) -> (Ongoing, u64) {
+    job.run_steps(30);
+    let cut = job.isolate_host(0);
+    job.run_until_members(5);
+    await_newer_snapshots(job, newer_snapshots);
+    let step = lose_the_others(job);
+    job.give_notice(0);
+    (1..6).for_each(|host| job.start_host(host));
+    job.run_for(secs(20));
+    (cut, step)
+}
+
+fn expect_the_job_to_go_on_from(job: &mut Script, step: u64) {
+    job.run_for(secs(10));
+    job.decide(DecisionKind::Recover, true);
+    let kept = job.ledger().commit.step.0;
+    assert!(kept >= step, "step {step} is lost");
+    job.start_all();
+    job.expect_within(secs(60), "the job goes on", |job| job.committed() > kept + 3);
+    job.settle();
+}
+
+#[test]
+fn such_a_reserve_outlasts_every_disk_if_they_are_replaced_one_by_one() {
+    for finish in FINISHES {
+        for newer_snapshots in [0, 1] {
+            six_hosts(finish).play(|job| {
+                let (cut, step) = leave_only_an_old_reserve(job, newer_snapshots);
+                job.end(cut);
+                job.run_at_most(secs(30), |job| !job.is_running(0));
+                for host in 0..6 {
+                    job.lose_disk(host);
+                    job.start_host(host);
+                    job.run_for(secs(10));
+                }
+                expect_the_job_to_go_on_from(job, step);
+            });
+        }
+    }
+}
+
+#[test]
+fn its_copies_count_for_a_later_leader() {
+    for finish in FINISHES {
+        six_hosts(finish).play(|job| {
+            let (cut, step) = leave_only_an_old_reserve(job, 0);
+            job.end(cut);
+            job.run_at_most(secs(30), |job| !job.is_running(0));
+            job.lose_disk(0);
+            job.black_out();
+            job.start_all();
+            expect_the_job_to_go_on_from(job, step);
+        });
+    }
+}
+
+/// See journal/bugs/reserve-ends-the-stay.md.
+#[test]
+#[should_panic(expected = "is lost")]
+fn a_reserve_is_copied_although_a_starting_leader_waits_for_the_lost_hosts() {
+    six_hosts(Finish::Commit).play(|job| {
+        let (cut, step) = leave_only_an_old_reserve(job, 0);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.end(cut);
+        job.run_at_most(secs(30), |job| !job.is_running(0));
+        job.lose_disk(0);
+        expect_the_job_to_go_on_from(job, step);
+    });
+}
+
+#[test]
+fn whatever_disturbs_its_copying_the_job_goes_on_from_what_recover_has_counted() {
+    for fault in ["source", "leader", "no copies", "full disk", "damage"] {
+        for moment in [30, 100, 300].map(ms) {
+            Setup { timings: 1, ..six_hosts(Finish::Advance) }.play(|job| {
+                let (cut, step) = leave_only_an_old_reserve(job, 0);
+                match fault {
+                    "no copies" => drop(job.lose_copies_towards(1)),
+                    "full disk" => drop(job.fill_disk(1)),
+                    "damage" => job.damage_disk(0, |disk| disk.pieces.retain(|key, _| key.index != 0)),
+                    _ => {}
+                }
+                job.end(cut);
+                job.run_until("the ledger names the reserve", |job| job.ledger().reserve.is_some());
+                job.run_for(moment);
+                if fault == "leader" {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                } else if fault != "source" {
+                    job.run_at_most(secs(30), |job| !job.is_running(0));
+                }
+                job.lose_disk(0);
+                job.end_all_faults();
+                expect_the_job_to_go_on_from(job, if ["no copies", "full disk"].contains(&fault) { step } else { 0 });
+            });
+        }
+    }
+}
+
+#[test]
+fn the_job_goes_on_by_itself_if_the_others_return_after_the_reserve_was_copied() {
+    Setup { hosts: 8, ..six_hosts(Finish::Commit) }.play(|job| {
+        (6..8).for_each(|host| job.kill_host(host));
+        job.run_steps(30);
+        let cut = job.isolate_host(0);
+        job.run_until_members(5);
+        (1..6).for_each(|host| job.power_off_host(host));
+        job.give_notice(0);
+        (6..8).for_each(|host| job.start_host(host));
+        job.run_for(secs(20));
+        job.end(cut);
+        job.expect_within(secs(30), "it is copied", |job| job.has_logged("several hosts have a snapshot"));
+        job.start_all();
+        job.run_steps(10);
+        job.settle();
     });
 }

@@ -12,6 +12,7 @@ mod placement;
 mod proof;
 mod read_back;
 mod records;
+mod reserve_copies;
 pub mod retention;
 mod scrub;
 mod scrub_reads;
@@ -32,6 +33,7 @@ pub use self::copies::{Protection, do_all_disks_fail};
 pub use self::failed_copies::FailedCopies;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
+use self::reserve_copies::ReserveCopies;
 use self::retention::Deleter;
 use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;
@@ -66,6 +68,7 @@ pub struct Durability {
     pub segments: SegmentWriter,
     pub window: Window,
     snapshot_copies: SnapshotCopies,
+    pub reserve_copies: ReserveCopies,
     records: RecordWriter,
     scrub: Scrub,
     deleter: Deleter,
@@ -98,6 +101,7 @@ impl Durability {
             segments,
             window,
             snapshot_copies: SnapshotCopies::default(),
+            reserve_copies: ReserveCopies::default(),
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
@@ -178,6 +182,7 @@ impl Durability {
     pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
         self.segments.handle_reconnected(host);
         self.snapshot_copies.handle_reconnected(host);
+        self.reserve_copies.handle_reconnected(host);
         store_checks::handle_reconnected(cx, host);
         if let Some(copier) = self.store_change.as_mut().and_then(PendingChange::disk_copier) {
             copier.handle_reconnected(host);
@@ -207,7 +212,10 @@ impl Durability {
             {
                 copier.handle_copied(cx, host, id, error);
             }
-            ToLeader::Copied { id, error } => self.snapshot_copies.handle_copied(cx, host, id, error),
+            ToLeader::Copied { id, error } => {
+                self.reserve_copies.handle_copied(cx, host, id, error.clone());
+                self.snapshot_copies.handle_copied(cx, host, id, error);
+            }
             ToLeader::Flush => {
                 self.segments.awaited_step = self.segments.awaited_step.max(cx.record.agreed);
                 self.segments.advance(cx);
@@ -310,6 +318,7 @@ impl Durability {
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
         self.snapshot_copies.advance(cx, snapshots);
+        self.reserve_copies.advance(cx, !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some());
     }
 
     /// Whether a snapshot of the newest step would wait for a host that can't copy it, although the disks that are here

@@ -16,7 +16,7 @@ use crate::clock::ms;
 use crate::commit::NewSnapshot;
 use crate::coordinator::Context;
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, StoredAt, ToHost};
-use crate::piece::{Location, PieceKind};
+use crate::piece::{Location, PieceKind, Replicas};
 use crate::saved::Manifest;
 use crate::{HostId, Time};
 
@@ -45,20 +45,34 @@ pub struct SnapshotCopies(Option<Spreading>);
 impl SnapshotCopies {
     /// Orders the copies that are missing, or gives the snapshot up if it has lost a slice.
     pub fn advance(&mut self, cx: &mut Context, snapshots: &mut Snapshots) {
-        let Some(manifest) = snapshots.saved().filter(|_| cx.sink() == Sink::Disk) else {
+        let manifest = snapshots.saved().filter(|_| cx.sink() == Sink::Disk);
+        if let Some(why) = self.spread(cx, manifest) {
+            snapshots.give_up(cx, why);
+        }
+    }
+
+    /// Orders the missing copies of this snapshot, and forgets any other. Returns why it can't be completed, if it can't.
+    pub fn spread(&mut self, cx: &mut Context, manifest: Option<&Arc<Manifest>>) -> Option<String> {
+        let Some(manifest) = manifest else {
             self.0 = None;
-            return;
+            return None;
         };
         self.0.take_if(|spreading| !Arc::ptr_eq(&spreading.snapshot, manifest));
         let spreading = self.0.get_or_insert_with(|| Spreading::begin(cx, manifest));
         let is_there = |host| cx.fleet.on_disk_of(host).any(|peer| cx.since(peer.heard) < SILENT);
         if spreading.copies.has_lost_a_part(is_there) {
-            snapshots.give_up(cx, "every host that had one of its slices was lost".into());
-        } else if let Some(damage) = spreading.damage.take() {
-            snapshots.give_up(cx, damage);
-        } else {
+            return Some("every host that had one of its slices was lost".into());
+        }
+        if spreading.damage.is_none() {
             spreading.order_copies(cx, manifest);
         }
+        spreading.damage.take()
+    }
+
+    /// The hosts that are heard and have synced each part, if this is the snapshot that is being copied.
+    pub fn replicas_of(&self, cx: &Context, manifest: &Arc<Manifest>) -> Option<Vec<Replicas>> {
+        let spreading = self.0.as_ref().filter(|spreading| Arc::ptr_eq(&spreading.snapshot, manifest))?;
+        Some(spreading.copies.replicas(cx).map(|(_, hosts)| hosts).collect())
     }
 
     pub fn is_under_way(&self) -> bool {

@@ -4,7 +4,7 @@
 //! this disk lacks a piece, the worker goes on replaying, and leaves only when one of these holds.
 //!
 //! - A step that began later has been agreed, so the members were alive.
-//! - The state is saved in a new snapshot. A [reserve](crate::reserve) is not enough, since it is on this disk alone.
+//! - The state is saved in a new snapshot. A [reserve](crate::reserve) is not enough, since the job can't go on from it by itself.
 //! - It has waited for long enough for the leader to have noticed a loss, and this host is saving no snapshot.
 //!
 //! A spare that can get its next step from nowhere offers its state for a snapshot too, with or without a notice.
