@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::audit::Audit;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash};
 use crate::cursor::{Cursor, Deal, Pace};
 use crate::loss::{Forecast, ReplayLimit};
@@ -97,6 +98,25 @@ pub enum Body {
     FailedReplay(HostId, ReplayLimit),
     /// The snapshot with this id is being taken, of a step that may still be given up. See [`Record::opened`].
     SnapshotBegun(Step, u64),
+    /// See [`Record::contest`].
+    Contest(Arc<Contest>),
+}
+
+/// Hashes of the last agreed step's result that differ, while no replay can show which is right.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Contest {
+    /// The members' reports right after `apply`.
+    pub reports: Audit,
+    /// Hashes of the whole state that were taken later.
+    pub later: Audit,
+    /// Of workers that have replayed the step.
+    pub replays: BTreeSet<u64>,
+}
+
+impl Contest {
+    pub fn hash_count(&self) -> usize {
+        self.reports.len() + self.later.len() + self.replays.len()
+    }
 }
 
 /// For each job, the step of the newest piece on any disk that has lost its commit record. Pieces that name no job are
@@ -231,6 +251,9 @@ pub struct Record {
     pub cause: Option<Cause>,
     /// See [`Self::must_replay`].
     pub dispute: Dispute,
+    /// It outlives the leader and the hosts that know of it, until a dispute takes its place, another step is agreed or an
+    /// operator decides. Unlike a dispute, it makes no worker drop its state.
+    pub contest: Option<Arc<Contest>>,
     pub stopped: bool,
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
@@ -471,6 +494,7 @@ impl Record {
             }
             Body::Deserted => self.deserted = true,
             Body::SnapshotBegun(step, id) => self.note_opened(*step, *id),
+            Body::Contest(contest) => self.contest = Some(contest.clone()),
             Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
             Body::ReplayLimit(limit) => self.replay_limit = *limit,
             Body::FailedReplay(host, limit) => self.failed_replay = Some((*host, *limit)),
@@ -486,7 +510,7 @@ impl Record {
         self.last_agreed = step.attempt;
         self.cursor = step.cursor.clone();
         self.pending.push_back(step.clone());
-        self.dispute = Dispute::None;
+        (self.dispute, self.contest) = (Dispute::None, None);
         self.newcomers.clear();
         self.deal.hands.clear();
         (self.finished, self.closed, self.deserted) = (false, false, false);
@@ -509,7 +533,7 @@ impl Record {
         self.attempt = self.head;
         self.note_opened(self.agreed.next(), self.attempt.hash);
         match cause {
-            Some(Cause::Dispute) => self.dispute = Dispute::Open,
+            Some(Cause::Dispute) => (self.dispute, self.contest) = (Dispute::Open, None),
             Some(Cause::Unconfirmed) => self.dispute = Dispute::Unconfirmed,
             Some(Cause::Settlement) => self.dispute = Dispute::Settled,
             _ => {}
@@ -623,7 +647,7 @@ impl Body {
             Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
             Self::LaterPieces(_) | Self::Reserve(_) | Self::FailedReplay(..) | Self::SnapshotBegun(..) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
-            Self::Closed | Self::Deserted | Self::StateChanged | Self::ProgramWrong => None,
+            Self::Closed | Self::Deserted | Self::StateChanged | Self::ProgramWrong | Self::Contest(_) => None,
         }
     }
 }

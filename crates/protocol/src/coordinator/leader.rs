@@ -90,7 +90,7 @@ impl Leader {
             blocked_since: None,
             inquest: Inquest::default(),
             liveness: Liveness::new(began, cx.now),
-            result_hashes: ResultHashes::default(),
+            result_hashes: ResultHashes::new(cx),
             changed_state: ChangedState::default(),
             must_replay: cx.record.must_replay(),
             replays: Replays::default(),
@@ -376,6 +376,9 @@ impl Leader {
         }
         let is_in_question = self.result_hashes.is_in_question(cx);
         self.withhold_snapshot(cx, is_in_question);
+        if let Some(contest) = self.result_hashes.unrecorded_contest(&cx.record) {
+            return Some(Body::Contest(contest.into()));
+        }
         if is_in_question {
             self.durability.forget_result_hash();
         } else if let Some(hash) = self.result_hashes.decide(cx, self.is_saving_newest(cx)) {
@@ -664,7 +667,7 @@ impl Leader {
                 ));
                 self.snapshots.handle_reserved(cx);
             }
-            Body::LaterPieces(_) | Body::FailedReplay(..) | Body::SnapshotBegun(..) => {}
+            Body::LaterPieces(_) | Body::FailedReplay(..) | Body::SnapshotBegun(..) | Body::Contest(_) => {}
             Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }
         // The workers that a snapshot was ordered from are about to drop their states.

@@ -26,7 +26,7 @@ use crate::audit::{Audit, Coverage, Finding, Hashes};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::message::ToHost;
-use crate::record::{Cause, Dispute, Record};
+use crate::record::{Cause, Contest, Dispute, Record};
 use crate::{AttemptId, HostId, Time, WorkerId};
 
 /// How long the hash waits for the next step, which would save it without a commit record of its own.
@@ -70,6 +70,16 @@ pub struct ResultHashes {
 }
 
 impl ResultHashes {
+    /// A new leader goes on from the hashes in the ledger, since the hosts that reported them may be gone.
+    pub fn new(cx: &Context) -> Self {
+        let Some(contest) = cx.record.contest.as_deref() else { return Self::default() };
+        let Contest { reports: audit, later, replays } = contest.clone();
+        let (attempt, since) = (cx.record.last_agreed, cx.now);
+        let mut hashes = Self { attempt, since, audit, later, replays, is_one_hash_enough: true, ..Self::default() };
+        hashes.add_up(cx);
+        hashes
+    }
+
     pub fn handle_hashed(
         &mut self,
         cx: &mut Context,
@@ -155,19 +165,40 @@ impl ResultHashes {
     pub fn is_in_question(&mut self, cx: &Context) -> bool {
         self.is_unchecked(&cx.record) && {
             self.add_up(cx);
-            self.is_contested || self.returning.awaited(cx).is_some()
+            self.is_contested || self.awaited_host(cx).is_some()
         }
+    }
+
+    fn awaited_host(&self, cx: &Context) -> Option<HostId> {
+        self.returning.awaited(cx).filter(|_| !self.is_seconded(&cx.record))
+    }
+
+    /// Whether another worker has the only veteran's hash of the whole result, which is as much as any result needs.
+    fn is_seconded(&self, record: &Record) -> bool {
+        let whole = self.whole_hashes();
+        whole.of_veterans(record).sum().is_some_and(|own| whole.majority() == Some(own) || self.replays.contains(&own))
     }
 
     pub fn is_contested(&self, record: &Record) -> bool {
         self.is_contested && self.is_unchecked(record)
     }
 
+    /// The hashes of a contested result, if the ledger lacks some of them.
+    pub fn unrecorded_contest(&self, record: &Record) -> Option<Contest> {
+        let recorded = record.contest.as_deref().map_or(0, Contest::hash_count);
+        let is_due = self.is_contested(record) && self.audit.len() + self.later.len() + self.replays.len() > recorded;
+        is_due.then(|| Contest {
+            reports: self.audit.clone(),
+            later: self.later.clone(),
+            replays: self.replays.clone(),
+        })
+    }
+
     /// What the job waits for while the result [is in question](Self::is_in_question).
     pub fn describe_question(&self, cx: &Context) -> Option<String> {
         let step = cx.record.agreed;
         if !self.is_contested(&cx.record) {
-            let host = self.returning.awaited(cx).filter(|_| self.is_unchecked(&cx.record))?;
+            let host = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.record))?;
             return Some(format!("{} to report its workers' hashes of the result of step {step}", cx.fleet.name(host)));
         }
         let whole = self.whole_hashes();
@@ -292,7 +323,7 @@ impl ResultHashes {
     fn read_for_contest(&mut self, cx: &mut Context) {
         let (record, is_heard) = (&cx.record, |worker: &WorkerId| cx.fleet.is_heard(cx.now, worker.host));
         let veterans = record.membership.workers().filter(|worker| !record.newcomers.contains(worker));
-        let reader = veterans.chain(self.audit.workers()).find(is_heard);
+        let reader = veterans.chain(self.audit.workers()).chain(record.membership.workers()).find(is_heard);
         if self.trial_read.as_ref().map(|read| read.worker) != reader {
             self.trial_read = reader.map(|worker| TrialRead::new(cx.now, worker));
         }
@@ -414,7 +445,7 @@ impl ResultHashes {
         let record = &cx.record;
         let hash = self.confirmed.filter(|_| self.is_wanted(record) && !self.awaits_spare(cx))?;
         // Nothing could be committed after it anyway, and a member with another hash may yet return.
-        if self.is_unchecked(record) && record.veteran_count() > 0 && awaits_snapshot(cx) {
+        if self.is_unchecked(record) && record.veteran_count() > 0 && awaits_snapshot(cx) && !self.is_seconded(record) {
             return None;
         }
         // A replay of the first step after a snapshot has no earlier result to test `apply` on.

@@ -24,6 +24,8 @@ pub struct ResultHashes {
     asked: BTreeSet<Serial>,
     /// The answers.
     later: Audit,
+    /// The workers whose loops may have had the state on loan when they answered. That lasts as long as a `flush` does.
+    borrowers: BTreeSet<Serial>,
     /// The leader has asked for them, and has not been told yet that there are no more.
     is_end_due: bool,
 }
@@ -90,7 +92,9 @@ impl ResultHashes {
         let is_unhashed = |(serial, worker): &(&Serial, &Worker)| {
             let id = WorkerId { host: cx.id(), serial: **serial };
             let is_veteran = record.membership.contains(id) && !record.newcomers.contains(&id);
-            let has_answered = self.attempt == record.last_agreed && self.later.get(id).is_some();
+            // Its `flush` may be waiting for the very commit that waits for its hash.
+            let cannot_answer = self.borrowers.contains(serial) && worker.waits_for_commit();
+            let has_answered = self.attempt == record.last_agreed && (self.later.get(id).is_some() || cannot_answer);
             let has_hashed = has_answered || self.whole_hash_of(cx, **serial).is_some();
             !is_veteran && worker.has_taken_part_in(record.last_agreed) && !has_hashed
         };
@@ -130,10 +134,11 @@ impl ResultHashes {
 
     /// Takes a worker's answer to that. Within a step it may give only its share, and is then asked again.
     pub fn handle_answer(&mut self, cx: &mut Context, serial: Serial, snapshot: u64, hashes: Option<Hashes>) {
-        if snapshot == self.attempt.hash
-            && self.asked.remove(&serial)
-            && let Some(hashes) = hashes.filter(|hashes| hashes.whole().is_some())
-        {
+        if snapshot != self.attempt.hash || !self.asked.remove(&serial) {
+            return;
+        }
+        self.borrowers.extend(hashes.is_none().then_some(serial));
+        if let Some(hashes) = hashes.filter(|hashes| hashes.whole().is_some()) {
             self.later.add(WorkerId { host: cx.id(), serial }, hashes);
             self.is_sent = false;
             self.report(cx);

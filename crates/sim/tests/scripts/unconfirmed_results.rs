@@ -755,3 +755,133 @@ fn a_drifted_survivor_is_not_believed_against_the_replay_of_a_spare() {
         });
     }
 }
+
+/// Jobs with a store, since a new leader without one waits for so many hosts that the saved data is back too.
+fn jobs_with_a_store() -> impl Iterator<Item = Setup> {
+    jobs_that_lack_a_piece().map(|setup| Setup { store: true, ..setup })
+}
+
+/// Returns once host 0 has applied step 6. The worker of host 1 is paused before it does, and the other members are killed.
+fn lose_all_but_a_paused_worker(job: &mut Script, drifter: Option<usize>) -> Ongoing {
+    job.run_until_committed(5);
+    job.run_for(ms(100));
+    let (fifth, hosts) = (job.ledger().last_agreed, job.ledger().membership.len());
+    let lost = job.hold(move |request| {
+        matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, .. }, .. }
+            if (2..hosts).contains(&host) && attempt.index > fifth.index)
+    });
+    drifter.into_iter().for_each(|host| job.make_drift(host, 0));
+    job.run_until("step 6 is agreed", |job| job.ledger().agreed.0 == 6);
+    let pause = job.pause_worker(1, 0);
+    job.run_until("step 6 is applied", |job| job.applied_on(0)[0].0 == 6);
+    (2..hosts).for_each(|host| job.kill_host(host));
+    job.run_for(ms(20));
+    job.discard(lost);
+    pause
+}
+
+/// The store loses a part of the log, and the result is contested. Then the leader and `hosts` are lost together.
+/// Returns what brings that part back.
+fn lose_the_leader_of_a_contest(job: &mut Script, drifter: usize, hosts: &[usize]) -> impl FnOnce(&mut Script) + use<> {
+    let pause = lose_all_but_a_paused_worker(job, Some(drifter));
+    let name = job.ledger().commit.needed().find(|piece| piece.key.step.0 == 2).expect("there is a log").object;
+    let mut object = None;
+    job.damage_store(|store| object = store.objects.remove(&name));
+    (0..2).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
+    job.run_until("the survivor is believed", |job| job.has_logged(BELIEVED));
+    job.end(pause);
+    job.run_until_waiting_for(CONTESTED);
+    job.run_for(secs(1));
+    hosts.iter().for_each(|host| job.kill_host(*host));
+    job.kill_coordinator(0);
+    job.start_coordinator(0);
+    move |job| job.damage_store(|store| store.objects.extend(object.map(|object| (name, object))))
+}
+
+#[test]
+fn a_contest_outlasts_the_leader_and_the_host_with_the_right_state() {
+    for setup in jobs_with_a_store() {
+        for (drifter, sound) in [(0, 1), (1, 0)] {
+            setup.play(|job| {
+                let restore = lose_the_leader_of_a_contest(job, drifter, &[sound]);
+                job.expect_throughout(secs(60), "it waits", |job| job.snapshot() == Some(0));
+                let awaited = if sound == 1 { CONTESTED } else { "a host or a store that holds" };
+                assert!(job.waiting_for().contains(awaited));
+                restore(job);
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn an_operator_may_end_a_contest_that_a_new_leader_has_found_in_the_ledger() {
+    for setup in jobs_with_a_store() {
+        setup.play(|job| {
+            drop(lose_the_leader_of_a_contest(job, 1, &[1]));
+            job.run_for(secs(10));
+            job.run_until_waiting_for(CONTESTED);
+            let forecast = job.decide(DecisionKind::Recover, false);
+            assert!(format!("{forecast:?}").contains("different hashes of the result of step 6"), "{forecast:?}");
+            job.decide(DecisionKind::Recover, true);
+            job.run_until_committed(9);
+        });
+    }
+}
+
+#[test]
+fn one_new_worker_ends_a_contest_whose_two_hosts_are_lost_once_the_saved_data_is_back() {
+    for setup in jobs_with_a_store() {
+        for drifter in [0, 1] {
+            setup.play(|job| {
+                lose_the_leader_of_a_contest(job, drifter, &[0, 1])(job);
+                job.start_host(2);
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_hung_former_member_is_not_awaited_once_a_spare_has_the_survivors_hash() {
+    for setup in jobs_that_lack_a_piece() {
+        for min_workers in [1, 2] {
+            Setup { spares: 1, min_workers, ..setup.clone() }.play(|job| {
+                lose_all_but_a_paused_worker(job, None);
+                let before = loads(job);
+                job.expect_within(secs(8), "the job goes on", |job| job.committed() >= 9);
+                assert_eq!(loads(job), before);
+            });
+        }
+    }
+}
+
+#[test]
+fn former_members_that_return_in_a_flush_are_not_awaited_for_hashes_that_they_cannot_give() {
+    let setup = Setup { store: false, copies: 2, workers_per_host: 2, spares: 1, timings: 1, ..with_store(8) };
+    Setup { finish: Finish::Advance, state_bytes: 16 << 30, ..setup }.play(|job| {
+        job.make_all_flush();
+        job.run_until_committed(5);
+        job.run_for(ms(100));
+        let fifth = job.ledger().last_agreed;
+        let mut hold_hashes = |hosts: std::ops::Range<usize>| {
+            job.hold(move |request| {
+                matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, .. }, .. }
+                    if hosts.contains(&host) && attempt.index > fifth.index)
+            })
+        };
+        let (late, lost) = (hold_hashes(1..3), hold_hashes(3..8));
+        job.run_until("step 6 is applied", |job| job.applied_on(0)[0].0 == 6);
+        job.kill_worker(0, 1);
+        let cuts = [1, 2].map(|host| job.isolate_host(host));
+        (3..8).for_each(|host| job.kill_host(host));
+        // The spare lends its disk, and gives no hash.
+        job.give_notice(8);
+        job.run_until("the survivor is believed", |job| job.has_logged(BELIEVED));
+        job.discard(lost);
+        job.release(late);
+        job.run_for(ms(300));
+        cuts.into_iter().for_each(|cut| job.end(cut));
+        job.expect_within(secs(8), "the job goes on", |job| job.committed() >= 9);
+    });
+}

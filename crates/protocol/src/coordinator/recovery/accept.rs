@@ -83,7 +83,8 @@ impl Recovery {
                  this command while no worker is running."
             )
         });
-        let describe = |is_accepted| describe(&loss, salvaged.is_unreplayable, overruled, is_accepted) + &retried;
+        let notes = retried + &describe_contest(cx);
+        let describe = |is_accepted| describe(&loss, salvaged.is_unreplayable, overruled, is_accepted) + &notes;
 
         let forecast = Forecast { job: chosen.job, loss: loss.clone() };
         if decision.is_dry_run {
@@ -205,6 +206,18 @@ impl Recovery {
 /// The last step of `chosen` that could be replayed, if the workers that last tried didn't get to its end.
 fn replay_limit(cx: &Context, chosen: &CommitRecord) -> Option<Step> {
     cx.record.replay_limit.filter(|limit| limit.applies_to(chosen)).map(|limit| limit.step)
+}
+
+/// The command ends a contest too, although `instep status` may have named only another wait.
+fn describe_contest(cx: &Context) -> String {
+    if cx.record.contest.is_none() || cx.record.hash_after(cx.record.agreed).is_some() {
+        return String::new();
+    }
+    format!(
+        "\nWorkers have had different hashes of the result of step {}. With --accept-data-loss, those that are \
+         still running are believed.",
+        cx.record.agreed
+    )
 }
 
 fn describe(loss: &Loss, is_unreplayable: bool, overruled: &Overruled, is_accepted: bool) -> String {

@@ -165,7 +165,7 @@ impl Recovery {
         }
         let is_new_generation = abandons_store || accepted.is_new_generation;
         let mut start = self.start(cx, accepted.record, store, listing.as_ref(), is_new_generation);
-        start.state.forecast = None;
+        (start.state.forecast, start.state.contest) = (None, None);
         start.outcome = Some((decision.id, accepted.report));
         Ok(Plan::Begin(Box::new(start)))
     }

@@ -50,7 +50,7 @@ pub fn resume(
         disband(&mut state);
         state.farewells.clear();
         (state.finished, state.closed, state.deserted) = (false, false, false);
-        state.dispute = Dispute::None;
+        (state.dispute, state.contest) = (Dispute::None, None);
         state.agreed = agreed;
         state.last_agreed = steps.last().map_or(position.attempt, |last| last.attempt);
         state.cursor = steps.last().map_or(position.cursor, |last| last.cursor.clone());
