@@ -23,16 +23,16 @@ is lost; scenario 42 demands that this job goes on by itself. In the other it ha
 Now the survivor's hash proves only a reserve while the host of a former member is heard and has not answered, and that host has its workers hash the whole result (`coordinator/returning_members.rs`).
 A spare that can replay the step is awaited too. While the disks lack a piece, the hash is not saved and no step is agreed before the new snapshot. If two hashes differ, no dispute is opened, since it would make the survivor drop its state.
 Both keep theirs, and a reserve is saved, until a third worker's hash makes a majority, the saved data can be read again, or an operator stops one host and runs `instep recover`.
-A sound survivor with a drifted member looks the same as the reverse, so it waits too. Only the leader knows of the difference, so it is forgotten if the leader and one of the two hosts are both lost.
-An entry in the ledger could keep it. That has not been tried, and has no test.
+A sound survivor with a drifted member looks the same as the reverse, so it waits too. The hashes that differ go into the ledger (`Record::contest`), so they outlast the leader and both hosts.
+The entry for a dispute can't serve, since hosts act on it. Nobody is awaited once a second worker has the survivor's hash, and neither is a worker in a `flush`, whose loop may have borrowed the state.
 
 **Test.** `tests/test_unwitnessed_drift.py`, and `crates/sim/tests/scripts/unconfirmed_results.rs` for two to eight members, pauses, takeovers, joiners, the last step, `break` and unreadable data.
-Its last eight scripts are of members that return, and of a spare. The one with hosts that stay away is expected to fail.
+Its last thirteen scripts are of members that return, and of a spare. The one with hosts that stay away is expected to fail.
 
 **Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise [a wait for another worker's hash](healthy-lone-survivor-reloads.md) and one more read of the log, and if nobody confirms the result, one restore and the next step's
 computation. A spare with a large state that `--min-workers` needs just then, and whose hash differs, waits 10 s for a saved hash, and reloads.
 A survivor that has left by `break` can't replay, so an unconfirmed step gets no snapshot. A program whose log can't be replayed now stops at this point, where its survivor used to go on.
-A sound survivor's reload [breaks the second sentence of D7](healthy-lone-survivor-reloads.md), and D16 can't hold without it. A former member that hangs delays a believed survivor's commit by 10 s and more. There are five new messages, a heartbeat has one more field, and a retry has a new cause.
+A sound survivor's reload [breaks the second sentence of D7](healthy-lone-survivor-reloads.md), and D16 can't hold without it. A former member that hangs delays a believed survivor's commit by 10 s and more, and so does a spare that hangs. Without a store, a takeover in that time waits for the absent hosts, and a disk that fills up costs the snapshot. There are five new messages, a new entry, a heartbeat has one more field, and a retry has a new cause.
 
 **Attempts that failed.** Comparing that spare with the survivor's unsaved hash ended its wait, but a sound spare was then charged with the survivor's drift. That was undone.
 Counting a returning member's whole hash among those from before the loop gave the survivor the error for a changed state, so the two kinds are kept apart.
@@ -40,3 +40,5 @@ Counting a returning member's whole hash among those from before the loop gave t
 **Review.** An independent review found three faults in the fix. If the survivor or its host was lost during the read, a snapshot waited for ever and kept any other from being taken, so the job never finished. The read now
 outlasts the worker, and the snapshot is given up with the host. The workers' `timeout` ran during the read, and no longer does while bytes arrive. Both have scripts. The third is [a log that is lost during the replay](log-lost-during-a-replay.md).
 It also [read the three replaced tests](../second-readings-unconfirmed.md).
+A second review compared 400 simulated jobs without drift, with and without the wait for returning members. It found the two needless waits above, of 10 to 20 s, and no lost step.
+It also [read two changed tests](../second-readings-believed.md). Six jobs on real processes, run by hand, ended with the right state: a paused host returned, with a drift on either side or none, at the last step or before it.

@@ -16,8 +16,11 @@ The host skips the pieces that it already keeps, and begins only if the copy lea
 which risks a wrong model, or the job must wait for a disk that may never work. The replay was kept, since it loses steps only if more disks than the job is promised to survive, or the store's objects, are destroyed meanwhile.
 Saving the state as a reserve first needs the same disk, so it was not tried.
 
+**Attempts.** The host was made to withhold its answer until the copy is on its disk. Five simulated hosts without a store, with four workers paused and the survivor's disk full, then committed nothing
+in 300 s, although four disks worked. Without the wait they go on in 4 s. That breaks D38, the promise that a job goes on beside a full disk, in a job that has lost no disk at all, so it was undone.
+
 **Test.** `a_host_keeps_the_log_that_it_has_read_until_its_worker_has_replayed_it` in `crates/sim/tests/scripts/unconfirmed_results.rs`, and the three scripts after it: a long log, a disk that is full or hangs,
 and the loss of the log beside a full disk, which is expected to fail.
-On real processes the copy was run once by hand, with the limit set to zero. No test does that.
+On real processes the copy was run by hand, with the limit set to zero, also with a restart of every process during the replay. It goes into that log's own file, and was deleted with it. No test does that.
 
 **Cost.** Up to 512 MiB of one host's memory during that replay. A longer log takes its size on that host's disk until the next snapshot, about twice the state, and the replay waits for that write: half a minute for 32 GB at 1 GB/s, by arithmetic.

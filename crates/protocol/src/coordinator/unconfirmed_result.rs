@@ -12,7 +12,7 @@
 //! | no byte has been read for [`LONGEST_STALL`], and the store, if any, answers | the worker is believed |
 //!
 //! Until the hash of a worker that is believed is saved, it is compared with those of [members that return](super::returning_members).
-//! If they differ, all keep their states until a majority, a replay or an operator decides.
+//! If they differ, all keep their states until a majority, a replay or an operator decides. The ledger keeps those hashes meanwhile.
 
 use std::time::Duration;
 
