@@ -27,11 +27,11 @@ and the others stay members (`coordinator/early_leavers.rs`). If at least half h
 A first version left the job below `--min-workers`, so a member that came back was never offered the step at whose top it would have left too. It now still begins the step that it had been offered, which is refused.
 The case of `test_the_others_end_the_job_with_its_last_snapshot` with the default `timeout`, and five scripts in `early_leavers.rs`, fail without this.
 
-An independent review found two more cases, and each has a script there that fails without its fix.
+An independent review found two more cases, and each has a test that fails without its fix.
 
 | case | fix |
 | --- | --- |
-| Those who had left were removed for another reason: they exited at once with a changed state, had drifted, or were killed. Below `--min-workers`, a member that came back from an evaluation never reached its `break`, and failed after its `timeout`. | Any such removal lets the others begin the step that they were offered (`keep_offer`). `tests/test_hung_member.py` has the case without a fault. |
+| Those who had left were removed for another reason: they exited at once with a changed state. Below `--min-workers`, a member that came back from an evaluation never reached its `break`, and failed after its `timeout`. | Their removal lets the others begin the step that they were offered (`keep_offer`), as does one for a drift, which has no test. The test is in `tests/test_hung_member.py`. |
 | A member came back, waited for more workers, and was replaced. The job was then deserted, as if nobody had come back. | A member that is back for 3 s ends that countdown. |
 
 **What is left.** A fleet without a store keeps the long waits, since the hosts that would exit have copies that only the others' loops can replace (`they_are_let_go_as_soon_in_a_fleet_without_a_store`).

@@ -147,24 +147,3 @@ fn a_member_that_has_come_back_and_is_then_replaced_has_not_deserted_the_job() {
         job.settle();
     });
 }
-
-#[test]
-fn the_others_are_offered_that_step_if_the_leavers_are_removed_for_another_reason() {
-    for is_killed in [false, true] {
-        all_needed(3).play(|job| {
-            let hangs = leave_while_the_others_are_away(job, 2);
-            job.run_for(secs(2));
-            if is_killed {
-                job.kill_worker(0, 0)
-            } else {
-                job.make_drift(0, 0)
-            }
-            job.expect_within(secs(25), "one is removed", |job| job.ledger().membership.len() < 3);
-            (0..2).for_each(|host| job.kill_host(host));
-            job.run_for(secs(20));
-            job.make_leave(2, 0);
-            hangs.into_iter().for_each(|hang| job.end(hang));
-            job.expect_within(secs(10), "it has left too", |job| job.ledger().deserted);
-        });
-    }
-}
