@@ -91,6 +91,7 @@ impl Control {
             heard_at_fence: BTreeMap::new(),
             judged_fence: None,
             read: Vec::new(),
+            newest_object: None,
             listed: None,
             listed_at_fence: None,
             stored_job_at_fence: None,
@@ -134,6 +135,10 @@ impl Control {
                 }
                 if let StoreAnswer::Records(numbers) = &answer {
                     world.knowledge[self.pid].listed = numbers.last().copied();
+                }
+                if let StoreAnswer::Objects(objects) = &answer {
+                    let newest = &mut world.knowledge[self.pid].newest_object;
+                    *newest = objects.keys().map(|object| object.step).max().max(*newest);
                 }
                 self.machine.handle_store(now, id, answer);
             }

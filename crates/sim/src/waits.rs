@@ -34,7 +34,7 @@ pub enum Wait {
     DataLost,
     /// Too many disks of a witness set are gone.
     NoQuorum,
-    /// The store's newest record is damaged, and nobody has a copy. Or all of its records are damaged.
+    /// The store's newest record is damaged, or its log shows it to be lost, and nobody has a copy. Or all of its records are damaged.
     RecordLost,
     /// The job's store has no record at all, just like a share that is not mounted.
     StoreEmptied(StoreId),
@@ -229,6 +229,13 @@ impl Cluster {
         if in_store
             .is_some_and(|slot| slot.is_damaged && (slot.record.id > newest.id || highest > Some(newest.id.sequence)))
         {
+            waits.push(Wait::RecordLost);
+        }
+        // Committed steps are in no record in sight, and the leader has seen the log of a later one.
+        let newest_object = self.leader().and_then(|leader| world.knowledge[leader.pid].newest_object);
+        let is_shown_by_log =
+            newest_object > Some(newest.step.next()) && world.oracle.records.has_stored_steps_after(newest);
+        if is_recovering && in_store.is_some() && is_shown_by_log {
             waits.push(Wait::RecordLost);
         }
         // Nothing shows whose store it is.

@@ -122,6 +122,12 @@ impl Records {
         steps.take_while(|(step, attempt)| is_new(*step, *attempt)).map(|(_, attempt)| attempt).collect()
     }
 
+    /// Whether a store has taken a record with later steps than `record`, which no loss that it knows of has given up.
+    pub fn has_stored_steps_after(&self, record: &CommitRecord) -> bool {
+        let mut stored = self.landings.iter().filter(|it| matches!(it.authority, Authority::Store(_)));
+        stored.any(|it| it.id.generation >= record.last_loss && it.state > Some(record.step))
+    }
+
     /// A ledger's entries add up to this.
     pub fn opens(&mut self, now: Time, state: &Record) {
         if let Some(job) = state.job {

@@ -70,6 +70,8 @@ pub struct LeaderKnowledge {
     pub judged_fence: Option<RecordId>,
     /// The records that it has read from a store since its claim.
     pub read: Vec<Arc<CommitRecord>>,
+    /// The newest step of an object that a store has shown it.
+    pub newest_object: Option<Step>,
     /// The highest number in its last listing of a store's records, and in the last before it made its last fence.
     pub listed: Option<u64>,
     pub listed_at_fence: Option<u64>,

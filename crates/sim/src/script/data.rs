@@ -192,6 +192,17 @@ impl Script {
         });
     }
 
+    /// Starts a stray run, and runs until it has made its fence. Until then the store lists no object, so that the log doesn't
+    /// show that records are lost. Returns the run's host.
+    pub fn start_stray_run_that_sees_no_log(&mut self) -> usize {
+        let (store, records) = (self.store_id(), self.store().records.len());
+        self.cluster.world.storage.store_mut(store).hides_objects = true;
+        let host = self.start_stray_run();
+        self.run_until("the stray run has put its fence", |job| job.store().records.len() > records);
+        self.cluster.world.storage.store_mut(store).hides_objects = false;
+        host
+    }
+
     /// Every read of this object ends in an error from now on.
     pub fn make_unreadable(&mut self, object: ObjectName) {
         self.damage_store(|store| store.make_unreadable(object));

@@ -154,6 +154,8 @@ pub struct Store {
     pub slow_down_until: Time,
     /// A fault has left it without any record.
     pub was_emptied: bool,
+    /// Its listings of the objects are empty, although it has them.
+    pub hides_objects: bool,
     /// Pieces that a fault has taken from it, so that the job is not to blame for their absence.
     pub destroyed: FxHashSet<PieceKey>,
     /// Copies that a fault has taken, whether or not another object has the same piece.
@@ -327,7 +329,7 @@ impl World {
     fn execute(&mut self, call: &StoreCall) -> StoreAnswer {
         let judged = self.check_ownership(call);
         self.check(judged);
-        let contents = &mut self.storage.store_mut(call.store).contents;
+        let Store { contents, hides_objects, .. } = self.storage.store_mut(call.store);
         match &call.request {
             StoreRequest::Prepare => {
                 contents.has_folders = true;
@@ -353,6 +355,7 @@ impl World {
                 }
                 None => self.land_record(call, *sequence, record),
             },
+            StoreRequest::ListObjects if *hides_objects => StoreAnswer::Objects(BTreeMap::new()),
             StoreRequest::ListObjects => StoreAnswer::Objects(
                 contents.objects.iter().map(|(name, object)| (*name, size_of_object(object))).collect(),
             ),

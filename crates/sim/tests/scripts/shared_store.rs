@@ -53,7 +53,7 @@ fn a_leader_that_has_begun_in_the_gap_below_a_fence_is_noticed() {
         let fence = intercept_record(job, 0);
 
         let records = hold_records(job, job.stray_coordinator());
-        let stray = job.start_stray_run();
+        let stray = job.start_stray_run_that_sees_no_log();
         job.run_until("the stray run has computed a step", |job| {
             job.status_of(job.stray_coordinator()).is_some_and(|it| !it.steps.is_empty()) && job.is_holding(records)
         });
@@ -73,7 +73,7 @@ fn a_late_put_does_not_hide_a_leader_that_has_begun_below_it() {
         job.damage_store(|now| now.records.clone_from(&store.contents().records));
         let pause = job.pause_coordinator(0);
         let records = hold_records(job, job.stray_coordinator());
-        let stray = job.start_stray_run();
+        let stray = job.start_stray_run_that_sees_no_log();
         job.run_until("the stray run has computed a step", |job| {
             job.status_of(job.stray_coordinator()).is_some_and(|it| !it.steps.is_empty()) && job.is_holding(records)
         });
@@ -127,7 +127,7 @@ fn no_agreed_step_is_committed_on_a_snapshot_that_the_other_history_has_deleted(
         let snapshot = job.ledger().commit.needed().next().unwrap().object;
         job.damage_store(|now| now.records.clone_from(&store.contents().records));
         job.allow_excused_fork();
-        let stray = job.start_stray_run();
+        let stray = job.start_stray_run_that_sees_no_log();
         job.run_until("the stray run has deleted our snapshot", |job| !job.store().objects.contains_key(&snapshot));
         job.kill_host(stray);
 
