@@ -13,7 +13,7 @@
 **Cause.** A starting leader needs only a quorum of the last hosts, and a running one needs only two. So the two sides need not meet.
 
 **Why no fix is possible.** In each row one of two leaders must wait. It would then also wait in its case of the last column, in which all that it can reach is the same, bit for bit, and the absent hosts never return.
-As for [K23](k23-minority-and-a-restored-ledger.md), that holds for a restore or a copy that leaves no trace.
+As for [K23](k23-minority-and-a-restored-ledger.md), that holds also for a restore or a copy that makes a new file, since moving a sound ledger does too. That file has the attempt.
 
 **Attempts.**
 
