@@ -13,6 +13,7 @@ from scenario import (
     assert_waits_for,
     await_workers,
     back_up,
+    copy_at_one_moment,
     files_in,
     goes_on,
     lose,
@@ -151,3 +152,25 @@ def test_no_step_is_committed_to_a_store_that_the_leader_cannot_see(cluster):
 
     start_host(cluster, cwd=mounted)
     assert_goes_on(cluster, 30)
+
+
+def test_a_store_whose_log_shows_that_it_has_lost_records_waits_for_a_host(cluster):
+    coordinator = cluster.coordinator(**with_store(cluster))
+    host = start_host(cluster)
+    advance(cluster, [host], 5)
+    records = cluster.dir / "store/records"
+    older = copy_at_one_moment(records, cluster.dir / "older-records")
+    # The last step is saved after the one before it is committed, so its log names that one.
+    advance(cluster, [host], 3)
+    advance(cluster, [host], 1)
+    host.pause()
+    kill(coordinator)
+    lose(coordinator)
+    shutil.rmtree(records)
+    older.rename(records)
+
+    coordinator.start()
+    assert_waits_for(cluster, "its log shows that steps")
+    release(cluster, [host])
+    host.resume()
+    assert_goes_on(cluster)

@@ -1,6 +1,6 @@
 # L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone
 
-**Status:** open. No fix is possible for a restore or a loss that leaves no trace. One case of L9 leaves a trace, and has a fix left to try.
+**Status:** open. No fix is possible for a restore or a loss that leaves no trace. The case of L9 in which the log is kept is [fixed](log-of-lost-records.md).
 
 **How it showed.** Each row has a script in `crates/sim/tests/scripts/limits.rs`.
 
@@ -20,9 +20,8 @@ a host or a store that could bring some: in the right column that wait would nev
 in L6 and L12 has just answered it. In L15 the request was right when it was sent, and no process of the job need run between the restore and its effect.
 The restored objects are the very ones that it names, so no condition on them tells the two columns apart. A store has no deletion that depends on another object, and a job that never deletes fills any store.
 
-**What the argument leaves out.** In L9 the store may lose records and keep the log of their steps. While that log fits [the window](../../docs/promises.md#steps-that-are-agreed-and-not-yet-committed), as one step always does,
-it looks like that of steps which were never committed, and the job must go on. A longer log, or an object of a later term, shows that records are lost. A starting leader could list the objects and then wait for the hosts or an operator.
-That has not been tried. It would add a listing to every takeover, and bring no step back unless the hosts return.
+**If the log is kept.** In L9 the store may lose records and keep the log of their steps. Its names then [show the loss](log-of-lost-records.md), except that of the records after the last segment was begun.
+Those steps look like ones that were saved and never committed, after which the job must go on.
 
 The job does stop with two histories if a host that has the later steps returns, and in L15 the members replace the lost objects if they still have the state.
 

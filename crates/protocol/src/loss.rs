@@ -12,7 +12,7 @@ use crate::{AttemptId, JobId, Step};
 pub enum Doubt {
     /// Another history has committed steps too.
     TwoHistories,
-    /// The store has a later record that can't be read.
+    /// The store has a later record that can't be read, or its log shows that it has lost one.
     DamagedRecord,
     /// Hosts that may have gone on are away.
     AbsentHosts,

@@ -28,6 +28,9 @@ const SLICE_BYTES: RangeInclusive<u64> = (512 << 10)..=(16 << 20);
 const MOST_SLICES: u64 = 4096;
 /// The lower bits of a snapshot's id are random, and the others are those of its generation.
 const RANDOM_ID_BITS: u32 = 52;
+/// The top bit of an id says that it is a segment's, and that the bits down to the random ones hold its lead.
+/// A snapshot's id would have it only after 2,048 generations.
+const HAS_LEAD: u64 = 1 << 63;
 
 /// Hashes part `index` of something. The wrapping sum over all parts is the digest of the whole, in any order.
 pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
@@ -186,6 +189,25 @@ pub struct PlacedShard {
 }
 
 impl Segment {
+    /// A new id for a segment that ends at `last`. It holds the lead of that step over the `committed` one, which the
+    /// window keeps small. So the names in a store show which steps were committed, even if their records are lost.
+    pub fn new_id(last: Step, committed: Step, random: u64) -> u64 {
+        let lead = last.0.saturating_sub(committed.0);
+        let upper = if lead < HAS_LEAD >> RANDOM_ID_BITS { HAS_LEAD | (lead << RANDOM_ID_BITS) } else { 0 };
+        upper | (random & ((1 << RANDOM_ID_BITS) - 1))
+    }
+
+    /// A step that had been committed when this object was written, if its name says so.
+    pub fn committed_before(object: &ObjectName) -> Option<Step> {
+        let lead = object.id.checked_sub(HAS_LEAD)? >> RANDOM_ID_BITS;
+        object.step.0.checked_sub(lead).map(Step)
+    }
+
+    /// A new id for a probe, which must not be taken for a segment's.
+    pub fn new_probe_id(random: u64) -> u64 {
+        random & !HAS_LEAD
+    }
+
     pub fn bytes(&self) -> u64 {
         self.steps.iter().map(|step| step.bytes()).fold(0, u64::saturating_add)
     }

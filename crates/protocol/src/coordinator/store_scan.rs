@@ -1,14 +1,16 @@
 //! Finding the newest commit record in a store, and watching whether its leader is still writing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::store_calls::Answered;
 use super::{Context, StoreAnswer, StoreRequest};
-use crate::Time;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
-use crate::piece::ObjectName;
+use crate::piece::{ObjectName, Owner};
+use crate::saved::Segment;
+use crate::{Step, Time};
 
 const REPEAT_EVERY: Duration = ms(500);
 
@@ -60,6 +62,8 @@ pub struct StoreScan {
     result: Option<Listing>,
     /// The newest data object, if the store had no commit record when it was prepared.
     leftover: Option<ObjectName>,
+    /// For each leader, the newest step that the names of its objects show to be committed. `None` until they are listed.
+    pub committed_by_name: Option<BTreeMap<Owner, Step>>,
 }
 
 impl StoreScan {
@@ -74,6 +78,7 @@ impl StoreScan {
             highest_since: None,
             result: None,
             leftover: None,
+            committed_by_name: None,
         };
         if prepare {
             cx.call_store(url, StoreRequest::Prepare);
@@ -106,6 +111,27 @@ impl StoreScan {
     fn list(&mut self, cx: &mut Context) {
         (self.progress, self.asked) = (Progress::Listing, cx.now);
         cx.call_store(&self.url, StoreRequest::ListRecords);
+    }
+
+    /// Asks for the objects' names, unless they are known or on their way.
+    pub fn list_objects(&self, cx: &mut Context) {
+        if self.committed_by_name.is_none() && !cx.store_calls.is_pending(|it| *it == StoreRequest::ListObjects) {
+            cx.call_store(&self.url, StoreRequest::ListObjects);
+        }
+    }
+
+    /// Sees every answer, since a listing of the objects serves whoever has asked for it.
+    pub fn note_objects(&mut self, answered: &Answered) {
+        let (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) = (&answered.request, &answered.answer) else {
+            return;
+        };
+        let committed = self.committed_by_name.get_or_insert_default();
+        for object in objects.keys() {
+            if let Some(step) = Segment::committed_before(object) {
+                let newest = committed.entry(object.owner).or_default();
+                *newest = step.max(*newest);
+            }
+        }
     }
 
     pub fn handle(&mut self, cx: &mut Context, answered: Answered) {

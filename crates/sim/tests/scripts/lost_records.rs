@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::message::{Answer, DecisionKind};
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn with_a_store() -> Setup {
     Setup { store: true, ..Setup::default() }
@@ -157,5 +157,99 @@ fn a_run_on_one_machine_waits_until_the_store_holds_no_data_of_a_job() {
         job.empty_store();
         job.start_stray_run();
         job.expect_within(secs(5), "a job is created", |job| !job.store().records.is_empty());
+    });
+}
+
+fn hold_records(job: &mut Script) -> Hold {
+    job.hold(|it| matches!(it, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }))
+}
+
+/// The store loses the records of ten steps and keeps their log. The hosts are away, and the ledger is `ledger`.
+fn lose_the_newest_records(job: &mut Script, ledger: LedgerBackup) -> u64 {
+    job.run_steps(3);
+    let store = job.back_up_store();
+    job.run_steps(10);
+    // The hosts' disks get the time to sync the last record.
+    let later = hold_records(job);
+    job.run_for(ms(500));
+    job.black_out();
+    job.discard(later);
+    job.run_for(ms(500));
+    job.restore_ledger(ledger);
+    job.damage_store(|now| now.records.clone_from(&store.contents().records));
+    job.committed()
+}
+
+#[test]
+fn a_store_whose_log_shows_that_it_has_lost_records_waits_for_the_hosts() {
+    for is_ledger_empty in [true, false] {
+        with_a_store().play(|job| {
+            let ledger = if is_ledger_empty { LedgerBackup::EMPTY } else { job.back_up_ledger() };
+            let step = lose_the_newest_records(job, ledger);
+            let stray = job.start_stray_run();
+            job.run_for(secs(15));
+            job.kill_host(stray);
+            job.start_coordinator(0);
+            job.run_until_waiting_for("its log shows that steps");
+            job.settle();
+            assert!(job.committed() > step && job.excuse().is_none());
+        });
+    }
+}
+
+#[test]
+fn steps_that_only_the_log_shows_are_given_up_once() {
+    with_a_store().play(|job| {
+        lose_the_newest_records(job, LedgerBackup::EMPTY);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.start_coordinator(0);
+        job.run_until_waiting_for("its log shows that steps");
+        let answer = job.decide(DecisionKind::Recover, true);
+        assert!(matches!(&answer, Answer::Done(report) if report.contains("its log shows")), "{answer:?}");
+        job.kill_coordinator(0);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.settle();
+    });
+}
+
+#[test]
+fn the_log_of_steps_that_were_never_committed_causes_no_wait() {
+    with_a_store().play(|job| {
+        job.run_steps(3);
+        let records = hold_records(job);
+        job.run_for(secs(2));
+        job.black_out();
+        job.discard(records);
+        let committed = job.store().newest().unwrap().record.step;
+        assert!(job.store().objects.keys().any(|object| object.step > committed));
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.settle();
+    });
+}
+
+#[test]
+fn the_operator_is_asked_if_the_log_shows_lost_records_and_every_host_is_gone() {
+    with_a_store().play(|job| {
+        lose_the_newest_records(job, LedgerBackup::EMPTY);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.settle_with_operator();
+        assert_eq!(job.count("waits: the newest record is lost"), 1);
+    });
+}
+
+#[test]
+fn the_log_shows_lost_records_although_the_ledger_has_lost_the_very_same() {
+    with_a_store().play(|job| {
+        let records = hold_records(job);
+        job.run_for(ms(500));
+        let (ledger, store) = (job.back_up_ledger(), job.back_up_store());
+        job.release(records);
+        lose_the_newest_records(job, ledger);
+        job.damage_store(|now| now.records.clone_from(&store.contents().records));
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.start_all();
+        job.run_for(secs(30));
+        job.run_until_waiting_for("its log shows that steps");
     });
 }

@@ -275,8 +275,11 @@ impl SegmentWriter {
             steps.push(next.step.clone());
         }
         let last = steps.last()?.step;
-        let mut segment =
-            Segment { owner: cx.record.commit.owner(), id: cx.random(), steps, last, replicas: Vec::new() };
+        let id = match cx.sink() {
+            Sink::Store => Segment::new_id(last, cx.record.commit.step, cx.random()),
+            Sink::Disk => cx.random(),
+        };
+        let mut segment = Segment { owner: cx.record.commit.owner(), id, steps, last, replicas: Vec::new() };
         let bytes = segment.bytes();
         let parts = (bytes / PART_BYTES.start()).min(holders.len() as u64).max(bytes.div_ceil(*PART_BYTES.end()));
         segment.replicas = vec![Replicas::new(); parts.clamp(1, MOST_PARTS.into()) as usize];

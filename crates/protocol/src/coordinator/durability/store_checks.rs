@@ -12,6 +12,7 @@ use crate::coordinator::fleet::{Peer, StoreAccess};
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::ToHost;
 use crate::piece::ObjectName;
+use crate::saved::Segment;
 
 const NOT_SHARED: &str = "what it writes doesn't appear in the leader's store";
 /// A host whose object was missing may pass its check all the same. It is given puts only as a last resort for this long.
@@ -32,7 +33,8 @@ pub fn start_due(cx: &mut Context, fence: RecordId) {
         StoreAccess::Verified => false,
     };
     for host in cx.fleet.heard(cx.now).filter(is_due).map(|peer| peer.info().id).collect::<Vec<_>>() {
-        let probe = ObjectName { owner: cx.record.commit.owner(), step: cx.record.agreed, id: cx.random(), index: 0 };
+        let id = Segment::new_probe_id(cx.random());
+        let probe = ObjectName { owner: cx.record.commit.owner(), step: cx.record.agreed, id, index: 0 };
         let Some(peer) = cx.fleet.get_mut(host) else { continue };
         let last_failure = peer.store.failure().map(String::from);
         peer.store = StoreAccess::Checking { probe, since: cx.now, last_failure };

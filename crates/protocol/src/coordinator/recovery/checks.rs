@@ -4,12 +4,13 @@ use super::Recovery;
 use super::agreed::ALIVE;
 use super::plan::{IF_GONE, IF_NEW, wait};
 use super::quorum::{self, Heard};
-use crate::commit::CommitRecord;
+use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::fleet::{GONE, VANISHED};
 use crate::coordinator::store_scan::Listing;
 use crate::message::{Holdup, Inventory, Promise};
-use crate::{HostId, JobId, Term};
+use crate::piece::Owner;
+use crate::{HostId, JobId, Step, Term};
 
 impl Recovery {
     /// A leader that our ledger knows is deposed already. Any other may be alive, and a stray run must not end its job.
@@ -39,6 +40,23 @@ impl Recovery {
              over once the store has stood still for {:.0?}",
             stored.step, cx.config.takeover_wait
         ))
+    }
+
+    /// The newest step that the names in the store's log show to be committed, of the history that `commit` may be behind.
+    ///
+    /// The log is listed only if the ledger is lost or old, or none of the job's hosts is here. So an ordinary takeover
+    /// waits for no listing.
+    pub(super) fn find_step_in_log(&self, cx: &mut Context, commit: &CommitRecord) -> Result<Option<Step>, Holdup> {
+        let has_witness = self.is_trusted || self.answers.values().any(|answer| answer.job == Some(commit.job));
+        let Some(scan) = self.scan.as_ref().filter(|_| is_ledger_old(cx, commit) || !has_witness) else {
+            return Ok(None);
+        };
+        scan.list_objects(cx);
+        let Some(committed) = &scan.committed_by_name else {
+            return wait(format!("the store {}, to list its log", store_name(&scan.url)));
+        };
+        let still_counts = |owner: &Owner| owner.job == commit.job && owner.generation >= commit.last_loss;
+        Ok(committed.iter().filter(|(owner, _)| still_counts(owner)).map(|(_, step)| *step).max())
     }
 
     /// Our term must be above every one that anybody has heard of.
@@ -161,6 +179,21 @@ pub fn check_newest_readable(commit: &CommitRecord, listing: &Listing) -> Result
             data_lost: true,
         }),
     }
+}
+
+/// Whether the ledger was lost or restored. A sound one may lack the store's newest record, but not two.
+pub fn is_ledger_old(cx: &Context, commit: &CommitRecord) -> bool {
+    cx.record.job.is_none() || cx.record.commit.id.sequence.saturating_add(1) < commit.id.sequence
+}
+
+/// A store may lose its newest records and keep the log of their steps.
+pub fn check_no_record_is_lost(commit: &CommitRecord, step_in_log: Option<Step>) -> Result<(), Holdup> {
+    let Some(step) = step_in_log.filter(|step| *step > commit.step) else { return Ok(()) };
+    wait(format!(
+        "a host or a ledger that has the newest commit record: the store has lost it, and its log shows that steps {} \
+         to {step} were committed. {IF_GONE}",
+        commit.step.next()
+    ))
 }
 
 /// A record's name doesn't say whose it is. So a store is fenced only once a record of this job has been read there.

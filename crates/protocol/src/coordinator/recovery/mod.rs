@@ -290,6 +290,9 @@ impl Recovery {
     }
 
     pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
+        if let Some(scan) = &mut self.scan {
+            scan.note_objects(&answered);
+        }
         if self.search.as_mut().is_some_and(|search| search.handle_store(cx.now, &answered)) {
             return;
         }

@@ -9,11 +9,15 @@
 //! | a new job | there is no store, the ledger names no host, and this process has not seen the job led |
 //! | the quorum | there is no store, or it was rolled back, and too few witnesses have answered |
 //! | agreed steps | hosts that may hold them have not had the time to answer |
+//! | the store's log | its names show committed steps that no record in sight has |
 //!
-//! `job.rs` has the first and the third, `history.rs` the second, `checks.rs` the next three and `agreed.rs` the last. Only
-//! that one is decided by a timer. `accept.rs` has what an operator may overrule, and `fence.rs` how the term begins.
+//! `job.rs` has the first and the third, `history.rs` the second, `agreed.rs` the agreed steps and `checks.rs` the rest. Only
+//! the agreed steps are decided by a timer. `accept.rs` has what an operator may overrule, and `fence.rs` how the term begins.
 
-use super::checks::{check_job_is_new, check_newest_readable, check_some_record_readable, is_rolled_back};
+use super::checks::{
+    check_job_is_new, check_newest_readable, check_no_record_is_lost, check_some_record_readable, is_ledger_old,
+    is_rolled_back,
+};
 use super::history::{Fork, Sighting};
 use super::{Recovery, Start, resume};
 use crate::commit::CommitRecord;
@@ -106,6 +110,10 @@ impl Recovery {
             if cx.record.job.is_none() && listing.record.is_some() {
                 self.list_store(cx, store.as_deref(), true)?;
             }
+            // The log is listed during the wait for the last leader, so that it costs no time.
+            if let Some(scan) = self.scan.as_ref().filter(|_| listing.record.is_some() && is_ledger_old(cx, &commit)) {
+                scan.list_objects(cx);
+            }
             self.check_last_leader(cx, &commit, listing)?;
             let readable = check_newest_readable(&commit, listing).and_then(|()| check_some_record_readable(listing));
             overrule(Doubt::DamagedRecord, readable)?;
@@ -145,6 +153,10 @@ impl Recovery {
         }
         self.exportable = (is_stored && commit.snapshot.is_some() && recovering.is_none()).then(|| commit.clone());
         self.check_hosts_had_time(cx, &commit)?;
+        if listing.as_ref().is_some_and(|listing| listing.record.is_some()) {
+            let step_in_log = self.find_step_in_log(cx, &commit)?;
+            overrule(Doubt::DamagedRecord, check_no_record_is_lost(&commit, step_in_log))?;
+        }
 
         let Some(decision) = recovering else {
             if self.is_failed_first_try(cx, &commit, is_stored) {
