@@ -118,7 +118,6 @@ All three were traced, and none shows a fault of the runtime. [sweeps.md](sweeps
 | `slow_down_is_answered` | 15 | The store refuses 81 requests in 8 s, where the script allows 79. |
 | `recover_answers_within_20_s` | 97 | The command gives the right answer after 19.9 s, of which the ten tries of the unreadable object take about seven. The oracle's 20 s end while the next fence is being checked. |
 
-- `test_a_trace_sizes_the_fleet` failed once on an overloaded machine, on `059feb4`: the last hosts of the trace were not yet members at its end. It was not diagnosed, and the test still gives them only 2 s.
 - A worker of `test_mismatch.py` was once found asleep, without its parent, four minutes after it had started. The run had been interrupted meanwhile. †
 - The campaigns don't check for free space before they begin. Four jobs of `safeguards` once failed to start on a full disk.
 - `make test` takes about 26 minutes from a fresh clone on 32 cores, where ten are wanted.

@@ -206,6 +206,11 @@ def test_a_trace_sizes_the_fleet(tmp_path):
     assert (max(members), members[-1]) == (8, 6)
 
 
+def test_the_record_has_the_epoch_of_a_host_that_joins_at_the_very_end(tmp_path):
+    drill = Drill(tmp_path, 1, [fault("join", "host", 0.99)], hosts=2, workers_per_host=1).passes()
+    assert drill.members()[-1] == 3
+
+
 @pytest.mark.parametrize("stand_in", ["rust", "python"])
 def test_a_slow_store_with_outages(tmp_path, stand_in):
     faults = [fault("outage", "store", 1, 2), fault("vanish", "host", 4, 1), fault("outage", "store", 7)]

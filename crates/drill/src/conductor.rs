@@ -327,10 +327,14 @@ impl Conductor<'_> {
         self.progress.show(now, self.workload.duration_s, &status);
         let recent = self.state.recorded.is_some_and(|(at, ..)| at.elapsed() < SECOND - GLANCE);
         if self.layout.is_here(Node::Control(leader)) && !recent {
-            let (step, epoch) = self.state.recorded.map_or((0, 0), |(_, step, epoch)| (step, epoch));
-            self.recorder.record(Event::Status(digest(&status, step, epoch)));
-            self.state.recorded = Some((Instant::now(), status.agreed.0, status.epoch.0));
+            self.record_status(&status);
         }
+    }
+
+    fn record_status(&mut self, status: &Status) {
+        let (step, epoch) = self.state.recorded.map_or((0, 0), |(_, step, epoch)| (step, epoch));
+        self.recorder.record(Event::Status(digest(status, step, epoch)));
+        self.state.recorded = Some((Instant::now(), status.agreed.0, status.epoch.0));
     }
 
     fn account_for_held_faults(&mut self) {
@@ -360,7 +364,13 @@ impl Conductor<'_> {
                 return Ok(false);
             }
             match self.news.recv_timeout(GLANCE) {
-                Ok(News::Status(_, status)) => vigil.observe(&status),
+                Ok(News::Status(_, status)) => {
+                    vigil.observe(&status);
+                    // The record would otherwise lack the epochs of the last second or two. Other machines may be leaving by now.
+                    if vigil.is_over() && !among_others {
+                        self.record_status(&status);
+                    }
+                }
                 Ok(News::Interrupted) => {
                     // The checker faults only a long wait, so it would pass a job that has just hung.
                     if !among_others {

@@ -1,0 +1,13 @@
+# A drill's record lacked the epochs of its last second or two
+
+**Status:** fixed.
+
+**How it showed.** `test_a_trace_sizes_the_fleet` failed in 1 of 20 runs on an overloaded machine. The leader's log had all six members a second before the end, but the drill's last recorded epoch had two.
+
+**Cause.** The drill records at most one status a second, and drops one that follows a late one too soon. After its end it waits until every healthy worker is a member, but it recorded nothing that it saw then.
+
+**Fix.** On one machine, the status that ends that wait is recorded. On many machines it is not, since the others may be leaving by then.
+
+**Test.** `test_the_record_has_the_epoch_of_a_host_that_joins_at_the_very_end` in `tests/test_drill.py` fails without the fix.
+
+**Cost.** A report's list of epochs may now include some from just after the end, such as the return of a host that was still paused.
