@@ -335,6 +335,21 @@ def test_a_hooks_change_is_saved_although_the_buffer_is_named_like_a_singular_ve
     assert [event.is_plain for event in cluster.events("ended")] == [True, True]
 
 
+def train_a_scripted_model():
+    # Recent versions of PyTorch no longer export this function.
+    model = torch.jit._script.script(torch.nn.Sequential(torch.nn.Linear(3, 3), torch.nn.BatchNorm1d(3)))
+    with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.1), batch=1) as job:
+        for step in job.steps(2):
+            model(torch.eye(3)).sin().sum().backward()
+            step.commit()
+    log("ended", batches=int(model.state_dict()["1.num_batches_tracked"]))
+
+
+def test_a_scripted_model_may_have_batch_norm(cluster):
+    cluster.finish(cluster.host(train_a_scripted_model))
+    assert [event.batches for event in cluster.events("ended")] == [2]
+
+
 def train_and_report_norms(until):
     def build(reports):
         torch.manual_seed(0)

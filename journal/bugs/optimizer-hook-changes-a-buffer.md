@@ -19,3 +19,4 @@ All bits were the same (`tests/test_torch_common_optimizers.py`). But a hook tha
 Those are now carried over to that worker's next step, as after an evaluation, so a restart just there may drop the move. `test_a_hook_may_report_a_spectrally_normalised_weight_on_one_worker` fails without that.
 A second review found that any buffer with the name `_v` was taken for such a vector, so a hook's change to a velocity of that name was lost in a restart. Its module must now be spectrally normalised.
 `test_a_hooks_change_is_saved_although_the_buffer_is_named_like_a_singular_vector` fails without that.
+That check made `join` raise for a TorchScript model with BatchNorm, and the check of the model's structure did so for any TorchScript model. `test_a_scripted_model_may_have_batch_norm` fails without either fix.

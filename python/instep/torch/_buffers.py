@@ -174,8 +174,11 @@ class Buffers:
 
 def _is_singular_vector(model: torch.nn.Module, name: str) -> bool:
     """The name is not enough, since a module of the program may keep a velocity as `_v`."""
-    path, _, attribute = name.rpartition(".")
-    module = model.get_submodule(path)
+    *path, attribute = name.split(".")
+    # A scripted model has no `get_submodule`.
+    module: Any = model
+    for child in path:
+        module = module._modules[child]
     is_normalised = hasattr(module, "n_power_iterations") or hasattr(module, "weight_orig")
     return attribute in _SINGULAR_VECTORS and is_normalised
 

@@ -315,7 +315,7 @@ def _names_in(model: torch.nn.Module) -> set[str]:
     return {
         f"{path}.{name}".lstrip(".")
         for path, module in model.named_modules()
-        for name, tensor in (module._parameters | module._buffers).items()
+        for name, tensor in (*module._parameters.items(), *module._buffers.items())
         if tensor is not None and name not in module._non_persistent_buffers_set
     }
 
