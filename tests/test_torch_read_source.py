@@ -456,6 +456,50 @@ def test_an_array_may_be_read_as_a_default_and_updated_as_a_global(saved_after):
     check_resumes(functools.partial(build, ["WithArraysAsDefaults"]), saved_after)
 
 
+class ReadingThroughGet(Descent):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.get = TABLE.get
+
+    def rate(self, index, parameter):
+        TABLE[index] *= 0.9
+        return self.get(index)
+
+
+class ReadingThroughAPartial(ReadingThroughGet):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.get = functools.partial(dict.get, TABLE)
+
+
+class PrintingThroughGet(Descent):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.lookup = LAST.get
+
+    def rate(self, index, parameter):
+        LAST[index] = LAST.get(index, 0) + 1
+        print(self.lookup(index))
+        return 1
+
+    def in_the_loop(self):
+        LAST[0] = RANK
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "ReadingThroughGet",
+        "PrintingThroughGet",
+        pytest.param(
+            "ReadingThroughAPartial", marks=pytest.mark.xfail(reason="a partial may only report its arguments")
+        ),
+    ],
+)
+def test_a_dict_may_be_read_only_through_a_callable(name):
+    check_resumes(functools.partial(build, [name]))
+
+
 def train_in_a_job(until, killed_in=None):
     names = [name for each in SOUND for name in each if name != "CarryingATensorOver"]
     model, optimizers = build(names, local_rank())

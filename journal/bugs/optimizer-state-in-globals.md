@@ -29,6 +29,7 @@ Saving each kind of place was tried too, and each broke a sound program:
 | --- | --- |
 | the attributes of libraries' objects | `InALibrarysObject` was mended, but `KeepingStatistics`, which only shows a progress bar, got another state on each worker. |
 | those of loggers | An optimizer in `tests/test_torch_helpers.py` that shares a logger with the loop was refused. |
+| the arguments of a `functools.partial` that the step calls | A dict that was read that way was mended, but a program was refused whose step passes its statistics on that way, and whose loop clears them. |
 | flags | After a load, `FillingCaches` took its setup for done, and failed with `KeyError`. |
 | a dict's entries that are written once | The state of `FillingCaches` depended on whether the worker's loop or its step had filled the cache. |
 
@@ -40,4 +41,5 @@ docs/pytorch.md says "A hand-written optimizer must keep no state inside another
 A job of be907a1 is refused, with a stock optimizer or such a one, since the saved format has been raised.
 A second review made default arguments count like global variables. `CountingInADefault` and `WithStateInDefaults` in `tests/test_torch_read_source.py` fail without that, and a cache in a default stays each worker's own.
 A third found that a tensor, an array or a long list was lost in a restart if the step read it as a default argument and updated it as a global variable. An array that is updated is now saved under each of its names.
-`test_an_array_may_be_read_as_a_default_and_updated_as_a_global` fails without that. A dict that is read only through a `functools.partial` or its bound `get` is in another library's object, and is still not saved.
+`test_an_array_may_be_read_as_a_default_and_updated_as_a_global` fails without that.
+A dict that steers only through its bound `get` now counts too, and `ReadingThroughGet` fails without that. One that is read only through a `functools.partial` is still not saved, so `ReadingThroughAPartial` is expected to fail.

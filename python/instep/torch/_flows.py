@@ -120,6 +120,10 @@ class Flows:
             new = {source for name in new for source in self._sources.get(name, ())} - found
         return found
 
+    def call_steers(self, name: str) -> bool:
+        """Whether the result of a call under that name may steer."""
+        return not self.steering.isdisjoint([name, _RESULT_OF + name])
+
     def times(self, clocks: Iterable[str], *, is_direct: bool = False) -> dict[str, bool]:
         """The names of what is computed from a clock, and whether it keeps the mark of `_clocks.py`.
 

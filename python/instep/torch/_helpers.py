@@ -367,7 +367,8 @@ class Helpers:
             for name, value in self._attributes(path).items()
             if _may_be_state(value)
         }
-        needed = self._flows.steering | self._flows.with_sources(recorded - times)
+        named = [(name, variable_of(owner, name)) for _, owner, names in reach.places for name in names]
+        needed = self._flows.steering | self._flows.with_sources((recorded | self._looked_up(named)) - times)
         steering = needed - times - self._flows.writes.scratch()
         ignored = (self._flows.only_reported - needed) | times
         # The numbers of these are watched already.
@@ -378,7 +379,6 @@ class Helpers:
             for name in each.read()
         }
         # A container or an array is watched under one name, and may be updated under another, as a default argument is.
-        named = [(name, variable_of(owner, name)) for _, owner, names in reach.places for name in names]
         updated = {id(value) for name, value in named if name in self._flows.updated}
         self._flows.updated |= {name for name, value in named if id(value) in updated and isinstance(value, _MUTABLE)}
         # A load replaces an array, so one that is updated is saved under each of its names.
@@ -407,6 +407,13 @@ class Helpers:
             for name, holder in holders.items():
                 self._add_holder(name, holder, is_outsider=True)
                 self._named.add(name)
+
+    def _looked_up(self, named: list[tuple[str, Any]]) -> set[str]:
+        """The names of the dicts that steer through a bound method, as after `lookup = COUNTS.get`."""
+        methods = [(name, value) for name, value in named if type(value) is types.BuiltinMethodType]
+        lookups = [(name, it) for name, it in methods if it.__name__ in ("get", "__getitem__")]
+        read = {id(it.__self__) for name, it in lookups if self._flows.call_steers(name)}
+        return {name for name, value in named if id(value) in read}
 
     def _add_holder(self, path: str, holder: object, *, is_outsider: bool) -> None:
         self._note(path, holder)
