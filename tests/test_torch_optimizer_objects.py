@@ -7,6 +7,7 @@ import torch
 
 import instep.torch
 from harness import log
+from test_torch_read_source import check_resumes
 
 
 class Descent(torch.optim.Optimizer):
@@ -36,6 +37,40 @@ class SharingWithAnObject(Descent):
         entry["step"] += 1
         entry["history"].append(0)
         return entry["preconditioner"].rate()
+
+
+class SharingInTuples(Descent):
+    def rate(self, entry):
+        if not entry:
+            entry.update(history=[], pair=([], []))
+            entry["preconditioner"] = types.SimpleNamespace(histories=(entry["history"],), pair=entry["pair"])
+        entry["history"].append(0)
+        entry["pair"][1].append(0)
+        return 1 / len(entry["preconditioner"].histories[0]) + 1 / len(entry["preconditioner"].pair[1])
+
+
+class SharingUnderAParameter(Descent):
+    def rate(self, entry):
+        first = self.param_groups[0]["params"][0]
+        if not entry:
+            entry["history"] = []
+            entry["preconditioner"] = types.SimpleNamespace(histories={first: entry["history"]})
+        entry["history"].append(0)
+        return 1 / len(entry["preconditioner"].histories[first])
+
+
+BETAS = [0.9, 0.99]
+
+
+class StoringAConstantAgain(Descent):
+    def in_the_loop(self):
+        pass
+
+    def rate(self, entry):
+        if not entry:
+            entry["preconditioner"] = types.SimpleNamespace(betas=BETAS)
+        entry["betas"] = BETAS
+        return entry["betas"][0] * entry["preconditioner"].betas[1]
 
 
 class SharingWithAGroup(Descent):
@@ -71,8 +106,20 @@ def train(name, until):
     log("ended", is_plain=all(map(torch.equal, model.parameters(), plain.parameters())))
 
 
-@pytest.mark.parametrize("name", ["SharingWithAnObject", "SharingWithAGroup"])
+@pytest.mark.parametrize(
+    "name", ["SharingWithAnObject", "SharingInTuples", "SharingUnderAParameter", "SharingWithAGroup"]
+)
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
     for until, workers in ((2, 1), (5, 2)):
         cluster.finish(cluster.host(train, workers, {"name": name, "until": until}, dir=cluster.dir / "job"))
     assert [event.is_plain for event in cluster.events("ended")] == [True] * 3
+
+
+@pytest.mark.xfail(reason="journal/bugs/constant-in-an-optimizers-object.md", raises=AssertionError)
+def test_a_step_may_store_a_constant_list_that_an_object_in_the_entry_has_too():
+    def build(_):
+        torch.manual_seed(0)
+        model = torch.nn.Linear(3, 3)
+        return model, [StoringAConstantAgain(model.parameters())]
+
+    check_resumes(build)

@@ -16,3 +16,5 @@
 
 **Review.** A second review ran 19 more optimizers with objects in their state or tensors in their groups. One whose object referred to its own entry, or to a list in it, was now accepted, and went on with a copy after a load. That gave a wrong model.
 Each such entry now records the places that share a container, and a load shares them again. `SharingWithAnObject` in `tests/test_torch_optimizer_objects.py` fails without that.
+A third found that the record left out places in a tuple or under a parameter as a key, which also gave a wrong model. `SharingInTuples` and `SharingUnderAParameter` fail without the fix.
+The record itself has caused [a bug with constant lists](constant-in-an-optimizers-object.md).

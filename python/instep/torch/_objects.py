@@ -206,48 +206,54 @@ class Objects(Values):
     def shared_in(self, entry: Any) -> list[list[list[Any]]]:
         """Pairs of places in an entry that has been encoded. The second has the same container as the first."""
         pairs, first_places = [], dict[int, list[Any]]()
-        found: list[tuple[list[Any], Any, Any]] = [([], entry, None)]
-        for keys, value, holder in found:
+        found: list[tuple[list[Any], Any]] = [([], entry)]
+        for keys, value in found:
             is_made = id(value) in self._numbers_of_made
             if id(value) in self._paths or not (is_made or isinstance(value, dict | list | tuple | deque | set)):
                 continue
-            if id(value) not in first_places:
+            # A load makes a tuple for each place, and only what it holds can change.
+            if id(value) not in first_places or isinstance(value, tuple):
                 first_places[id(value)] = keys
-                items = attributes_of(value) if is_made else _items_of(value)
-                found += [([*keys, key], items[key], value) for key in sorted(items, key=repr)]
-            elif not (is_made or isinstance(value, tuple) or isinstance(holder, tuple)):
+                items = self._items_of(value)
+                found += [([*keys, key], items[key]) for key in sorted(items, key=repr)]
+            elif not is_made:
                 pairs.append([first_places[id(value)], keys])
         return pairs
+
+    def share_again(self, entry: Any, pairs: list[list[list[Any]]]) -> None:
+        """Takes the result of `shared_in`, after a load has made a container for each place."""
+        for first, second in pairs:
+            self._put(entry, second, functools.reduce(self._item, first, entry))
+
+    def _items_of(self, holder: Any) -> dict[Any, Any]:
+        """A container's items or an object's attributes, by keys that are the same in every process."""
+        if isinstance(holder, dict):
+            items = {self._encode_key(key): item for key, item in holder.items()}
+            return {key: item for key, item in items.items() if not (type(key) is int and key >= _LARGEST_INDEX)}
+        if isinstance(holder, list | tuple | deque):
+            return dict(enumerate(holder))
+        return {} if isinstance(holder, set) else attributes_of(holder)
+
+    def _item(self, holder: Any, key: Any) -> Any:
+        # An empty entry of a `defaultdict` is not saved, and this makes it again.
+        return holder[self._decode_key(key)] if isinstance(holder, dict) else self._items_of(holder)[key]
+
+    def _put(self, holder: Any, keys: list[Any], container: Any) -> Any:
+        """Puts the container in that place. Returns the holder, which is made anew if it is a tuple."""
+        key, *rest = keys
+        item = self._put(self._item(holder, key), rest, container) if rest else container
+        if isinstance(holder, tuple):
+            return getattr(holder, "_make", type(holder))([*holder[:key], item, *holder[key + 1 :]])
+        if isinstance(holder, dict | list | deque):
+            holder[self._decode_key(key)] = item  # type: ignore[index]
+        else:
+            set_attribute(holder, key, item)
+        return holder
 
     def find(self, path: str) -> Any:
         if path not in self._known:
             raise StateMismatch(f"the job's optimizer had an object as {path} at join(), and this worker's had none")
         return self._known[path]
-
-
-def _items_of(container: Any) -> dict[Any, Any]:
-    """Those whose keys can be saved."""
-    if isinstance(container, dict):
-        return {key: item for key, item in container.items() if _is_plain_key(key)}
-    return {} if isinstance(container, set) else dict(enumerate(container))
-
-
-def _is_plain_key(key: object) -> bool:
-    return type(key) is str or (type(key) is int and key < _LARGEST_INDEX)
-
-
-def share_again(entry: Any, pairs: list[list[list[Any]]]) -> None:
-    """Takes the result of `Objects.shared_in`, after a load has made a container for each place."""
-
-    def child(holder: Any, key: Any) -> Any:
-        return holder[key] if isinstance(holder, dict | list | tuple | deque) else attributes_of(holder)[key]
-
-    for first, (*keys, key) in pairs:
-        container, holder = functools.reduce(child, first, entry), functools.reduce(child, keys, entry)
-        if isinstance(holder, dict | list | deque):
-            holder[key] = container
-        else:
-            set_attribute(holder, key, container)
 
 
 def _call_that_makes(value: Any) -> tuple[Any, tuple[Any, ...], dict[str, Any]] | None:

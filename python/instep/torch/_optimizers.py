@@ -8,7 +8,7 @@ from typing import Any
 import torch
 
 from ._guard import leaves
-from ._objects import Objects, share_again
+from ._objects import Objects
 from ._values import _KIND, Unsavable, Values
 
 Loaded = dict[int, tuple[Any, Any]]
@@ -96,8 +96,9 @@ def load_optimizer(
     held = {id(it): (it, it) for it in vars(optimizer).values() if isinstance(it, dict | list)} | made
     for group, settings in zip(optimizer.param_groups, saved["param_groups"], strict=True):
         group |= {key: held[id(value)][1] for key, value in settings.items() if id(value) in held}
-    for key, pairs in shared.items():
-        share_again(optimizer.state[parameters[key] if key in olds else key], pairs)
+    if objects is not None:
+        for key, pairs in shared.items():
+            objects.share_again(optimizer.state[parameters[key] if key in olds else key], pairs)
 
 
 def _tied_as_saved(loaded: Any, saved: Any, made: Loaded) -> Any:
