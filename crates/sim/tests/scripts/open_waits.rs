@@ -124,9 +124,29 @@ fn lose_a_record_after_steps_were_given_up(setup: Setup, steps: u64) {
     });
 }
 
-/// No host ever sees the fence that gives the steps up, and a leader on an earlier copy of the ledger commits them.
 #[test]
 fn pieces_of_steps_that_only_the_ledger_has_given_up_still_outweigh_old_disks() {
+    return_with_given_up_pieces_and_old_disks(|job| {
+        (0..3).for_each(|host| job.start_host(host));
+        job.start_coordinator(0);
+    });
+}
+
+#[test]
+fn those_pieces_count_although_their_host_has_left_before_the_old_disks_come() {
+    return_with_given_up_pieces_and_old_disks(|job| {
+        job.start_host(0);
+        job.start_coordinator(0);
+        job.run_for(secs(5));
+        job.kill_host(0);
+        job.run_for(secs(5));
+        (1..3).for_each(|host| job.start_host(host));
+    });
+}
+
+/// No host ever sees the fence that gives the steps up, and a leader on an earlier copy of the ledger commits them.
+/// Then host 0 loses its commit record, the others get old disks, and `start` brings them back with the first ledger.
+fn return_with_given_up_pieces_and_old_disks(start: impl Fn(&mut Script)) {
     Setup { finish: Finish::Advance, steady: true, ..Setup::default() }.play(|job| {
         job.run_steps(3);
         let records = job.hold(|request| matches!(request, Request::WriteRecord { .. }));
@@ -157,8 +177,7 @@ fn pieces_of_steps_that_only_the_ledger_has_given_up_still_outweigh_old_disks() 
             disk.pieces.retain(|key, _| key.step <= agreed);
         });
         let fenced = job.ledger().commit.id;
-        (0..3).for_each(|host| job.start_host(host));
-        job.start_coordinator(0);
+        start(job);
         job.expect_throughout(secs(30), "no term begins without the steps", |job| job.ledger().commit.id == fenced);
         job.run_until_waiting_for("has lost its commit record");
     });

@@ -101,6 +101,9 @@ pub struct Recovery {
     answers: BTreeMap<HostId, Inventory>,
     /// The ledger's, and those that it has yet to be given.
     later_pieces: LaterPieces,
+    /// The newest pieces on disks without a record, with those of steps that the ledger has given up. Their hosts may
+    /// leave before it is known whether those count.
+    pieces_with_given_up: LaterPieces,
     scan: Option<StoreScan>,
     /// The scan has created the store's folders and tested it.
     is_prepared: bool,
@@ -146,6 +149,7 @@ impl Recovery {
             states: BTreeMap::new(),
             answers: BTreeMap::new(),
             later_pieces: cx.record.later_pieces.clone(),
+            pieces_with_given_up: LaterPieces::default(),
             scan: cx.config.store.clone().map(|url| StoreScan::begin(cx, &url, false)),
             is_prepared: false,
             search: None,
@@ -196,6 +200,10 @@ impl Recovery {
         if let Some(step) = inventory.last_piece_without_record {
             self.note_later_piece(cx, inventory.job_of_last_piece, step);
         }
+        if let Some(step) = inventory.last_piece_with_given_up {
+            let newest = self.pieces_with_given_up.entry(inventory.job_of_last_piece).or_default();
+            *newest = step.max(*newest);
+        }
         if inventory.asked != self.ballot {
             return;
         }
@@ -236,9 +244,7 @@ impl Recovery {
         if !is_fence || !self.answers.iter().any(lacks_it) {
             return;
         }
-        let newest = |answer: &Inventory| Some((answer.job_of_last_piece, answer.last_piece_with_given_up?));
-        let pieces: Vec<_> = self.answers.values().filter_map(newest).collect();
-        for (job, step) in pieces {
+        for (job, step) in self.pieces_with_given_up.clone() {
             self.note_later_piece(cx, job, step);
         }
     }
