@@ -1,13 +1,19 @@
-# A finished job saves no snapshot in its new store
+# A finished job saved no snapshot in its new store
 
-**Status:** open.
+**Status:** partly fixed. `instep store --none` still waits in vain for a finished job.
 
 **How it showed.** A finished job without a store was given one with `instep store`, and its hosts were started again. Their workers loaded the state and left. The command waited for "running members" until its `--timeout`,
-and the new store had no snapshot. The same happens with `--accept-data-loss` after a finished job's store is lost. The command reports no success, and the disks keep what they have, so keep them.
-A move between two working stores is not affected, since the leader copies the snapshot.
+and the new store had no snapshot. The same happened with `--accept-data-loss` after a finished job's store was lost. The command reported no success, and the disks kept what they had.
+A move between two working stores was not affected, since the leader copies the snapshot.
 
-**Cause.** A worker stays for a snapshot only if the job has none of its step (`stays_for_snapshot` and `lacks_newest`). Neither asks whether that snapshot is in the job's present store.
+**Cause.** A worker stayed for a snapshot only if the job had none of its step (`stays_for_snapshot` and `lacks_newest`). Neither asked whether that snapshot is in the job's present store.
 
-**Test.** `a_finished_job_that_is_run_again_saves_its_snapshot_in_its_first_store` in `crates/sim/tests/scripts/store_change.rs`, which is expected to fail.
+**Fix.** With a store, a worker also stays if the snapshot of its step is of an earlier generation. The leader lets it go if the store has all that the job needs, and otherwise orders a snapshot.
 
-**Attempts.** None. Hosts don't know whether the store has the snapshot, so the leader would have to tell them, or both rules would have to distrust every snapshot of an earlier generation.
+**Test.** In `crates/sim/tests/scripts/store_change.rs`, `a_finished_job_that_is_run_again_saves_its_snapshot_in_its_first_store` fails without the fix. The next three cover the loss of every disk afterwards,
+a copied snapshot and a lost store. `a_finished_job_that_is_run_again_can_leave_its_store` is expected to fail.
+
+**Cost.** The workers of such a run wait until the leader has listed the store. If the snapshot is missing there and no host can write it, they wait for their `timeout`.
+
+**Attempts** for `--none`. The same rule was run for a job without a store. The first host that came saved the snapshot by itself, and the command then reported success with one copy where `--copies` was 2.
+All workers left, so nothing made a second copy, and an operator who deleted the store would have depended on one disk. The wait is safer, so that rule was taken out.

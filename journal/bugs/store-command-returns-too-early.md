@@ -14,4 +14,4 @@
 **Cost.** The command takes as long as a snapshot, and needs running members for that, as it does without the flag. If it times out, the job has moved all the same.
 
 **Review.** An independent review played 54 scripts on all three routes, in which a restart, a takeover, a blackout, a killed worker or too few workers came while the command waited. It then destroyed the old place, and lost no step.
-A stopped job has no members, so the command waits. So it does for [a finished one](finished-job-moves-without-its-snapshot.md), even if that is run again.
+A stopped job has no members, so the command waits. [A finished one](finished-job-moves-without-its-snapshot.md) must be run again.

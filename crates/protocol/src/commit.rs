@@ -257,6 +257,13 @@ impl CommitRecord {
         (snapshot.owner.generation == self.id.generation).then_some(self.keep_from)
     }
 
+    /// Whether the snapshot is of `step`, but may be missing from the store, since it was saved before a change of the
+    /// store or an accepted loss. Only the leader knows whether it is there.
+    pub fn may_store_lack_snapshot_of(&self, step: Step) -> bool {
+        let is_inherited = |it: &Arc<Manifest>| it.step == step && it.owner.generation != self.id.generation;
+        self.store.is_some() && self.snapshot.as_ref().is_some_and(is_inherited)
+    }
+
     /// Whether this term began with an agreed step that workers have applied, on top of a snapshot from before a change of
     /// the store. What was checked when the step was agreed may then have been a store that the job no longer has.
     pub fn inherits_unchecked(&self, step: &AgreedStep) -> bool {

@@ -745,7 +745,7 @@ pub enum ToHost {
     Dismissed,
     /// This host can never take part.
     TurnedAway(String),
-    /// The snapshot of this step can't get its copies, so workers whose loops have ended need not stay for it.
+    /// Workers whose loops have ended need not stay for a snapshot of this step: it can't get its copies, or the store has it.
     SkipSnapshot(Step),
     /// The newest committed record, while the one after it waits for a second host, or for hosts that are lost.
     LastCommitted(Arc<CommitRecord>),

@@ -24,6 +24,10 @@ impl LastSnapshot {
     /// `is_awaited`: workers whose loops have ended stay for it. `is_dispensable`: it lacks a copy that no host can
     /// make now, and the disks that are here have every committed step without it.
     pub fn handle_tick(&mut self, cx: &mut Context, is_awaited: bool, is_dispensable: bool) {
+        // The workers don't know that the store has a snapshot which was copied there, or which outlasted a loss.
+        if is_awaited && cx.store_health.is_sound() && cx.committed.may_store_lack_snapshot_of(cx.record.agreed) {
+            cx.send_to_all(ToHost::SkipSnapshot(cx.record.agreed));
+        }
         let is_saved = cx.committed.snapshot.as_ref().is_none_or(|snapshot| snapshot.step == cx.record.agreed);
         if !is_awaited || is_saved || cx.committed.step < cx.record.agreed {
             *self = Self::default();

@@ -368,9 +368,7 @@ fn the_new_store_is_enough_once_a_command_that_accepts_a_loss_has_returned() {
     });
 }
 
-/// Known issue: journal/bugs/finished-job-moves-without-its-snapshot.md. Its workers load the state, and leave at once.
 #[test]
-#[should_panic(expected = "the command has ended")]
 fn a_finished_job_that_is_run_again_saves_its_snapshot_in_its_first_store() {
     Setup { last_step: Some(10), ..Setup::default() }.play(|job| {
         job.run_until("the hosts have left", |job| (0..3).all(|host| !job.is_running(host)));
@@ -378,5 +376,64 @@ fn a_finished_job_that_is_run_again_saves_its_snapshot_in_its_first_store() {
         job.begin_decision(change_to(Some(store)), false);
         job.start_all();
         job.await_decision();
+    });
+}
+
+fn run_until_the_hosts_have_left(job: &mut Script) {
+    job.run_until("the hosts have left", |job| (0..3).all(|host| !job.is_running(host)));
+}
+
+#[test]
+fn that_snapshot_is_enough_and_the_hosts_leave_again() {
+    Setup { last_step: Some(10), ..Setup::default() }.play(|job| {
+        run_until_the_hosts_have_left(job);
+        let store = job.new_store();
+        job.begin_decision(change_to(Some(store)), false);
+        job.start_all();
+        assert!(matches!(job.await_decision(), Answer::Done(_)));
+        run_until_the_hosts_have_left(job);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.start_all();
+        run_until_the_hosts_have_left(job);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_finished_job_whose_snapshot_was_copied_to_another_store_saves_no_other() {
+    Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+        run_until_the_hosts_have_left(job);
+        let store = job.new_store();
+        assert!(matches!(job.decide(change_to(Some(store)), false), Answer::Done(_)));
+        let snapshot = job.ledger().commit.snapshot.clone();
+        job.start_all();
+        job.expect_within(secs(10), "the hosts leave", |job| (0..3).all(|host| !job.is_running(host)));
+        assert_eq!(job.ledger().commit.snapshot, snapshot);
+    });
+}
+
+#[test]
+fn a_finished_job_that_is_run_again_saves_its_snapshot_after_its_store_is_lost() {
+    Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+        run_until_the_hosts_have_left(job);
+        job.stop_store();
+        let store = job.new_store();
+        job.start_all();
+        job.begin_decision(change_to(Some(store)), true);
+        assert!(matches!(job.await_decision(), Answer::Done(_)));
+    });
+}
+
+/// Known issue: journal/bugs/finished-job-moves-without-its-snapshot.md. Its workers load the state, and leave at once.
+#[test]
+#[should_panic(expected = "the command has ended")]
+fn a_finished_job_that_is_run_again_can_leave_its_store() {
+    Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+        run_until_the_hosts_have_left(job);
+        job.begin_decision(change_to(None), false);
+        job.start_all();
+        assert!(matches!(job.await_decision(), Answer::Done(_)));
+        let snapshot = job.ledger().commit.snapshot.clone().unwrap();
+        assert!(snapshot.replicas.iter().all(|copies| copies.len() >= 2), "a slice has one copy");
     });
 }

@@ -11,14 +11,15 @@ use crate::record::Record;
 use crate::{AttemptId, Serial, Step, Time};
 
 impl Worker {
-    /// Whether its loop has ended at the job's newest step, of which there is no snapshot yet. One that has taken part
-    /// in that step leaves the snapshot to members who go on. One that has replayed it can't know that any are alive.
+    /// Whether its loop has ended at the job's newest step, of which the job's store or disks may have no snapshot.
+    /// One that has taken part in that step leaves the snapshot to members who go on. One that has replayed it can't
+    /// know that any are alive.
     pub(super) fn stays_for_snapshot(&self, cx: &Context) -> bool {
         let has_ended =
             self.rest == Some(Rest::Ended) && !self.released && !self.going && self.reached == cx.record.agreed;
         let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached);
         has_ended
-            && is_unsaved
+            && (is_unsaved || cx.committed.may_store_lack_snapshot_of(self.reached))
             && !self.skips_snapshot
             && self.is_sound()
             && (!cx.record.can_step() || self.checks.has_replayed())

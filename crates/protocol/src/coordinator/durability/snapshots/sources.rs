@@ -158,9 +158,11 @@ pub fn is_gone(cx: &Context, host: HostId) -> bool {
     }
 }
 
-/// Whether the job has a snapshot, but none of its newest step.
+/// Whether the job has a snapshot, but none of its newest step, or only one that a new store lacks.
 pub fn lacks_newest(cx: &Context) -> bool {
-    cx.record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed)
+    let (commit, newest) = (&cx.record.commit, cx.record.agreed);
+    commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < newest)
+        || (commit.may_store_lack_snapshot_of(newest) && !cx.store_health.damaged.is_empty())
 }
 
 fn hashers(cx: &Context, step: Step, comparison: Comparison) -> BTreeMap<WorkerId, Duty> {
