@@ -38,5 +38,6 @@ and that it goes on when the leader is lost with fewer than half of the hosts. S
 
 **Cost.** None.
 
-**One more case.** In `pieces_of_steps_that_only_the_ledger_has_given_up_still_outweigh_old_disks`, let host 0 answer the starting leader and be killed before the two restored disks come. The leader forgets that host's pieces,
-and begins a term without the steps, as if the host had never come. An independent review found that, and has not tried a fix. Four other orders of those events kept the steps.
+**One more case** is fixed. A host with pieces of steps that the ledger had given up answered the starting leader, and left before two restored disks came. The leader forgot those pieces, and began a term without the steps.
+It now remembers them for as long as it waits (`note_given_up_pieces`). `those_pieces_count_although_their_host_has_left_before_the_old_disks_come` in `crates/sim/tests/scripts/open_waits.rs` fails without that.
+If the leader too is replaced before those disks come, its successor has seen nothing of that host, which is L3.
