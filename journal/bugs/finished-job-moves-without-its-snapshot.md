@@ -10,8 +10,8 @@ A move between two working stores was not affected, since the leader copies the 
 
 **Fix.** With a store, a worker also stays if the snapshot of its step is of an earlier generation. The leader lets it go if the store has all that the job needs, and otherwise orders a snapshot.
 
-**Test.** In `crates/sim/tests/scripts/store_change.rs`, `a_finished_job_that_is_run_again_saves_its_snapshot_in_its_first_store` fails without the fix. The next three cover the loss of every disk afterwards,
-a copied snapshot and a lost store. `a_finished_job_that_is_run_again_can_leave_its_store` is expected to fail.
+**Test.** In `crates/sim/tests/scripts/store_change.rs`, `a_finished_job_that_is_run_again_saves_its_snapshot_in_its_first_store` fails without the fix. The next four cover the loss of every disk afterwards,
+workers that are still members, a copied snapshot and a lost store. `a_finished_job_that_is_run_again_can_leave_its_store` is expected to fail.
 
 **Cost.** The workers of such a run wait until the leader has listed the store. If the snapshot is missing there and no host can write it, they wait for their `timeout`.
 

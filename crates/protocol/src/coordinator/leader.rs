@@ -577,7 +577,7 @@ impl Leader {
             return None;
         }
         let saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
-        if !saved && !self.last_snapshot.is_waived() {
+        if (!saved || Snapshots::lacks_newest(cx)) && !self.last_snapshot.is_waived() {
             // Members that have all left their loops can prove no later try either, and each would write the whole state.
             let is_hopeless = self.snapshots.was_unprovable
                 && self.newest_result_hash(cx).is_none()

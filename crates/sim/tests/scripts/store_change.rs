@@ -399,6 +399,17 @@ fn that_snapshot_is_enough_and_the_hosts_leave_again() {
     });
 }
 
+/// The workers are still members when their second loop ends without a step.
+#[test]
+fn members_whose_job_gets_a_store_after_its_last_step_save_the_snapshot_there_and_leave() {
+    Setup { first_loop: Some(24), samples: Some(60), ..Setup::default() }.play(|job| {
+        job.run_until("the first loop has finished", |job| job.ledger().finished);
+        let store = job.new_store();
+        change(job, Some(store));
+        run_until_the_hosts_have_left(job);
+    });
+}
+
 #[test]
 fn a_finished_job_whose_snapshot_was_copied_to_another_store_saves_no_other() {
     Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {

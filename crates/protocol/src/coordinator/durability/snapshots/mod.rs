@@ -102,6 +102,11 @@ impl Snapshots {
         }
     }
 
+    /// Whether [`Self::order_final`] has anything to save.
+    pub fn lacks_newest(cx: &Context) -> bool {
+        lacks_newest(cx)
+    }
+
     pub fn is_taking(&self) -> bool {
         self.taking.is_some() || self.recopying.is_some()
     }
