@@ -17,9 +17,10 @@ impl Worker {
     pub(super) fn stays_for_snapshot(&self, cx: &Context) -> bool {
         let has_ended =
             self.rest == Some(Rest::Ended) && !self.released && !self.going && self.reached == cx.record.agreed;
-        let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached);
+        let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached)
+            || cx.committed.may_store_lack_snapshot_of(self.reached);
         has_ended
-            && (is_unsaved || cx.committed.may_store_lack_snapshot_of(self.reached))
+            && is_unsaved
             && !self.skips_snapshot
             && self.is_sound()
             && (!cx.record.can_step() || self.checks.has_replayed())
