@@ -18,6 +18,8 @@ A removed member used to drop its state in any dispute that left one veteran. Th
 
 **What is left.** Without a store, a survivor's disk often lacks a piece. Take two jobs whose other hosts have vanished. In one the survivor is sound and they never return, so it must be believed, or every step
 is lost; scenario 42 demands that this job goes on by itself. In the other it has drifted and they return later. Until then the two look the same, so no rule serves both. The same holds for damaged data in a store.
+A host that has said goodbye counts as away. So without a store, a survivor is also believed if its own host gets a notice before the replay, which [may wait](healthy-lone-survivor-reloads.md) for a slow replacement.
+Holding its snapshot back until the replacement has hashed the result has not been tried. `a_drifted_survivor_is_not_believed_because_its_host_gets_a_notice` is expected to fail.
 
 **A member that returns in time.** That argument does not cover a paused member that wakes before anything is committed. Its host used to become the second disk for the drifted snapshot.
 Now the survivor's hash proves only a reserve while the host of a former member is heard and has not answered, and that host has its workers hash the whole result (`coordinator/returning_members.rs`).

@@ -10,7 +10,7 @@ It happened although a spare had the state, or a replacement came 0.2 s later, w
 
 **Fix.** While one member of a step with several is left and no hash of the result is saved, every worker that replays the step hashes the result and reports that, whatever its size. An equal hash confirms
 the result. A different one is evidence against nobody: the survivor replays, and both are judged by that replay. The leader waits two seconds for such a worker to appear. It then waits while one is starting,
-loading, replaying or hashing, until that has shown no progress for ten seconds plus an allowance for the state's size, and for ten minutes at most. `status` says so, and the workers' `timeout` does not run.
+loading, replaying or hashing, until that has shown no progress for ten seconds plus an allowance for the state's size, and for ten minutes at most, or ten seconds once the survivor's loop has ended. `status` says so, and the workers' `timeout` does not run.
 
 **What is left.** Take two jobs in which no other worker ever comes. The survivor's `apply` has gone wrong in one and not in the other, and the runtime sees the same in both. D16 demands a replay in the
 first, and D7 forbids it in the second. Waiting for ever would hang both, so no rule keeps all the promises. The survivor replays, and prints that no second worker has confirmed its state. If it has left by `break`
@@ -23,6 +23,11 @@ the drill's Python stand-in once took 3.2 s to join on a busy machine. A member 
 members and up to 16 GiB, with takeovers, `break`, a spare that drifts, and one that gets nowhere.
 
 **Cost.** If nobody comes, the replay begins up to 1.5 s later than before, and a loss of saved data in that time has the survivor believed. A worker that is on its way but stuck costs ten seconds, or 40 s at 15.8 GB.
+One that downloads slowly, or whose host restarts and downloads again and again, costs up to the whole ten minutes.
 Every spare hashes the state once when a job shrinks to one member. The roster has one more field, and a worker gets two new messages.
+
+**Review.** An independent review found that `instep stop` did not shorten the wait for a slow replacement. The survivor left after 30 s with no last snapshot, and without a store it was then believed, so a drifted state
+became the job's. That is why the wait is short once the loop has ended (`a_stop_does_not_wait_for_a_slow_replacement_until_the_survivor_has_gone`). [A notice](drift-that-nobody-else-has-hashed.md) still has that effect.
+It also [read the replaced tests](../second-readings-survivor.md).
 
 An independent review traced two further reloads to [another bug](returning-members-drop-their-state.md).

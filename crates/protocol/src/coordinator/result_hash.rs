@@ -7,6 +7,7 @@
 //! | agree, two on each block | the hash is known |
 //! | of two members differ | a dispute goes into the ledger: see [`Record::must_replay`] |
 //! | of the only veteran, of a step with several members | see [`super::unconfirmed_result`] |
+//! | of members that are gone, and a lone spare has reported another | the same for that spare |
 //! | of the step's only member | it is known, unless there is a dispute |
 //! | the same under `--max-workers 1`, while a spare follows | it waits a while for that spare's hash |
 //! | of that member and of every spare differ | a dispute, if the saved data can rebuild the state |
@@ -245,11 +246,20 @@ impl ResultHashes {
             return None;
         }
         let worker = audit.sole_voter(record)?;
-        let is_veteran = record.membership.contains(worker) && !record.newcomers.contains(&worker);
-        let has_computed = is_veteran || self.audit.get(worker).is_some();
+        let hashes = *audit.get(worker)?;
+        // A worker that has only replayed the step is believed, unless a member's hash is known to differ from the one it reported.
+        let is_contradicted =
+            |own| self.replays.contains(&own) && self.audit.sum().is_some_and(|of_members| of_members != own);
+        let is_in_doubt = self.has_computed(record, worker) || hashes.whole().is_some_and(is_contradicted);
         let mut all = self.audit.clone();
-        all.add(worker, *audit.get(worker)?);
-        (has_computed && all.confirmed_without(&[]).is_none()).then_some(worker)
+        all.add(worker, hashes);
+        (is_in_doubt && all.confirmed_without(&[]).is_none()).then_some(worker)
+    }
+
+    /// Whether the worker took part in the newest step.
+    fn has_computed(&self, record: &Record, worker: WorkerId) -> bool {
+        let is_veteran = record.membership.contains(worker) && !record.newcomers.contains(&worker);
+        is_veteran || self.audit.get(worker).is_some()
     }
 
     /// Whether nothing may rest on `audit` yet, since it has a [sole voter](Self::sole_voter). If so, this begins the trial read.
@@ -259,7 +269,8 @@ impl ResultHashes {
             self.trial_read = Some(TrialRead::new(cx.now, worker));
         }
         self.second_opinion.get_or_insert_with(|| second_opinion::Wait::new(cx.now, self.since));
-        let hash = audit.get(worker).and_then(Hashes::whole);
+        // A replay must not confirm itself.
+        let hash = audit.get(worker).and_then(Hashes::whole).filter(|_| self.has_computed(&cx.record, worker));
         if std::mem::replace(&mut self.sole_hash, hash) != hash {
             self.added_in = None;
         }

@@ -7,13 +7,14 @@
 //! | --- | --- |
 //! | nobody that the hosts know of | for [`GRACE`], since a supervisor may be replacing a lost worker |
 //! | a worker that is starting, loading, replaying or hashing | while it makes progress, and for [`LONGEST_WAIT`] at most |
+//! | the same, once the member's loop has ended | for [`LONGEST_WAIT_AT_END`] at most |
 
 use std::time::Duration;
 
 use super::Context;
 use crate::audit::time_to_hash;
 use crate::clock::ms;
-use crate::message::SecondOpinion;
+use crate::message::{Rest, SecondOpinion};
 use crate::{HostId, Time};
 
 /// It is counted from the first hash of the result, so the next step's computation is part of it.
@@ -24,6 +25,8 @@ const LONGEST_ABSENCE: Duration = ms(1_000);
 const LEAST_PATIENCE: Duration = ms(10_000);
 /// Workers that keep failing and being replaced would otherwise look like progress for ever.
 const LONGEST_WAIT: Duration = ms(600_000);
+/// A member whose loop has ended stays only for a while, and needs that time to replay the step and save the last snapshot.
+const LONGEST_WAIT_AT_END: Duration = ms(10_000);
 
 #[derive(Clone, Debug)]
 pub struct Wait {
@@ -56,7 +59,8 @@ impl Wait {
         }
         let Some((_, host)) = nearest else { return };
         self.host = Some(host);
-        if cx.since(self.last_progress) < patience(cx) && cx.since(self.began) < LONGEST_WAIT {
+        let longest = if has_member_ended(cx) { LONGEST_WAIT_AT_END } else { LONGEST_WAIT };
+        if cx.since(self.last_progress) < patience(cx) && cx.since(self.began) < longest {
             self.ends = self.ends.max(cx.now + LONGEST_ABSENCE);
         }
     }
@@ -73,6 +77,13 @@ impl Wait {
             cx.record.agreed
         )
     }
+}
+
+fn has_member_ended(cx: &Context) -> bool {
+    cx.record.membership.crews.iter().any(|crew| {
+        let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
+        roster.is_some_and(|roster| roster.resting.iter().any(|(_, rest)| *rest == Rest::Ended))
+    })
 }
 
 /// How long a worker may show no progress. Loading a state and hashing it twice take time in proportion to its size.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use instep_protocol::local::Finish;
-use instep_protocol::message::{DecisionKind, ToHost, ToLeader};
+use instep_protocol::message::{Command, DecisionKind, ToHost, ToLeader};
 use instep_sim::script::{Ongoing, Request, Route, Script, Setup, ms, secs};
 
 const LARGE: u64 = 64 << 20;
@@ -288,6 +288,96 @@ fn a_spare_that_has_drifted_is_not_believed_because_the_survivor_is_lost_during_
         job.run_until("the survivor must replay", |job| job.ledger().must_replay());
         job.kill_host(0);
         expect_healing(job);
+    });
+}
+
+/// Returns once the spare, which has drifted in step 6, has reported its hash, and the survivor is lost before any replay.
+fn leave_a_drifted_spare_alone(job: &mut Script) {
+    job.run_until_committed(5);
+    job.run_for(ms(100));
+    job.make_drift(2, 0);
+    apply_unconfirmed(job, false);
+    lose_the_survivor_before_its_replay(job);
+}
+
+fn lose_the_survivor_before_its_replay(job: &mut Script) {
+    job.hold(|request| matches!(request, Request::Fetch { host: 0 }));
+    kill_the_others(job, 2);
+    job.run_for(secs(2));
+    job.kill_host(0);
+}
+
+#[test]
+fn nor_is_it_if_the_survivor_is_lost_before_its_replay() {
+    for (min_workers, state_bytes) in [(1, 1 << 10), (1, 16 << 30), (2, 1 << 10), (2, 16 << 30)] {
+        Setup { spares: 1, min_workers, state_bytes, ..with_store(2) }.play(|job| {
+            leave_a_drifted_spare_alone(job);
+            job.command(Command::Resize { min_workers: Some(1), max_workers: None });
+            expect_healing(job);
+        });
+    }
+}
+
+#[test]
+fn a_contradicted_spare_keeps_its_state_for_an_operators_decision_if_the_saved_data_is_lost_too() {
+    Setup { spares: 1, ..with_store(2) }.play(|job| {
+        apply_unconfirmed(job, true);
+        lose_the_survivor_before_its_replay(job);
+        let (before, object) = (loads(job), job.ledger().commit.needed().next().expect("there is a snapshot").object);
+        job.damage_disk(2, |disk| disk.pieces.clear());
+        job.damage_store(|store| drop(store.objects.remove(&object)));
+        job.run_until_waiting_for(CONTESTED);
+        job.expect_throughout(secs(20), "it waits", |job| loads(job) == before && job.committed() == 6);
+        job.decide(DecisionKind::Recover, true);
+        job.run_until_committed(9);
+        assert_eq!(loads(job), before);
+    });
+}
+
+/// An open bug: journal/bugs/l16-result-of-the-last-step.md.
+#[test]
+#[should_panic(expected = "finishes with a state that has drifted")]
+fn nor_does_it_end_its_loop_with_that_state() {
+    Setup { spares: 1, last_step: Some(6), state_bytes: 16 << 30, ..with_store(2) }.play(|job| {
+        leave_a_drifted_spare_alone(job);
+        job.run_for(secs(10));
+    });
+}
+
+/// Returns while the job waits for a replacement that needs half an hour to download the state.
+fn await_a_slow_replacement(job: &mut Script, drifts: bool) {
+    apply_unconfirmed(job, drifts);
+    kill_the_others(job, 2);
+    job.make_line_thin(Route::Hosts, 8 << 20, ms(0));
+    job.start_host(2);
+    job.run_for(secs(3));
+    assert!(job.waiting_for().contains("to replay step 6"));
+}
+
+fn with_a_late_host_and_no_store() -> Setup {
+    Setup { store: false, late_hosts: 1, state_bytes: 16 << 30, ..with_store(2) }
+}
+
+#[test]
+fn a_stop_does_not_wait_for_a_slow_replacement_until_the_survivor_has_gone() {
+    for drifts in [false, true] {
+        with_a_late_host_and_no_store().play(|job| {
+            await_a_slow_replacement(job, drifts);
+            job.command(Command::Stop);
+            job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
+            assert!(job.has_logged(REPLAYS) && !job.has_logged(BELIEVED));
+        });
+    }
+}
+
+/// An open bug: journal/bugs/drift-that-nobody-else-has-hashed.md.
+#[test]
+#[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
+fn a_drifted_survivor_is_not_believed_because_its_host_gets_a_notice() {
+    Setup { timings: 1, ..with_a_late_host_and_no_store() }.play(|job| {
+        await_a_slow_replacement(job, true);
+        job.give_notice(0);
+        job.run_for(secs(40));
     });
 }
 
