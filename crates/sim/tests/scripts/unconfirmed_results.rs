@@ -408,7 +408,7 @@ fn a_survivor_that_leaves_by_break_or_ends_its_loop_saves_a_result_that_a_spare_
                 apply_unconfirmed(job, false);
                 kill_the_others(job, hosts);
                 job.run_until("step 6 has a snapshot", |job| job.snapshot() == Some(6));
-                assert!(!job.has_logged(REPLAYS));
+                assert!(!job.has_logged(REPLAYS) && !job.has_logged(DISPUTES));
             });
         }
     }
@@ -434,7 +434,7 @@ fn nobody_replays_if_the_other_member_has_reported_or_leaves_with_a_notice() {
                 job.run_for(ms(100));
                 leave(job, 1);
                 job.run_until_committed(12);
-                assert!(!job.has_logged(REPLAYS));
+                assert!(!job.has_logged(REPLAYS) && !job.has_logged(DISPUTES));
             });
         }
     }
@@ -447,7 +447,7 @@ fn nobody_replays_while_two_members_are_left() {
             apply_with_hashes_of(job, 2, false);
             (2..hosts).for_each(|host| job.kill_host(host));
             job.run_until_committed(12);
-            assert!(!job.has_logged(REPLAYS));
+            assert!(!job.has_logged(REPLAYS) && !job.has_logged(DISPUTES));
         });
     }
 }
