@@ -1,18 +1,22 @@
 # A step that a worker was told is given up gets a receipt
 
-**Status:** open. A fix is left to try.
+**Status:** partly fixed. It remains for a host whose disk has failed or hangs.
 
 **How it showed.** By reading, and then in a script. With a store, workers apply a step with `advance`, and the leader is paused before its commit record lands. A leader on a copy of the ledger gives the step up.
 One host hears that, tells its worker, and loses power. The store loses the second leader's fence, and the other hosts that had followed it are away. The first leader wakes and commits the step, although that one host is back.
 
 That breaks the promise that a step which is given up has no receipt, ever. No committed step is lost and no state is wrong, since the worker has loaded the state again.
 
-**Cause.** A host tells a worker of a *refused* step only once it has synced the fence (`host/refusals.rs`), so that it can stop the first leader later. `Host::give_up_steps` tells of a *given-up* step at once.
-A host whose disk has failed waits in neither case. [L11](l11-refused-step-and-a-lost-fence.md) differs in that the host which knows is away.
+**Cause.** A host tells a worker of a *refused* step only once it has synced the fence (`host/refusals.rs`), so that it can stop the first leader later. `Host::give_up_steps` told of a *given-up* step at once.
 
-**Attempts.** None. The notice could wait for the fence as a refusal does, and the worker would have to be sent nothing of the new term meanwhile. That would leave only the failed disk.
+**Fix.** That notice now waits for the sync too, and the worker's later messages wait behind it (`host/held_messages.rs`). The worker is given no state, step or attempt meanwhile.
 
-**Test.** `nor_does_it_if_that_workers_host_loses_power_at_once` in `crates/sim/tests/scripts/refusals.rs`, which is expected to fail.
-In the script before it the host has time to sync the fence, and the step is computed again.
+**What is left.** The wait ends when the write fails or the disk counts as hung, since with a store a host must be able to work without its disk. If such a host then loses power, it knows no more
+than one that is away, which is [L11](l11-refused-step-and-a-lost-fence.md).
 
-**Cost.** None.
+**Attempts.** None was made for the failed disk. Waiting for it would keep healthy workers out of the job for as long as the disk stays broken.
+
+**Test.** `nor_does_it_if_the_disk_is_slow_to_take_the_fence_and_the_power_fails_then` in `crates/sim/tests/scripts/refusals.rs` fails without the fix.
+In `nor_does_it_if_that_workers_host_loses_power_at_once` the disk hangs. That one shows that the worker is told all the same, and is still expected to fail.
+
+**Cost.** A worker whose steps are given up begins to reload, or hears that it may leave, one synced write later. If the disk hangs just then, that takes 5 to 8 s, or up to 16 s behind an earlier record that is slow.

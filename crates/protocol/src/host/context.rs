@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::action::{Action, Link, Write};
 use super::disk::DiskHealth;
 use super::disk_snapshots::DiskSnapshots;
+use super::held_messages::HeldMessages;
 use crate::commit::CommitRecord;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
@@ -43,6 +44,7 @@ pub struct Context {
     /// The writes that are under way.
     pub disk_backlog: Backlog,
     pub store_backlog: Backlog,
+    pub held: HeldMessages,
     pub out: VecDeque<Action>,
 }
 
@@ -70,7 +72,7 @@ impl Context {
     }
 
     pub fn tell(&mut self, serial: Serial, message: ToWorker<Buffer>) {
-        self.out.push_back(Action::Tell(serial, message));
+        self.out.extend(self.held.pass(serial, message));
     }
 
     pub fn write(&mut self, write: Write, bytes: u64) {

@@ -15,6 +15,7 @@ mod disk;
 mod disk_snapshots;
 mod earlier_copies;
 mod failed_replays;
+mod held_messages;
 mod log_copy;
 mod missed_end;
 mod own_reserve;

@@ -128,6 +128,11 @@ impl Witness {
         self.synced.as_ref().is_some_and(|synced| synced.ballot() == ballot)
     }
 
+    /// Whether the first record of the newest term is on its way to a disk that works.
+    pub fn is_syncing_fence(&self, cx: &Context) -> bool {
+        self.newest.as_ref().is_some_and(|newest| !self.has_synced(newest.ballot())) && !cx.disk.is_failing(cx.now)
+    }
+
     /// The step before which the disk's pieces may be deleted. It keeps what its own record needs too: should the
     /// authority lose the committed record, a starting leader may go on from that one.
     pub fn releases_before(&self, committed: &CommitRecord) -> Option<Step> {

@@ -124,9 +124,19 @@ fn a_step_that_an_absent_host_has_refused_is_given_to_no_worker() {
     });
 }
 
+/// When a host's disk takes a fence.
+#[derive(Clone, Copy, PartialEq)]
+enum FenceSync {
+    /// After the host has told its worker, and before the power cut.
+    Late,
+    /// After a second, unless the host has told its worker by then.
+    Slow,
+    Never,
+}
+
 /// A rival gives up a step that workers have applied, and host 1 tells its worker so before it loses power. The store loses
 /// the rival's fence. The first leader wakes, and host 1 is back before the step's record reaches the store.
-fn give_up_and_commit(is_fence_synced: bool) {
+fn give_up_and_commit(sync: FenceSync) {
     Setup { late_hosts: 1, finish: Finish::Advance, steady: true, ..with_two_hosts() }.play(|job| {
         job.run_steps(2);
         let step = job.ledger().agreed.0 + 1;
@@ -150,8 +160,16 @@ fn give_up_and_commit(is_fence_synced: bool) {
 
         let fence = job.hold(|request| matches!(request, Request::WriteRecord { host: 1, .. }));
         job.end(second);
-        job.run_until("host 1 has told its worker", |job| job.count("reloads after steps were given up") > 0);
-        if is_fence_synced {
+        let has_told = |job: &Script| job.count("reloads after steps were given up") > 0;
+        if sync == FenceSync::Slow {
+            job.run_until("host 1 follows the rival", |job| job.is_holding(fence));
+            job.run_for(secs(1));
+            if !has_told(job) {
+                job.release(fence);
+            }
+        }
+        job.run_until("host 1 has told its worker", has_told);
+        if sync == FenceSync::Late {
             job.release(fence);
             job.run_for(ms(200));
         }
@@ -173,12 +191,18 @@ fn give_up_and_commit(is_fence_synced: bool) {
 
 #[test]
 fn a_step_that_a_worker_was_told_is_given_up_gets_no_receipt() {
-    give_up_and_commit(true);
+    give_up_and_commit(FenceSync::Late);
 }
 
-/// An open bug: journal/bugs/given-up-before-the-fence-is-synced.md.
+#[test]
+fn nor_does_it_if_the_disk_is_slow_to_take_the_fence_and_the_power_fails_then() {
+    give_up_and_commit(FenceSync::Slow);
+}
+
+/// The disk hangs, so the host tells its worker without the fence. What is left of
+/// journal/bugs/given-up-before-the-fence-is-synced.md.
 #[test]
 #[should_panic(expected = "the step has no receipt")]
 fn nor_does_it_if_that_workers_host_loses_power_at_once() {
-    give_up_and_commit(false);
+    give_up_and_commit(FenceSync::Never);
 }

@@ -459,6 +459,9 @@ impl Host {
 
     /// Gives every worker what it needs next, and tells the leader if that changes the roster.
     pub(super) fn tend_workers(&mut self) {
+        if !self.witness.is_syncing_fence(&self.cx) {
+            self.cx.out.extend(self.cx.held.release());
+        }
         self.follow_first_try();
         let mut workers = std::mem::take(&mut self.workers);
         let mut crews = None;
@@ -466,7 +469,8 @@ impl Host {
         for (&serial, worker) in &mut workers {
             let member = self.crew.0.contains(&serial);
             self.settle_dropped(serial, worker, member);
-            if self.poll_first_try(serial, worker) {
+            let is_held = self.cx.held.is_holding(serial);
+            if self.poll_first_try(serial, worker) && !is_held {
                 self.feed(serial, worker, member);
             }
             worker.ask_for_opinion(&mut self.cx, serial, member);
@@ -474,7 +478,9 @@ impl Host {
             worker.is_stranded &= worker.sent >= newest;
             worker.release_if_detained(&mut self.cx, serial);
             worker.end_stalled_flush(&mut self.cx, serial);
-            self.offer(serial, worker, &mut crews);
+            if !is_held {
+                self.offer(serial, worker, &mut crews);
+            }
             self.see_off(serial, worker, member);
         }
         self.result_hashes.report(&mut self.cx);

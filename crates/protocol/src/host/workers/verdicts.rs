@@ -121,6 +121,7 @@ impl Host {
             }
             if !shared.includes(worker.given) {
                 let kept = if let Shared::UpTo(kept) = shared { kept } else { None };
+                cx.held.begin(serial);
                 cx.tell(serial, ToWorker::GivenUp(kept));
                 (worker.given, worker.confirmed) = (kept, worker.confirmed.min(kept.unwrap_or_default()));
                 (worker.is_flushing, worker.ended) = (false, false);
