@@ -95,8 +95,8 @@ impl Recovery {
         }
         let are_all_back = are_all_back && other_holders(&cx.record, known, commit).all(is_back);
         let is_held = |attempt| !self.holders(attempt).is_empty();
-        // A process that has run for a while may have had learners that no record names, and that are dialling again.
-        let knows_all = are_all_back && (cx.now < REDIAL || cx.config.embedded);
+        // The last leader may have had learners that no record names, and that are dialling again.
+        let knows_all = are_all_back && cx.config.embedded;
         let unheld = known.filter(|known| {
             let kept = resume::savable_steps(known, commit, is_held).len() as u64;
             commit.step.0 + kept < known.agreed.0 && !self.is_trusted && !knows_all
