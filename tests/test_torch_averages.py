@@ -3,6 +3,7 @@
 import collections
 import copy
 import gc
+import json
 import threading
 import time
 import types
@@ -127,6 +128,15 @@ def test_a_tensor_that_is_saved_as_lists_is_not_refused():
     def keep(model):
         state_dict, update = replacing(model)
         return lambda: {name: each.tolist() for name, each in state_dict().items()}, update
+
+    train(keep, "on_apply", is_saved=True)
+
+
+@pytest.mark.xfail(raises=instep.UsageError, reason="text in extra_state is taken for settings")
+def test_a_tensor_that_is_saved_as_text_is_not_refused():
+    def keep(model):
+        state_dict, update = replacing(model)
+        return lambda: {name: json.dumps(each.tolist()) for name, each in state_dict().items()}, update
 
     train(keep, "on_apply", is_saved=True)
 

@@ -3,6 +3,7 @@
 import collections
 import copy
 import datetime
+import datetime as dt
 import io
 import json
 import os
@@ -256,6 +257,28 @@ class KeepingAStartInAHelper(Descent):
         return 1 if milliseconds() < self.timer.start + 86_400_000 else 0
 
 
+class KeepingAStartFromARenamedModule(Descent):
+    def rate(self, parameter):
+        if "start" not in self.state[parameter]:
+            self.state[parameter]["start"] = dt.datetime.now().isoformat()
+        return 1 if self.state[parameter]["start"][:10] == dt.date.today().isoformat() else 0
+
+
+class KeepingAStartInPlaceOfNone(Descent):
+    def rate(self, parameter):
+        entry = self.state.setdefault(parameter, {"start": None})
+        if entry["start"] is None:
+            entry["start"] = milliseconds()
+        return 1 if milliseconds() < entry["start"] + 86_400_000 else 0
+
+
+class KeepingAStartWhoseNameIsAKeyword(Descent):
+    def rate(self, parameter):
+        if "start" not in self.state[parameter]:
+            self.state[parameter]["start"] = int(time.time() * 1e6)
+        return sum([], start=1) if self.state[parameter]["start"] / 1e6 > time.time() - 86_400 else 0
+
+
 class KeepingAStartFromALibrary(Descent):
     def rate(self, parameter):
         if "start" not in self.state[parameter]:
@@ -429,7 +452,16 @@ def test_a_time_without_a_mark_that_steers_the_steps_is_refused_at_once():
         train(["KeepingADeadlineInAnInteger"], 1)
 
 
-@pytest.mark.parametrize("kind", [KeepingAStartInTheState, KeepingAStartInAHelper])
+@pytest.mark.parametrize(
+    "kind",
+    [
+        KeepingAStartInTheState,
+        KeepingAStartInAHelper,
+        KeepingAStartFromARenamedModule,
+        KeepingAStartInPlaceOfNone,
+        pytest.param(KeepingAStartWhoseNameIsAKeyword, marks=pytest.mark.xfail(reason="the name has another use")),
+    ],
+)
 def test_so_is_one_that_is_not_in_an_attribute_of_the_optimizer(kind):
     with pytest.raises(instep.UsageError, match=r"start.* from a clock"):
         train([kind.__name__], 1)

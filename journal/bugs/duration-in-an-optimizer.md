@@ -50,6 +50,8 @@ docs/pytorch.md says to keep a time that steers "as the float that the `time` mo
 A review of the refusal in `state` and in helpers found sound optimizers refused. They took a step count from their own `now()`, formatted a date from their data, printed a time under a key that `{...}` or `setdefault` also uses,
 or left the time out of their `state_dict`. Now only clocks that are called through `time`, `datetime` or `date` count there, a name that may be bound in another way doesn't, and an entry must be in the `state_dict`.
 `AskingOthersForTheTime` and the two classes after it fail without that. Values are still told apart by name alone, so a key that only another module writes can be mistaken for a time of the same name.
+That let three wrong programs pass again: one with `import datetime as dt`, one whose entry began as `{"start": None}`, and one that also used the key as a keyword in an unrelated call.
+The first two are refused once more, with tests. The third, `KeepingAStartWhoseNameIsAKeyword`, is an expected failure, since `entry.update(start=1)` may bind the key.
 It also [read the replaced test](../second-readings-times.md).
 
 A later review found that a reported time [blanked another optimizer's counter](misread-optimizer-source.md) of the same name, and mended that.

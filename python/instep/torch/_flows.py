@@ -143,8 +143,14 @@ class Flows:
             if found == before:
                 return found
 
-    def certain_times(self, clocks: Iterable[str]) -> set[str]:
-        """The names that are assigned nothing but times without a mark, whichever branch is taken."""
+    def certain_times(self, clocks: Iterable[str], aliases: Iterable[str]) -> set[str]:
+        """The names that are assigned nothing but times without a mark, whichever branch is taken.
+
+        Args:
+            clocks: As for `times`.
+            aliases: Other names that the program has for `time`, `datetime` and `date`.
+        """
+        owners = {*_CLOCK_OWNERS, *aliases}
         assigned = defaultdict(list)
         for name, value, scope in self._assignments:
             assigned[name].append((value, scope))
@@ -153,7 +159,7 @@ class Flows:
         while True:
             before = len(found)
             for name in sorted(assigned.keys() - found.keys() - self._bound_otherwise):
-                marks = [_certain_marks(it, scope, followed, self._functions) for it, scope in assigned[name]]
+                marks = [_certain_marks(it, scope, followed, self._functions, owners) for it, scope in assigned[name]]
                 if all(marks):
                     found[name] = any(map(all, marks))
                     if assigned[name][0][1].is_local(name) or name in self._functions:
@@ -288,7 +294,9 @@ def _marks(node: ast.AST, scope: _Scope, times: dict[str, bool]) -> set[bool]:
     return {mark and not loses_marks for child in children for mark in _marks(child, scope, times)}
 
 
-def _certain_marks(value: ast.expr, scope: _Scope, times: dict[str, bool], functions: set[str]) -> set[bool]:
+def _certain_marks(
+    value: ast.expr, scope: _Scope, times: dict[str, bool], functions: set[str], owners: set[str]
+) -> set[bool]:
     """Like `_marks`, but none if a choice or a call may drop the time. `functions` are the program's own."""
     for node in ast.walk(value):
         if isinstance(node, ast.IfExp | ast.BoolOp):
@@ -297,19 +305,22 @@ def _certain_marks(value: ast.expr, scope: _Scope, times: dict[str, bool], funct
             # The program's own `self.now()` may count steps, and `strftime` may format a date from its data.
             *_, owner = _path(node.func)
             is_clock = called in _OTHER_CLOCKS or _MARKED_CLOCK.fullmatch(called)
-            is_known = called in _CONVERSIONS or (is_clock and scope.name_of(owner) in _CLOCK_OWNERS)
+            is_known = called in _CONVERSIONS or (is_clock and scope.name_of(owner) in owners)
             if not is_known or called in functions:
                 return set()
     return _marks(value, scope, times)
 
 
 def _possible_keys(definition: _Definition) -> Iterator[str]:
-    """Keywords, and strings other than those in `x["key"]`, `x.get("key")` and `"key" in x`."""
+    """Keywords, and strings other than those in `x["key"]`, `x.get("key")`, `"key" in x` and `{"key": None}`."""
     looked_up: set[ast.AST] = set()
     for node in ast.walk(definition):
         match node:
             case ast.Subscript(_, key) | ast.Call(ast.Attribute(_, "get"), [key, *_]) | ast.Compare(key):
                 looked_up.add(key)
+            case ast.Dict(keys, values):
+                pairs = zip(keys, values, strict=True)
+                looked_up.update(key for key, it in pairs if key and isinstance(it, ast.Constant) and it.value is None)
             case ast.keyword(str(name)) | ast.Constant(str(name)) if node not in looked_up:
                 yield name
 

@@ -20,6 +20,7 @@ import io
 import itertools
 import operator
 import sys
+import time
 import types
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
@@ -58,6 +59,7 @@ _LONGEST_WATCHED = 1000
 _LARGEST_WATCHED_ARRAY = 1 << 16
 _READ_BY_OTHERS = "step data grad state param_groups attributes parts helpers made modules class".split()
 """Names that steer although the optimizer's own code may not read them, and those of the parts of the saved state."""
+_CLOCK_OWNERS = time, datetime, datetime.datetime, datetime.date
 _CLOCK_STEERS = (
     "a step has computed {name} from a clock and uses it, so no other worker would reach the same state\n"
     "hint: keep it as the float that time.monotonic() or time.time() returns, with nothing but arithmetic done to it. "
@@ -91,14 +93,17 @@ class Helpers:
         sources = {function: definitions_of(function) for function in reach.functions}
         unseen = [name for function, found in sources.items() if not found for name in read_without_source(function)]
         self._flows = Flows(itertools.chain(*sources.values()), [*_READ_BY_OTHERS, *settings, *unseen])
-        clocks = [name for _, owner, names in reach.places for name in names if is_clock(variable_of(owner, name))]
+        variables = [(name, variable_of(owner, name)) for _, owner, names in reach.places for name in names]
+        clocks = [name for name, value in variables if is_clock(value)]
+        aliases = [name for name, value in variables if any(value is each for each in _CLOCK_OWNERS)]
         times = self._flows.times(clocks)
         unmarked = {name for name, is_marked in times.items() if not is_marked}
         self.reported_times = unmarked & self._flows.only_reported
         """The names of times that have lost their mark and steer nothing. The state has a blank for each."""
         direct = self._flows.times(clocks, is_direct=True)
         self._steering_times = {name for name in direct.keys() & self._flows.steering if not direct[name]}
-        self._certain_times = self._flows.certain_times(clocks) & self._flows.steering - {*_READ_BY_OTHERS, *settings}
+        certain = self._flows.certain_times(clocks, aliases)
+        self._certain_times = certain & self._flows.steering - {*_READ_BY_OTHERS, *settings}
         """Elsewhere than in the optimizer's attributes only these are refused, since a name may have several uses."""
         self._named: set[str] = set()
         """The holders that only the step's code leads to."""
