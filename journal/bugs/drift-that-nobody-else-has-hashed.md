@@ -29,7 +29,7 @@ A sound survivor with a drifted member looks the same as the reverse, so it wait
 The entry for a dispute can't serve, since hosts act on it. Nobody is awaited once a second worker has the survivor's hash, and neither is a worker in a `flush`, whose loop may have borrowed the state.
 
 **Test.** `tests/test_unwitnessed_drift.py`, and `crates/sim/tests/scripts/unconfirmed_results.rs` for two to eight members, pauses, takeovers, joiners, the last step, `break` and unreadable data.
-Its last thirteen scripts are of members that return, and of a spare. The one with hosts that stay away is expected to fail.
+Its last seventeen scripts are of members that return, and of a spare. The one with hosts that stay away is expected to fail.
 
 **Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise [a wait for another worker's hash](healthy-lone-survivor-reloads.md) and one more read of the log, and if nobody confirms the result, one restore and the next step's
 computation. A spare with a large state that `--min-workers` needs just then, and whose hash differs, waits 10 s for a saved hash, and reloads.
@@ -44,3 +44,4 @@ outlasts the worker, and the snapshot is given up with the host. The workers' `t
 It also [read the three replaced tests](../second-readings-unconfirmed.md).
 A second review compared 400 simulated jobs without drift, with and without the wait for returning members. It found the two needless waits above, of 10 to 20 s, and no lost step.
 It also [read two changed tests](../second-readings-believed.md). Six jobs on real processes, run by hand, ended with the right state: a paused host returned, with a drift on either side or none, at the last step or before it.
+A third review found [three ways in which a new leader missed a contest](contest-missed-by-a-new-leader.md).

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::ms;
 use crate::record::{Cause, Record};
 use crate::saved::part_range;
-use crate::{Step, WorkerId};
+use crate::{HostId, Step, WorkerId};
 
 pub const BLOCK_BYTES: u64 = 256 << 10;
 /// The window covers the whole state in at most this many steps.
@@ -239,6 +239,11 @@ impl Audit {
         Self {
             by_worker: veterans(record).filter_map(|worker| Some((worker, *self.by_worker.get(&worker)?))).collect(),
         }
+    }
+
+    pub fn of_hosts(&self, is_kept: impl Fn(HostId) -> bool) -> Self {
+        let kept = self.by_worker.iter().filter(|(worker, _)| is_kept(worker.host));
+        Self { by_worker: kept.map(|(worker, hashes)| (*worker, *hashes)).collect() }
     }
 
     /// The hashes of whole states that no loop is known to have changed.

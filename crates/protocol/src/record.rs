@@ -117,6 +117,15 @@ impl Contest {
     pub fn hash_count(&self) -> usize {
         self.reports.len() + self.later.len() + self.replays.len()
     }
+
+    /// The hashes of these hosts' workers, if they still differ. Replays name no host, and those that run repeat theirs.
+    pub fn among(&self, is_kept: impl Fn(HostId) -> bool) -> Option<Self> {
+        let (reports, later) = (self.reports.of_hosts(&is_kept), self.later.of_hosts(&is_kept));
+        let mut whole = later.clone();
+        whole.merge(reports.of_whole_states());
+        let differ = reports.is_contradictory() || whole.is_contradictory();
+        differ.then_some(Self { reports, later, replays: BTreeSet::new() })
+    }
 }
 
 /// For each job, the step of the newest piece on any disk that has lost its commit record. Pieces that name no job are

@@ -6,6 +6,7 @@
 //! | cover every block | the members are told, and let their loops have the state |
 //! | agree, two on each block | the hash is known |
 //! | of two members differ | a dispute goes into the ledger: see [`Record::must_replay`] |
+//! | the same, with one veteran at most | a majority decides, or else they are a [`Contest`] until a trial read allows a dispute |
 //! | of the only veteran, of a step with several members | see [`super::unconfirmed_result`] |
 //! | of members that are gone, and a lone spare has reported another | the same for that spare |
 //! | of the step's only member | it is known, unless there is a dispute |
@@ -22,7 +23,7 @@ use super::liveness::Liveness;
 use super::moving::FailedDownloads;
 use super::returning_members::ReturningMembers;
 use super::second_opinion;
-use super::unconfirmed_result::{TrialRead, is_beyond_rebuilding, lacks_saved_data};
+use super::unconfirmed_result::{TrialRead, is_beyond_rebuilding};
 use crate::audit::{Audit, Coverage, Finding, Hashes};
 use crate::clock::ms;
 use crate::commit::ResultHash;
@@ -365,11 +366,10 @@ impl ResultHashes {
         if self.added_in.replace(record.attempt) == Some(record.attempt) {
             return;
         }
-        // A dispute would make the last veteran drop its state. An earlier leader may have believed it.
-        self.is_one_hash_enough |= record.veteran_count() < 2
-            && self.needs_second_hash(record)
-            && self.audit.is_contradictory()
-            && lacks_saved_data(cx);
+        // A dispute would make the last veteran drop its state. So a trial read comes first, since this
+        // leader may not have found the damage for which an earlier one believed that worker.
+        self.is_one_hash_enough |=
+            record.veteran_count() < 2 && self.needs_second_hash(record) && self.audit.is_contradictory();
         self.is_contested = false;
         if self.is_unchecked(record) {
             let whole = self.whole_hashes();

@@ -437,7 +437,9 @@ impl Host {
     fn answer_inquiry(&mut self, link: Link, inquiry: &Inquiry) {
         self.cx.has_answered_inquiry = true;
         let record = &self.cx.record;
-        let is_known = record.attempt == inquiry.attempt || record.attempt.index < inquiry.attempt.index;
+        // A contest opens no attempt, so a restored ledger may have this one and still lack it.
+        let is_same = record.attempt == inquiry.attempt && record.contest.is_none();
+        let is_known = is_same || record.attempt.index < inquiry.attempt.index;
         let inventory = Inventory {
             has_followed: record.job.is_some(),
             state: (record.job.is_some() && !is_known).then(|| Box::new(record.clone())),

@@ -870,22 +870,28 @@ fn lose_all_but_a_paused_worker(job: &mut Script, drifter: Option<usize>) -> Ong
     pause
 }
 
-/// The store loses a part of the log, and the result is contested. Then the leader and `hosts` are lost together.
-/// Returns what brings that part back.
-fn lose_the_leader_of_a_contest(job: &mut Script, drifter: usize, hosts: &[usize]) -> impl FnOnce(&mut Script) + use<> {
+/// The store loses a part of the log, and the survivor is believed. Returns the other worker's pause, and what brings
+/// that part back.
+fn believe_despite_a_store(job: &mut Script, drifter: usize) -> (Ongoing, impl FnOnce(&mut Script) + use<>) {
     let pause = lose_all_but_a_paused_worker(job, Some(drifter));
     let name = job.ledger().commit.needed().find(|piece| piece.key.step.0 == 2).expect("there is a log").object;
     let mut object = None;
     job.damage_store(|store| object = store.objects.remove(&name));
     (0..2).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
     job.run_until("the survivor is believed", |job| job.has_logged(BELIEVED));
+    (pause, move |job| job.damage_store(|store| store.objects.extend(object.map(|object| (name, object)))))
+}
+
+/// After that the result is contested. Then the leader and `hosts` are lost together.
+fn lose_the_leader_of_a_contest(job: &mut Script, drifter: usize, hosts: &[usize]) -> impl FnOnce(&mut Script) + use<> {
+    let (pause, restore) = believe_despite_a_store(job, drifter);
     job.end(pause);
     job.run_until_waiting_for(CONTESTED);
     job.run_for(secs(1));
     hosts.iter().for_each(|host| job.kill_host(*host));
     job.kill_coordinator(0);
     job.start_coordinator(0);
-    move |job| job.damage_store(|store| store.objects.extend(object.map(|object| (name, object))))
+    restore
 }
 
 #[test]
@@ -917,6 +923,91 @@ fn an_operator_may_end_a_contest_that_a_new_leader_has_found_in_the_ledger() {
             job.run_until_committed(9);
         });
     }
+}
+
+#[test]
+fn no_worker_drops_its_state_if_the_operator_recovers_without_stopping_either_host() {
+    for setup in jobs_with_a_store() {
+        for drifter in [0, 1] {
+            setup.play(|job| {
+                drop(lose_the_leader_of_a_contest(job, drifter, &[]));
+                job.run_for(secs(10));
+                let before = loads(job);
+                let answer = job.decide(DecisionKind::Recover, true);
+                job.expect_throughout(secs(30), "both wait", |job| loads(job) == before && job.snapshot() == Some(0));
+                assert!(format!("{answer:?}").contains("stop the host that you don't trust"), "{answer:?}");
+                job.kill_host(drifter);
+                job.decide(DecisionKind::Recover, true);
+                assert!(job.committed() >= 6);
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_contest_outlasts_a_ledger_that_is_restored_from_just_before_it() {
+    for setup in jobs_with_a_store() {
+        for (drifter, sound) in [(0, 1), (1, 0)] {
+            setup.play(|job| {
+                let (pause, restore) = believe_despite_a_store(job, drifter);
+                let backup = job.back_up_ledger();
+                job.end(pause);
+                job.run_until_waiting_for(CONTESTED);
+                job.run_for(secs(1));
+                job.kill_host(sound);
+                job.kill_coordinator(0);
+                job.restore_ledger(backup);
+                job.start_coordinator(0);
+                job.expect_throughout(secs(90), "it waits", |job| job.snapshot() == Some(0));
+                restore(job);
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn no_worker_drops_its_state_if_the_member_returns_while_there_is_no_leader() {
+    for setup in jobs_with_a_store() {
+        for drifter in [0, 1] {
+            // The hashes race with the new leader's listing of the store.
+            Setup { timings: 4, ..setup.clone() }.play(|job| {
+                let (pause, restore) = believe_despite_a_store(job, drifter);
+                let before = loads(job);
+                job.kill_coordinator(0);
+                job.end(pause);
+                job.run_for(secs(5));
+                job.start_coordinator(0);
+                job.expect_throughout(secs(30), "both wait", |job| loads(job) == before && job.snapshot() == Some(0));
+                restore(job);
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_if_the_member_returns_to_a_new_leader_that_has_yet_to_find_an_unreadable_object() {
+    Setup { timings: 8, state_bytes: 1 << 10, ..with_store(8) }.play(|job| {
+        let pause = lose_all_but_a_paused_worker(job, Some(1));
+        let name = job.ledger().commit.needed().find(|piece| piece.key.step.0 == 2).expect("there is a log").object;
+        job.make_unreadable(name);
+        (0..2).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
+        job.run_until("the survivor is believed", |job| job.has_logged(BELIEVED));
+        let before = loads(job);
+        job.kill_coordinator(0);
+        let hash = job.hold(|request| {
+            matches!(request, Request::ToCoordinator { host: 1, message: ToLeader::Hashed { .. }, .. })
+        });
+        job.end(pause);
+        job.run_for(secs(5));
+        job.start_coordinator(0);
+        job.run_until("another term has begun", |job| job.has_logged("leading term 2"));
+        job.run_for(ms(200));
+        job.release(hash);
+        job.expect_throughout(secs(30), "both wait", |job| loads(job) == before);
+    });
 }
 
 #[test]

@@ -19,6 +19,7 @@ use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Decision, Holdup};
+use crate::record::{Contest, Record};
 
 /// The checks that an operator's command has overruled, each with what the job was waiting for.
 pub type Overruled = Vec<(Doubt, String)>;
@@ -83,7 +84,7 @@ impl Recovery {
                  this command while no worker is running."
             )
         });
-        let notes = retried + &describe_contest(cx);
+        let notes = retried + &self.describe_contest(cx);
         let describe = |is_accepted| describe(&loss, salvaged.is_unreplayable, overruled, is_accepted) + &notes;
 
         let forecast = Forecast { job: chosen.job, loss: loss.clone() };
@@ -131,6 +132,24 @@ impl Recovery {
         cx.decisions.conclude(id, answer);
         self.search = None;
         Err(self.holdup.clone())
+    }
+
+    /// An operator decides a contest by stopping a host. While both sides run, they would repeat their hashes to the
+    /// new leader, and its dispute would make a worker drop what may be the only right state.
+    pub(super) fn remaining_contest(&self, cx: &Context, state: &Record) -> Option<Contest> {
+        state.contest.as_ref()?.among(|host| self.answers.contains_key(&host) && cx.fleet.is_heard(cx.now, host))
+    }
+
+    /// The command may end a contest too, although `instep status` may have named only another wait.
+    fn describe_contest(&self, cx: &Context) -> String {
+        if cx.record.contest.is_none() || cx.record.hash_after(cx.record.agreed).is_some() {
+            return String::new();
+        }
+        let outcome = match self.remaining_contest(cx, &cx.record) {
+            Some(_) => "Their hosts are still running. To choose, first stop the host that you don't trust.",
+            None => "With --accept-data-loss, those that are still running are believed.",
+        };
+        format!("\nWorkers have had different hashes of the result of step {}. {outcome}", cx.record.agreed)
     }
 
     /// Whether a worker is there that may replay what others could not. Steps that are whole are not given up meanwhile.
@@ -206,18 +225,6 @@ impl Recovery {
 /// The last step of `chosen` that could be replayed, if the workers that last tried didn't get to its end.
 fn replay_limit(cx: &Context, chosen: &CommitRecord) -> Option<Step> {
     cx.record.replay_limit.filter(|limit| limit.applies_to(chosen)).map(|limit| limit.step)
-}
-
-/// The command ends a contest too, although `instep status` may have named only another wait.
-fn describe_contest(cx: &Context) -> String {
-    if cx.record.contest.is_none() || cx.record.hash_after(cx.record.agreed).is_some() {
-        return String::new();
-    }
-    format!(
-        "\nWorkers have had different hashes of the result of step {}. With --accept-data-loss, those that are \
-         still running are believed.",
-        cx.record.agreed
-    )
 }
 
 fn describe(loss: &Loss, is_unreplayable: bool, overruled: &Overruled, is_accepted: bool) -> String {

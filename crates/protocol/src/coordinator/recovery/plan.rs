@@ -177,7 +177,8 @@ impl Recovery {
         }
         let is_new_generation = abandons_store || accepted.is_new_generation;
         let mut start = self.start(cx, accepted.record, store, listing.as_ref(), is_new_generation);
-        (start.state.forecast, start.state.contest) = (None, None);
+        start.state.forecast = None;
+        start.state.contest = self.remaining_contest(cx, &start.state).map(Into::into);
         start.outcome = Some((decision.id, accepted.report));
         Ok(Plan::Begin(Box::new(start)))
     }

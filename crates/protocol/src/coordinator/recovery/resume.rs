@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::commit::CommitRecord;
 use crate::membership::Membership;
-use crate::record::{Dispute, Record};
+use crate::record::{Contest, Dispute, Record};
 use crate::saved::AgreedStep;
 use crate::{AttemptId, Step};
 
@@ -16,7 +16,9 @@ pub fn newest_state<'a>(states: impl Iterator<Item = &'a Record>, commit: &Commi
         let first_agreed = state.agreed.min(commit.step.next());
         state.job == Some(commit.job) && state.agreed >= commit.step && shared.includes(Some(first_agreed))
     };
-    states.filter(continues).max_by_key(|state| state.attempt.index)
+    // Within one attempt, a contest only grows.
+    let contested_hashes = |state: &Record| state.contest.as_deref().map_or(0, Contest::hash_count);
+    states.filter(continues).max_by_key(|state| (state.attempt.index, contested_hashes(state)))
 }
 
 /// The agreed steps of `state` after `commit`, up to the first that was given up or that no host holds.
