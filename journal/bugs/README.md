@@ -10,13 +10,18 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [508: A hand-written optimizer was saved only in part](508-optimizer-saved-in-part.md) (partly fixed)
 - [513: The initial state of a failed first run replaced that of the mended program](513-failed-first-attempt-is-kept.md) (partly fixed)
 - [705, 709, 712: A job had no end but `until`, and the end of any loop counted as one](705-709-712-the-end-of-a-job.md) (partly fixed)
+- [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md) (partly fixed)
 - [An average of the weights outside the state began again on every restart](average-outside-the-state.md) (partly fixed)
 - [A change to the state is dropped without an error if every worker is killed just after it](change-just-before-a-kill.md) (open)
 - [A load parted a constant of the program from the state, or wrote into it](constant-array-in-several-places.md) (partly fixed)
+- [A constant list in an object of an optimizer's state gives another hash after a load](constant-in-an-optimizers-object.md) (open)
+- [A host that is cut off stays after its notice, although its reserve is saved](cut-off-host-stays-after-its-notice.md) (open)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md) (partly fixed)
 - [A survivor's drift becomes the job's state if the others die before they apply that step](drift-that-nobody-else-has-hashed.md) (partly fixed)
 - [A duration in a hand-written optimizer was hashed](duration-in-an-optimizer.md) (partly fixed)
-- [A healthy survivor reloads if the other members are lost before they have hashed a step's result](healthy-lone-survivor-reloads.md) (open)
+- [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md) (partly fixed)
+- [A step that a worker was told is given up gets a receipt](given-up-before-the-fence-is-synced.md) (partly fixed)
+- [A healthy survivor reloads if the other members are lost before they have hashed a step's result](healthy-lone-survivor-reloads.md) (partly fixed)
 - [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md) (partly fixed)
 - [K23: Steps that a minority committed are committed again after the ledger is restored](k23-minority-and-a-restored-ledger.md) (partly fixed)
 - [K28: A leader fenced another job's store whose records were all damaged](k28-store-without-a-readable-record.md) (partly fixed)
@@ -26,12 +31,15 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md) (open)
 - [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md) (partly fixed)
 - [The log is lost after a healthy survivor has dropped its state in order to replay it](log-lost-during-a-replay.md) (partly fixed)
+- [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md) (partly fixed)
 - [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md) (partly fixed)
 - [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md) (open)
 - [An optimizer's state in global containers was not saved](optimizer-state-in-globals.md) (partly fixed)
+- [The last host left with the only state, although new hosts were there to take a copy](reserve-ends-the-stay.md) (partly fixed)
 - [A lone host's reserve was lost with the ledger, or never saved](reserve-lost-with-the-ledger.md) (partly fixed)
 - [A dict or a list in two places of the state was not restored as one, or not as two](shared-dicts-and-lists.md) (partly fixed)
+- [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md) (open)
 - [Three wrong PyTorch loops look like sound ones](torch-loops-that-look-sound.md) (open)
 
 ## Fixed
@@ -137,14 +145,17 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [The check of the promises restarted a refused program, and demanded steps](check-restarts-a-refused-program.md) (not a bug)
 - [After a restart on sound disks, commits waited for a whole new snapshot](commits-wait-after-a-restart.md)
 - [Common forms of Muon, Shampoo and Sophia were refused](common-optimizers-are-refused.md)
+- [A new leader missed that a result was contested](contest-missed-by-a-new-leader.md)
 - [A host said that it had copied a piece although its disk had other bytes for it](copy-trusts-other-bytes.md)
 - [A deletion that was under way removed a record of the job whose share had just been mounted](deletion-follows-a-new-mount.md)
 - [A reserve of a drifted state became the job's state](drifted-reserve.md)
 - [A drill reported a hang if the machine's clock was set during it](drill-and-a-clock-step.md)
+- [A drill's record lacked the epochs of its last second or two](drill-misses-its-last-epochs.md)
 - [A drill said "passed" although its job hung or a process fell over at the end](drill-passes-too-easily-at-its-end.md)
 - [A worker finishes with an entry that its loop has replaced after the last step](entry-replaced-after-the-last-step.md)
 - [`instep export --join` said that a job had no committed state](export-during-a-new-term.md)
 - [`instep export` ran out of descriptors](export-runs-out-of-descriptors.md)
+- [`status` never called a job finished if its other members vanished as it ended](finished-job-with-vanished-members.md)
 - [A loop that ends one step short of a killed job finishes without a snapshot](finished-one-step-short.md)
 - [A floating-point sum that fits its type could overflow midway](float-sum-overflows-midway.md)
 - [A full store that was down for a few seconds was given up](full-store-and-a-short-outage.md)
@@ -152,6 +163,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A leader that was cut off from the store during a listing never handed over](handover-during-a-listing.md)
 - [A job that had lost its initial state rejected every new one](hash-of-a-lost-initial-state.md)
 - [A host with notice stayed another 10 s for each new leader](host-with-notice-stays-for-each-leader.md)
+- [A job was created in a store that had lost another job's commit records and not its data](init-beside-a-jobs-data.md)
 - [One Ctrl-C during a replay made `instep recover` offer to give up sound steps](interrupted-replay.md)
 - [K16: A member that could never get the last step kept the job from repairing its log](k16-member-that-is-one-step-behind.md)
 - [K19: A sample that makes every worker give its step up doesn't end the job](k19-sample-that-every-worker-gives-up.md)
@@ -168,12 +180,14 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A large disk hid that the small ones beside it were filling](large-disk-hides-small-ones.md)
 - [A member that hashed a result in the others' place was removed as late](late-for-hashing-in-the-others-place.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
+- [A list that an optimizer keeps both in a group and in an attribute became two lists](list-shared-with-a-group.md)
 - [The log was two steps longer than the documents say](log-keeps-two-more-steps.md)
 - [The log filled a tight disk between two snapshots](log-outruns-the-free-space.md)
 - [A snapshot was given up while a worker was still copying it](long-copy-gives-a-snapshot-up.md)
 - [The status of a full store advised accepting a loss while transfers were moving](loss-advised-while-bytes-move.md)
 - [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md)
 - [The adapter misread an optimizer's source](misread-optimizer-source.md)
+- [The tracebacks of two workers were mixed until neither could be read](mixed-tracebacks.md)
 - [`instep store` reported a move that differed only by having no options as done](move-that-drops-the-options.md)
 - [Trouble with name servers broke up a fleet whose hosts knew each other](names-that-were-forgotten.md)
 - [A healthy newcomer was removed for the time that it hashes a large state](newcomer-late-for-its-hashes.md)
@@ -198,6 +212,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A member loaded its state again for a check that it had already passed](reload-for-a-check-that-was-done.md)
 - [A member that had just been removed saved no reserve](removed-member-saves-no-reserve.md)
 - [A restart hides the error for a GAN that doesn't freeze](restart-hides-the-error-for-a-gan.md)
+- [Members that return after the sole survivor is lost drop their right states](returning-members-drop-their-state.md)
 - [Data of an earlier version could have been misread](saved-format-3.md)
 - [The search for averages crashed other threads](search-crashes-another-thread.md)
 - [A coordinator crawled if the name of etcd was slow to look up](slow-lookup-of-etcd.md)
@@ -206,6 +221,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A repair waits for ever if one member flushes after the membership has changed](snapshot-waits-for-a-step-that-waits-for-a-flush.md)
 - [A second snapshot of a step had a later step's cursor](snapshot-with-a-later-cursor.md)
 - [A spare that was left alone dropped the only state, because it had not hashed it lately](spare-drops-an-unchecked-state.md)
+- [A spare saved no reserve, since the job had not kept the hash of its state](spare-whose-hash-was-not-kept.md)
 - [A worker with another `global_batch` took a job over during an evaluation](stale-batch-during-an-evaluation.md)
 - [`instep status` gave the samples of a step that was not yet committed](status-samples-of-an-uncommitted-step.md)
 - [`instep store --accept-data-loss` returned before the new store had a snapshot](store-command-returns-too-early.md)
