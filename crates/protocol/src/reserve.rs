@@ -77,6 +77,11 @@ impl Reserve {
         self.snapshot.replicas.iter().all(|hosts| hosts.iter().any(|host| host.disk == disk))
     }
 
+    /// Whether every slice is on more than one disk. A host that has restarted may be listed twice.
+    pub fn is_on_several_disks(&self) -> bool {
+        self.snapshot.replicas.iter().all(|hosts| hosts.iter().any(|host| host.disk != hosts[0].disk))
+    }
+
     /// This reserve of a host as it can take the place of the snapshot of `commit`. The caller must know it to be on that
     /// record's history, since the host may not have heard of the snapshot that its own leads to.
     pub fn beside(&self, commit: &CommitRecord) -> Option<Self> {

@@ -653,7 +653,7 @@ impl Leader {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
             }
             Body::Forecast(forecast) => decisions::handle_forecast_recorded(cx, forecast),
-            Body::Reserve(reserve) if reserve.snapshot.replicas.iter().all(|hosts| hosts.len() > 1) => {
+            Body::Reserve(reserve) if reserve.is_on_several_disks() => {
                 cx.note(format!(
                     "several hosts have a snapshot of step {}, from which `instep recover` can go on",
                     reserve.snapshot.step

@@ -715,3 +715,43 @@ fn the_job_goes_on_by_itself_if_the_others_return_after_the_reserve_was_copied()
         job.settle();
     });
 }
+
+/// As [`leave_only_an_old_reserve`], but only the worker has a notice, and no new host is started.
+fn leave_an_old_reserve_on_a_host_that_stays(job: &mut Script) -> (Ongoing, u64) {
+    job.run_steps(30);
+    let cut = job.isolate_host(0);
+    job.run_until_members(5);
+    let step = lose_the_others(job);
+    job.give_worker_notice(0, 0);
+    job.run_for(secs(20));
+    (cut, step)
+}
+
+#[test]
+fn the_reserve_is_copied_after_a_fault_that_made_every_fetch_of_it_fail() {
+    six_hosts(Finish::Commit).play(|job| {
+        let (cut, step) = leave_an_old_reserve_on_a_host_that_stays(job);
+        for host in 1..6 {
+            job.start_host(host);
+            job.lose_copies_towards(host);
+        }
+        job.end(cut);
+        job.run_for(secs(30));
+        job.end_all_faults();
+        job.run_for(secs(30));
+        job.lose_disk(0);
+        expect_the_job_to_go_on_from(job, step);
+    });
+}
+
+#[test]
+fn a_restart_of_its_only_host_is_not_reported_as_a_second_copy() {
+    six_hosts(Finish::Commit).play(|job| {
+        let (cut, _) = leave_an_old_reserve_on_a_host_that_stays(job);
+        job.end(cut);
+        job.run_until("the ledger names the reserve", |job| job.ledger().reserve.is_some());
+        job.kill_host(0);
+        job.start_host(0);
+        job.expect_throughout(secs(20), "no copy is reported", |job| !job.has_logged("several hosts have a snapshot"));
+    });
+}

@@ -4,30 +4,36 @@
 //! It is copied like a new snapshot, and the ledger names it again with its new replica hosts. No commit record names it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::copies;
 use super::snapshot_copies::SnapshotCopies;
-use crate::HostId;
+use crate::clock::ms;
 use crate::coordinator::{Context, Leader};
 use crate::message::{CopyError, CopyId, Sink};
 use crate::piece::Replicas;
 use crate::record::Body;
 use crate::saved::Manifest;
+use crate::{HostId, Time};
+
+/// The pause after a slice could not be fetched. A fault of the network looks like damage, and no other snapshot can take
+/// the reserve's place, so it is never given up.
+const AFTER_FAILURE: Duration = ms(5_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct ReserveCopies {
     copies: SnapshotCopies,
-    /// The id of a reserve with a slice that could not be read. It is not tried again in this term.
-    damaged: Option<u64>,
+    /// No copy is ordered before this time.
+    paused_until: Time,
 }
 
 impl ReserveCopies {
     /// Orders the copies that are missing. A host copies one snapshot at a time, so this gives way if `is_copying_another`.
     pub fn advance(&mut self, cx: &mut Context, is_copying_another: bool) {
         let reserve = cx.record.reserve.as_ref().map(|reserve| reserve.snapshot.clone());
-        let reserve = reserve.filter(|it| !is_copying_another && Some(it.id) != self.damaged && is_needed(cx, it));
+        let reserve = reserve.filter(|it| !is_copying_another && cx.now >= self.paused_until && is_needed(cx, it));
         if self.copies.spread(cx, reserve.as_ref()).is_some() {
-            self.damaged = reserve.map(|it| it.id);
+            self.paused_until = cx.now + AFTER_FAILURE;
             self.copies = SnapshotCopies::default();
         }
     }
