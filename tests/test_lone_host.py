@@ -79,6 +79,32 @@ def test_the_last_host_saves_the_state_although_the_coordinator_restarts_with_th
     stop_and_check(cluster, last, new)
 
 
+def test_a_starting_leader_has_that_state_copied_to_a_new_host(cluster):
+    coordinator = cluster.coordinator(copies=2)
+    last = cluster.host(train_and_stop_the_coordinator, 1, ARGS | {"pid": coordinator.pid})
+    others = [cluster.host(train, 1, ARGS) for _ in range(4)]
+    step_on(cluster, members=5)
+    first = newest_receipt(cluster)
+    cluster.wait_status(lambda status: status["snapshot"] > first and status["copies"] == 2, "a snapshot", 90)
+
+    cluster.flag("stop")
+    cluster.wait_events("stopped")
+    kill(coordinator, *others)
+    coordinator.start()
+    new = cluster.host(train, 1, ARGS)
+    wait_until(lambda: "Other hosts have copies" in coordinator.output(), "a copy of the last host's snapshot")
+    confirmed = newest_receipt(cluster)
+    # The new host has no commit record, so only the copy itself says whose it is after a restart.
+    kill(last, new)
+    new.start()
+    second = cluster.host(train, 1, ARGS)
+    wait_until(lambda: coordinator.output().count("Other hosts have copies") >= 2, "a further copy")
+    cluster.operate("recover", "--accept-data-loss")
+    assert cluster.status()["committed"] >= confirmed
+    step_on(cluster, members=2)
+    stop_and_check(cluster, new, second)
+
+
 def test_the_last_host_saves_the_state_on_its_notice_although_it_hears_no_coordinator(cluster):
     coordinator = cluster.coordinator(copies=2)
     last = cluster.host(train_and_stop_the_coordinator, 1, ARGS | {"pid": coordinator.pid})

@@ -17,9 +17,11 @@ When the cut ended, its worker left within 0.1 s and the host 2 s later. Its dis
 While a piece is lost and no member has the state, the leader now gives the reserve `--copies` copies, replaces those that are lost, and names them in the ledger (`coordinator/durability/reserve_copies.rs`).
 A leaving host stays for that for up to 10 s. `a_reserve_that_needs_an_operator_outlasts_its_disk_if_new_hosts_were_there` and the two scripts after it fail without this.
 
-**What is left.** A host that is gone before its reserve is copied takes it along, and 10 s are too few for 15.8 GB on a line of less than 13 Gbit/s.
-A leader that is starting, and waits for the lost hosts, orders no copies: `a_reserve_is_copied_although_a_starting_leader_waits_for_the_lost_hosts` is expected to fail.
+One run of failed fetches ended the copying for the whole term, although the network may have been the cause. It now pauses for 5 s (`the_reserve_is_copied_after_a_fault_that_made_every_fetch_of_it_fail`).
 
-**Attempts.** A starting leader was made to order the same copies, hosts without a leader to make them, and the leaving host to stay. That script then passed. But a new host has no commit record until a term begins,
-so its copies named no job. When such a host restarted, it exited with "its directory holds data, and nothing says of which job", and the job waited for a slice after `instep recover` had counted it. About 30 scripts of the reserve failed too, and were not traced. It was not kept.
-It would need a leader without a term to assign empty disks to its job, and that was not tried.
+**A starting leader orders those copies too,** while it waits for the lost hosts (`coordinator/recovery/reserve.rs`). A host takes the order only from a leader that has its promise, and only if its directory is empty or that job's.
+The copy's files name the job, so a new host counts as one that has lost its commit record. A leaving host with a reserve stays for 13 s. `a_reserve_is_copied_although_a_starting_leader_waits_for_the_lost_hosts` fails without this,
+and `tests/test_lone_host.py` has the case on real processes. In a first attempt the copies named no job, so a new host that restarted refused its own directory.
+
+**What is left.** A host that is gone before its reserve is copied takes it along, and 10 s are too few for 15.8 GB on a line of less than 13 Gbit/s. `a_leaving_host_stays_until_a_slow_copy_of_its_reserve_is_complete`
+is expected to fail. A longer stay has not been tried. A starting leader gets no heartbeats, so it asks another host only when one fails or falls silent, and not when a copy is slow. That rule has no test, since the simulator's copies take no time.

@@ -382,6 +382,7 @@ impl Control {
             return;
         };
         if to_disk {
+            self.machine.job_of_pieces().into_iter().for_each(|job| self.disk_writer.assign_to(job));
             self.disk_writer.write(id, pieces.clone());
         }
         if let Some(object) = to_store {

@@ -9,7 +9,6 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use instep_net::Frame;
-use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::host::{Link, WriteId};
 use instep_protocol::lineage::Ballot;
@@ -17,6 +16,7 @@ use instep_protocol::message::{Sink, ToLeader};
 use instep_protocol::piece::PieceKind;
 use instep_protocol::reserve::KeptReserve;
 use instep_protocol::transfer::{Failure, Flow, STALL};
+use instep_protocol::{JobId, Step};
 use instep_storage::Disk;
 
 use crate::desk::{Desk, Event};
@@ -152,6 +152,11 @@ impl DiskWriter {
         // Pieces that are queued after this record may reach the disk before it.
         self.disk.assign_to(record.job);
         self.witness.send(WitnessWrite::Record(record)).ok();
+    }
+
+    /// Pieces that are written from now on name this job, even if the disk has no commit record.
+    pub fn assign_to(&self, job: JobId) {
+        self.disk.assign_to(job);
     }
 
     pub fn save_promise(&self, ballot: Ballot) {

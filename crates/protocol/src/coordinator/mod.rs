@@ -176,6 +176,9 @@ impl Coordinator {
         match (&mut self.role, message) {
             (Role::Recovering(recovery), ToLeader::Inventory(it)) => recovery.handle_inventory(&mut self.cx, host, *it),
             (Role::Recovering(recovery), ToLeader::Pieces(pieces)) => recovery.handle_pieces(host, pieces),
+            (Role::Recovering(recovery), ToLeader::Copied { id, error }) => {
+                recovery.handle_copied(&mut self.cx, host, id, error)
+            }
             (Role::Standby(_), ToLeader::Reachable(reachable)) => {
                 self.cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.reachable = Some(reachable));
             }
@@ -368,8 +371,9 @@ impl Coordinator {
                 leader.enact(&mut self.cx, entry);
             }
             Role::Recovering(_) if let Body::Reserve(reserve) = &entry.body => self.cx.note(format!(
-                "a host has saved a snapshot of step {}, from which `instep recover` can go on if the workers die",
-                reserve.snapshot.step
+                "a host has saved a snapshot of step {}, from which `instep recover` can go on if the workers die{}",
+                reserve.snapshot.step,
+                if reserve.is_on_several_disks() { ". Other hosts have copies" } else { "" }
             )),
             Role::Standby(_) | Role::Recovering(_) => {}
         }

@@ -17,7 +17,7 @@ use crate::record::Record;
 use crate::reserve::KeptReserve;
 use crate::saved::Manifest;
 use crate::transfer::{Activity, Backlog, Flow, Progress};
-use crate::{HostId, Serial, Step, Time};
+use crate::{HostId, JobId, Serial, Step, Time};
 
 #[derive(Clone, Debug, Default)]
 pub struct Context {
@@ -35,6 +35,8 @@ pub struct Context {
     pub reported_finish: Option<LastStep>,
     /// The last step that this host saw while the job could take another. At first, that of the disk's commit record.
     pub seen_running_at: Option<Step>,
+    /// The link of the starting leader that has the host's promise, and the job in its ledger, until the host is welcomed by a leader.
+    pub starting_leader: Option<(Link, JobId)>,
     /// See [`super::own_reserve`].
     pub kept_reserve: Option<KeptReserve>,
     pub disk: DiskHealth,
@@ -67,8 +69,10 @@ impl Context {
     }
 
     /// With no leader a message is dropped: the next one voids the attempt, and is told the rest anew.
+    /// A starting leader is told only of copies, which it orders for the reserve.
     pub fn send(&mut self, message: ToLeader) {
-        self.out.extend(self.leader.map(|link| Action::Send(link, message)));
+        let starting = self.starting_leader.filter(|_| matches!(message, ToLeader::Copied { .. }));
+        self.out.extend(self.leader.or(starting.map(|(link, _)| link)).map(|link| Action::Send(link, message)));
     }
 
     pub fn tell(&mut self, serial: Serial, message: ToWorker<Buffer>) {

@@ -226,6 +226,11 @@ impl Host {
         self.cx.record.job
     }
 
+    /// The job that new pieces on the disk belong to. A starting leader may have ordered copies for it.
+    pub fn job_of_pieces(&self) -> Option<JobId> {
+        self.job().or(self.witness.copied_job())
+    }
+
     /// How often to read the workers' queues and then call [`Self::handle_tick`].
     pub fn tick_every(&self) -> Duration {
         let batching = self.attempt.as_ref().map_or(self.cx.cadence().batching, |attempt| attempt.batching(&self.cx));
@@ -259,6 +264,7 @@ impl Host {
                 self.pass_on_holdup(holdup);
             }
             ToHost::SaveReserve(id) => self.begin_reserve(id),
+            ToHost::Copy(order) if !leads => self.copy_reserve(link, order),
             ToHost::Finished(_) if self.has_live_leader() => self.cx.reported_finish = None,
             ToHost::Finished(record) => self.handle_finished(*record),
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
@@ -421,6 +427,9 @@ impl Host {
         let has_live_leader = self.has_live_leader();
         let is_promised = self.witness.promise(&mut self.cx, &inquiry, has_live_leader);
         self.answer_inquiry(link, &inquiry);
+        if self.witness.has_promised(inquiry.ballot) {
+            self.cx.starting_leader = inquiry.job.map(|job| (link, job));
+        }
         if is_promised {
             (self.cx.leader, self.inquiry) = (None, Some((link, inquiry)));
         }
@@ -469,6 +478,7 @@ impl Host {
         self.replace_record(record);
         (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
         self.cx.has_answered_inquiry = false;
+        self.cx.starting_leader = None;
         self.cx.reported_finish = None;
         self.result_hashes.handle_new_link();
         self.cx.out.push_back(Action::UseStore(store));
@@ -754,7 +764,7 @@ impl Host {
             // Each new leader would keep the host for its whole time again.
             let is_overdue = self.cx.since(since) > crate::notice::LINGER + LINGER_ALONE;
             let is_alone = self.cx.since(self.last_heard) > LINGER_ALONE || self.begun == AttemptId::default();
-            if (is_overdue || is_alone) && !self.is_writing_reserve() {
+            if (is_overdue || (is_alone && !self.may_be_copied_from())) && !self.is_writing_reserve() {
                 self.cx.out.push_back(Action::Exit(None));
             }
         }

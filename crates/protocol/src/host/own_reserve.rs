@@ -19,9 +19,9 @@ use twox_hash::XxHash3_64;
 use super::disk::RECORD_STUCK;
 use super::saving::Saving;
 use super::workers::Worker;
-use super::{Action, DiskContents, Host, LEADER_SILENT, Source, Write, WriteId, disk_snapshots};
+use super::{Action, DiskContents, Host, LEADER_SILENT, LINGER_ALONE, Link, Source, Write, WriteId, disk_snapshots};
 use crate::audit::Duty;
-use crate::message::{Order, ReserveStatus, Sink};
+use crate::message::{CopyError, CopyOrder, Order, ReserveStatus, Sink, ToLeader};
 use crate::record::Dispute;
 use crate::reserve::{KeptReserve, Reserve};
 use crate::saved::{Manifest, slice_count};
@@ -88,6 +88,23 @@ impl Host {
             self.cx.leader = None;
             self.begin_reserve(id);
         }
+    }
+
+    /// A starting leader orders a copy of the ledger's reserve. It is ignored if the host has not promised that leader.
+    pub(super) fn copy_reserve(&mut self, link: Link, order: CopyOrder) {
+        let Some((_, job)) = self.cx.starting_leader.filter(|(promised, _)| *promised == link) else { return };
+        if self.witness.take_pieces(job, order.pieces.iter().map(|piece| piece.key)) {
+            self.copying.handle_order(&mut self.cx, order);
+        } else {
+            let error = Some(CopyError::Write("its directory holds other data".into()));
+            self.cx.send(ToLeader::Copied { id: order.id, error });
+        }
+    }
+
+    /// Whether this disk has a reserve, and a starting leader is heard that may have other hosts copy it.
+    pub(super) fn may_be_copied_from(&self) -> bool {
+        let has_reserve = self.cx.kept_reserve.is_some() || self.named_reserve().is_some();
+        has_reserve && self.cx.starting_leader.is_some() && self.cx.since(self.last_holdup) < LINGER_ALONE
     }
 
     /// Whether the host would lose a reserve by exiting now.

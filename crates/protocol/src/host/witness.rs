@@ -9,6 +9,7 @@ use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::lineage::Ballot;
 use crate::message::{Inquiry, Inventory, Promise, ToLeader};
+use crate::piece::PieceKey;
 use crate::{JobId, Step};
 
 /// A disk that has not taken a promise by then doesn't hold up a starting leader. It then counts as an old disk would.
@@ -31,6 +32,8 @@ pub struct Witness {
     /// labelled with.
     pieces: BTreeSet<(Step, u64)>,
     label: Option<JobId>,
+    /// The job of the starting leader whose copies this process has taken.
+    copied_job: Option<JobId>,
 }
 
 impl Witness {
@@ -65,6 +68,28 @@ impl Witness {
             Some(other) => Err(format!("its directory holds another job's data (job {other}, and this is job {job})")),
             None => Err("its directory holds data, and nothing says of which job. Use another --dir".into()),
         }
+    }
+
+    /// Notes that these pieces of `job` will be written before the host follows a leader, unless the disk is another
+    /// job's. A disk without a record then counts as one that has lost it, so only `job` may use it from now on.
+    pub fn take_pieces(&mut self, job: JobId, keys: impl Iterator<Item = PieceKey>) -> bool {
+        if self.job().is_some_and(|ours| ours != job) || self.check_pieces_belong_to(job).is_err() {
+            return false;
+        }
+        if self.newest.is_none() {
+            self.label = Some(job);
+            self.pieces.extend(keys.map(|key| (key.step, key.origin)));
+        }
+        self.copied_job = Some(job);
+        true
+    }
+
+    pub fn copied_job(&self) -> Option<JobId> {
+        self.copied_job
+    }
+
+    pub fn has_promised(&self, ballot: Ballot) -> bool {
+        self.promised == ballot
     }
 
     /// The id of the snapshot that the record on the disk names.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use instep_protocol::local::Finish;
-use instep_protocol::message::{Answer, DecisionKind};
+use instep_protocol::message::{Answer, DecisionKind, ToHost};
 use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::saved::slice_count;
-use instep_sim::script::{LedgerBackup, Node, Ongoing, Script, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Node, Ongoing, Request, Script, Setup, ms, secs};
 
 const FINISHES: [Finish; 2] = [Finish::Commit, Finish::Advance];
 
@@ -653,9 +653,7 @@ fn its_copies_count_for_a_later_leader() {
     }
 }
 
-/// See journal/bugs/reserve-ends-the-stay.md.
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_reserve_is_copied_although_a_starting_leader_waits_for_the_lost_hosts() {
     six_hosts(Finish::Commit).play(|job| {
         let (cut, step) = leave_only_an_old_reserve(job, 0);
@@ -753,5 +751,73 @@ fn a_restart_of_its_only_host_is_not_reported_as_a_second_copy() {
         job.kill_host(0);
         job.start_host(0);
         job.expect_throughout(secs(20), "no copy is reported", |job| !job.has_logged("several hosts have a snapshot"));
+    });
+}
+
+/// As [`leave_an_old_reserve_on_a_host_that_stays`], under a leader that can't begin its term. It hears host 0 again.
+fn leave_an_old_reserve_to_a_starting_leader(job: &mut Script) -> u64 {
+    let (cut, step) = leave_an_old_reserve_on_a_host_that_stays(job);
+    job.kill_coordinator(0);
+    job.start_coordinator(0);
+    job.end(cut);
+    job.run_until("the ledger names the reserve", |job| job.ledger().reserve.is_some());
+    step
+}
+
+#[test]
+fn hosts_that_have_never_followed_a_leader_keep_its_copies_through_a_restart() {
+    for fault in ["none", "full disk", "no copies", "foreign disk"] {
+        six_hosts(Finish::Commit).play(|job| {
+            let step = leave_an_old_reserve_to_a_starting_leader(job);
+            if fault == "foreign disk" {
+                job.insert_foreign_disk(1);
+            }
+            (1..4).for_each(|host| job.start_host(host));
+            match fault {
+                "full disk" => drop(job.fill_disk(1)),
+                "no copies" => drop(job.lose_copies_towards(1)),
+                _ => {}
+            }
+            job.run_for(secs(30));
+            job.end_all_faults();
+            job.lose_disk(0);
+            job.black_out();
+            if fault == "foreign disk" {
+                job.lose_disk(1);
+            }
+            job.start_all();
+            expect_the_job_to_go_on_from(job, step);
+        });
+    }
+}
+
+#[test]
+fn a_starting_leader_replaces_lost_copies_of_the_reserve() {
+    six_hosts(Finish::Commit).play(|job| {
+        let step = leave_an_old_reserve_to_a_starting_leader(job);
+        (1..6).for_each(|host| job.start_host(host));
+        for host in 0..6 {
+            job.run_for(secs(10));
+            job.lose_disk(host);
+            job.start_host(host);
+        }
+        expect_the_job_to_go_on_from(job, step);
+    });
+}
+
+/// See journal/bugs/reserve-ends-the-stay.md.
+#[test]
+#[should_panic(expected = "is lost")]
+fn a_leaving_host_stays_until_a_slow_copy_of_its_reserve_is_complete() {
+    six_hosts(Finish::Commit).play(|job| {
+        let (cut, step) = leave_only_an_old_reserve(job, 0);
+        // The simulator's copies take no time, so a late order stands for a slow line.
+        let orders = job.hold(|it| matches!(it, Request::ToHost { message: ToHost::Copy(_), .. }));
+        job.end(cut);
+        job.run_at_most(secs(25), |job| !job.is_running(0));
+        job.release(orders);
+        job.run_at_most(secs(30), |job| !job.is_running(0));
+        job.lose_disk(0);
+        expect_the_job_to_go_on_from(job, step);
     });
 }

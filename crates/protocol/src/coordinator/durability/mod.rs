@@ -33,7 +33,7 @@ pub use self::copies::{Protection, do_all_disks_fail};
 pub use self::failed_copies::FailedCopies;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
-use self::reserve_copies::ReserveCopies;
+pub use self::reserve_copies::ReserveCopies;
 use self::retention::Deleter;
 use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;

@@ -14,6 +14,7 @@ use crate::message::{CopyError, CopyId, Sink};
 use crate::piece::Replicas;
 use crate::record::Body;
 use crate::saved::Manifest;
+use crate::transfer::Flow;
 use crate::{HostId, Time};
 
 /// The pause after a slice could not be fetched. A fault of the network looks like damage, and no other snapshot can take
@@ -35,6 +36,13 @@ impl ReserveCopies {
         if self.copies.spread(cx, reserve.as_ref()).is_some() {
             self.paused_until = cx.now + AFTER_FAILURE;
             self.copies = SnapshotCopies::default();
+        }
+    }
+
+    /// Hosts send a starting leader no heartbeats, so a long copy would seem stalled, and ever more hosts would be asked.
+    pub fn assume_progress(&self, cx: &mut Context) {
+        for host in self.copies.awaited() {
+            cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.activity.touch(Flow::Fetch, cx.now));
         }
     }
 

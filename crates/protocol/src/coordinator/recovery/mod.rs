@@ -29,6 +29,7 @@ use self::history::Sightings;
 use self::plan::Plan;
 use self::search::Search;
 use self::snapshot_choice::ObjectListing;
+use super::durability::ReserveCopies;
 use super::store_calls::Answered;
 use super::store_scan::StoreScan;
 use super::{Context, StoreAnswer, StoreRequest};
@@ -127,6 +128,7 @@ pub struct Recovery {
     finish_reported: Time,
     /// When it was last considered whether a host must save a reserve.
     reserve_asked: Time,
+    reserve_copies: ReserveCopies,
 }
 
 impl Recovery {
@@ -164,6 +166,7 @@ impl Recovery {
             fence_failures: None,
             finish_reported: Time::ZERO,
             reserve_asked: Time::ZERO,
+            reserve_copies: ReserveCopies::default(),
         };
         if cx.record.job.is_some() {
             recovery.sightings.add(&cx.record.commit, None, "the ledger");
@@ -189,7 +192,8 @@ impl Recovery {
         cx.out.push_back(super::Action::Send(hosts, ToHost::Inquiry(inquiry)));
     }
 
-    pub fn handle_hello(&self, cx: &mut Context, host: HostId) {
+    pub fn handle_hello(&mut self, cx: &mut Context, host: HostId) {
+        self.reserve_copies.handle_reconnected(host);
         self.ask(cx, vec![host]);
         if let Some(search) = &self.search {
             search.handle_reconnected(cx, host);
@@ -394,6 +398,7 @@ impl Recovery {
             Err(holdup) => {
                 self.holdup = holdup;
                 self.ask_for_reserve(cx);
+                self.copy_reserve(cx);
                 self.scan.iter_mut().for_each(|scan| scan.watch(cx));
                 None
             }
@@ -420,7 +425,8 @@ impl Recovery {
         if self.later_pieces != cx.record.later_pieces {
             return Some(Body::LaterPieces(self.later_pieces.clone()));
         }
-        self.due_reserve(cx).map(Body::Reserve).or_else(|| self.forecast.take().map(Body::Forecast))
+        let reserve = self.due_reserve(cx).map(Body::Reserve).or_else(|| self.reserve_copies.due_entry(cx));
+        reserve.or_else(|| self.forecast.take().map(Body::Forecast))
     }
 
     /// Our checkpoint is in the ledger. Returns how the term begins, if it was the one that begins it.

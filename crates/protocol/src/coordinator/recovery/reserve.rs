@@ -2,6 +2,7 @@
 //!
 //! If the disks that are here lack a piece, their hosts' workers have the only whole state, and an operator may come only
 //! after those have gone. So one host is asked to save it, and the ledger is told. That decides nothing about the job.
+//! Other hosts then copy it, since that host's disk may go too.
 //! A ledger that is old or empty can't name it, so `instep recover` also considers what the hosts say that they have saved.
 
 use std::cmp::Reverse;
@@ -11,7 +12,7 @@ use super::{ASK_EVERY, REDIAL, Recovery};
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::GONE;
-use crate::message::{ReserveStatus, ToHost};
+use crate::message::{CopyError, CopyId, ReserveStatus, ToHost};
 use crate::piece::Replicas;
 use crate::record::Record;
 use crate::reserve::Reserve;
@@ -69,6 +70,19 @@ impl Recovery {
             cx.send(host, ToHost::SaveReserve(id));
             self.ask(cx, vec![host]);
         }
+    }
+
+    /// Gives the ledger's reserve its copies, if the hosts that have had the time to dial again lack a piece.
+    pub(super) fn copy_reserve(&mut self, cx: &mut Context) {
+        if cx.since(self.began) >= REDIAL {
+            self.reserve_copies.assume_progress(cx);
+            self.reserve_copies.advance(cx, false);
+        }
+    }
+
+    /// A failed write doesn't mark the disk as failing, since no heartbeat could take that back before the term begins.
+    pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, id: CopyId, error: Option<CopyError>) {
+        self.reserve_copies.handle_copied(cx, host, id, error.map(|error| CopyError::Fetch(error.to_string())));
     }
 
     /// The reserves that the hosts have saved on the history of `commit`, whether or not a ledger names them.
