@@ -141,7 +141,7 @@ impl Agent {
 
     fn check_disk_is_ours(&self, world: &mut World, action: &str) {
         let owner = world.storage.disks[self.machine].contents.owner();
-        if owner.is_some() && owner != self.host.record().job {
+        if owner.is_some() && owner != self.host.job_of_pieces() {
             world.check(broken(Promise::Saved, format!("a{} {action} another job's disk", self.pid)));
         }
     }
@@ -275,7 +275,7 @@ impl Agent {
                 Ok(Ok(()))
             }
             Unsynced::Pieces(_, pieces) => {
-                disk.contents.label = self.host.job();
+                disk.contents.label = self.host.job_of_pieces();
                 disk.contents.pieces.extend(pieces.iter().cloned());
                 world.copy_time.handle_synced(disk.id, pieces);
                 world.oracle.copies.syncs(disk.id, pieces.iter().map(|(key, _)| *key));
