@@ -43,6 +43,7 @@ Each of these leaves less slack, so that a further fault costs more.
 - While a job takes steps, one learner that can't download causes a snapshot every 2 s.
 - Snapshots are not put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
 - Looking the log up in the store takes one more round trip before each commit. It doubled the median commit lag of the main job, to 0.63 s ([performance.md](../docs/performance.md)). †
+- Each batch of new hashes rewrites and broadcasts the whole entry of a [contest](bugs/contest-missed-by-a-new-leader.md). If 511 removed members return one by one before two have hashed the whole state, that is about 3 GB by arithmetic. No script covers what that delays.
 - In PyTorch, each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ### Transfers

@@ -10,4 +10,4 @@ An independent review, which wrote none of the code, judged these changes by rea
 | `c7208edd` | Three scripts forbid a survivor's replay under either cause | Accepted. Each new assertion implies the old one |
 | `e9826e01` | The test of format 3 also runs `instep recover`, and compares the whole directory | Accepted. It only adds demands, and the refusal must still be printed exactly once |
 | `93a437cf` | A drill records the status that ends its last wait | Accepted. It adds a test and changes none. But `test_a_trace_sizes_the_fleet` now also sees the epochs of that wait, so its last hosts may join later than before. It tests the sizes that a trace gives, and no promise bounds that time |
-| `3c30d271` | The planted bug `dispute-forgotten` follows the rule's new wording | Accepted. `183bf4fc` split one kind of dispute in two, and the edit disables the replay for both, as the old edit did |
+| `3c30d271` | The planted bug `dispute-forgotten` follows the rule's new wording | Accepted. `183bf4fc` split one kind of dispute in two, and the edit disables the replay for both, as the old edit did. Its script still fails with it |

@@ -21,3 +21,8 @@
 
 **What else was tried.** A contest ended rightly at the job's last step, with both hosts lost, below `--min-workers`, after a dry run of `instep recover`, and after an interrupted `instep store`.
 Jobs without a drift got none, also with loops that borrow the state or flush.
+
+**Review.** Another independent review ran about 1,800 simulated jobs with a drift, with and without the rule that such hashes always make a contest. They had two to eight members, a store or none, takeovers and spares.
+The rule caused no hang and no wrong state. It has two further costs:
+- Without a store, if four or more members disagree and all their hosts are then lost, a spare's state used to be believed. The job now waits for `instep recover`, since hashes of shares form no majority. It lost no step in 10 such runs.
+- A script delayed all whole hashes and let 127 removed members return 10 ms apart, which gave 128 entries with 8,384 hashes in all. Without that delay, jobs of up to 96 members gave four entries at most.
