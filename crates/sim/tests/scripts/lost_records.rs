@@ -253,3 +253,57 @@ fn the_log_shows_lost_records_although_the_ledger_has_lost_the_very_same() {
         job.run_until_waiting_for("its log shows that steps");
     });
 }
+
+#[test]
+fn a_host_with_an_old_disk_does_not_end_the_wait_for_records_that_the_log_has_shown() {
+    Setup { late_hosts: 1, ..with_a_store() }.play(|job| {
+        job.run_steps(2);
+        let records = hold_records(job);
+        job.run_for(ms(500));
+        let (ledger, store, disk) = (job.back_up_ledger(), job.back_up_store(), job.back_up_disk(0));
+        job.release(records);
+        let step = lose_the_newest_records(job, ledger);
+        job.damage_store(|now| now.records.clone_from(&store.contents().records));
+        job.restore_disk(0, &disk);
+        job.start_coordinator(0);
+        job.start_host(3);
+        job.run_until_waiting_for("its log shows that steps");
+        job.start_host(0);
+        job.run_for(secs(20));
+        assert!(job.waiting_for().contains("its log shows that steps"), "the wait has ended");
+        job.settle();
+        assert!(job.committed() > step && job.excuse().is_none());
+    });
+}
+
+/// An open bug: journal/bugs/log-of-lost-records.md.
+#[test]
+#[should_panic(expected = "the operator is asked again")]
+fn they_are_given_up_once_although_the_store_has_also_lost_the_record_of_an_earlier_recover() {
+    with_a_store().play(|job| {
+        job.run_steps(3);
+        let old = job.back_up_store();
+        let recover_with_new_disks = |job: &mut Script| {
+            (0..3).for_each(|host| job.lose_disk(host));
+            job.start_coordinator(0);
+            job.run_until_waiting_for("its log shows that steps");
+            job.decide(DecisionKind::Recover, true);
+        };
+        lose_the_newest_records(job, LedgerBackup::EMPTY);
+        recover_with_new_disks(job);
+        job.allow_excused_fork();
+        job.start_all();
+        job.run_for(secs(3));
+        job.black_out();
+        job.restore_ledger(LedgerBackup::EMPTY);
+        let objects = job.store().objects.clone();
+        job.restore_store(&old);
+        job.damage_store(|now| now.objects.extend(objects));
+        recover_with_new_disks(job);
+
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_for(secs(30));
+        assert!(!job.waiting_for().contains("its log shows that steps"), "the operator is asked again");
+    });
+}

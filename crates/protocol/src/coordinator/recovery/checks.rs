@@ -45,10 +45,11 @@ impl Recovery {
     /// The newest step that the names in the store's log show to be committed, of the history that `commit` may be behind.
     ///
     /// The log is listed only if the ledger is lost or old, or none of the job's hosts is here. So an ordinary takeover
-    /// waits for no listing.
+    /// waits for no listing. What a listing has shown still counts when a host arrives, since its disk may be old.
     pub(super) fn find_step_in_log(&self, cx: &mut Context, commit: &CommitRecord) -> Result<Option<Step>, Holdup> {
         let has_witness = self.is_trusted || self.answers.values().any(|answer| answer.job == Some(commit.job));
-        let Some(scan) = self.scan.as_ref().filter(|_| is_ledger_old(cx, commit) || !has_witness) else {
+        let needs_listing = is_ledger_old(cx, commit) || !has_witness;
+        let Some(scan) = self.scan.as_ref().filter(|scan| needs_listing || scan.committed_by_name.is_some()) else {
             return Ok(None);
         };
         scan.list_objects(cx);
