@@ -1,7 +1,11 @@
 # Long sweeps
 
 A seed shows its failure only on the commit of its sweep, since almost any change gives it another run. [The README](../README.md#known-issues) lists what is open.
-The sections after the first four are history: "open" there means that a seed had not been traced at the time.
+The sections after the first five are history: "open" there means that a seed had not been traced at the time.
+
+## On `ab7adf36`
+50,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
+**None failed in the everyday sweep, from 900,000,000, and none in the full one, from 901,000,000.**
 
 ## On `8ef3f401`
 50,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
