@@ -12,7 +12,7 @@ use instep_protocol::piece::{ObjectName, PieceKey, PieceKind};
 use instep_protocol::reserve::KeptReserve;
 use instep_protocol::saved::part_hash;
 use instep_protocol::transfer::{Failure, FailureKind, Flow, Retries};
-use instep_protocol::{Step, Time};
+use instep_protocol::{JobId, Step, Time};
 
 use super::transfers::{Cargo, Remote};
 use super::{Agent, Input};
@@ -67,7 +67,7 @@ impl Agent {
         let pieces: Option<Vec<_>> = pieces.iter().map(read).collect();
         world.tempt_fate(60);
         if to_disk {
-            self.check_disk_is_ours(world, "writes to");
+            self.check_disk_is_of(world, self.host.job_of_pieces(), "writes to");
             let write = pieces.clone().map(|pieces| Unsynced::Pieces(id, pieces));
             self.start_write(world, write.unwrap_or(Unsynced::Impossible(id, Sink::Disk)));
         }
@@ -140,8 +140,12 @@ impl Agent {
     }
 
     fn check_disk_is_ours(&self, world: &mut World, action: &str) {
+        self.check_disk_is_of(world, self.host.record().job, action);
+    }
+
+    fn check_disk_is_of(&self, world: &mut World, job: Option<JobId>, action: &str) {
         let owner = world.storage.disks[self.machine].contents.owner();
-        if owner.is_some() && owner != self.host.job_of_pieces() {
+        if owner.is_some() && owner != job {
             world.check(broken(Promise::Saved, format!("a{} {action} another job's disk", self.pid)));
         }
     }
