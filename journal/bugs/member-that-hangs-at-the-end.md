@@ -35,7 +35,9 @@ An independent review found two more cases, and each has a test that fails witho
 | A member came back, waited for more workers, and was replaced. The job was then deserted, as if nobody had come back. | A member that is back for 3 s ends that countdown. |
 
 A further review removed both places that send `TakeOffer`, and every script in `early_leavers.rs` still passed, also `the_others_are_still_offered_the_step_at_whose_top_they_may_leave_too`.
-A simulated worker hangs only once it has begun its next step, so it needs no offer. Only `tests/test_hung_member.py` can test that rule. For the same reason the review accepts `4c0d9647`, whose script passed without its fix.
+A simulated worker hangs only once it has begun its next step, so it needs no offer. For the same reason the review accepts `4c0d9647`, whose script passed without its fix.
+`tests/test_hung_member.py` does test that rule: four of its tests fail without both sends. Without only the one that lets the leavers go, `test_one_that_leaves_by_a_break_does_not_wait_for_its_timeout_if_most_members_hang` fails.
+Without only that of `keep_offer`, `test_a_member_that_evaluates_reaches_its_break_although_the_others_have_exited_with_a_changed_state` does.
 
 **What is left.** A fleet without a store keeps the long waits, since the hosts that would exit have copies that only the others' loops can replace (`they_are_let_go_as_soon_in_a_fleet_without_a_store`).
 And if all others hang before they have hashed the last result, a single worker leaves after 10 s without a snapshot (`test_also_if_the_others_leave_by_a_break`). It may have drifted, and only a replay could show that,

@@ -22,6 +22,12 @@ One run of failed fetches ended the copying for the whole term, although the net
 **A starting leader orders those copies too,** while it waits for the lost hosts (`coordinator/recovery/reserve.rs`). A host takes the order only from a leader that has its promise, and only if its directory is empty or that job's.
 The copy's files name the job, so a new host counts as one that has lost its commit record. A leaving host with a reserve stays for 13 s. `a_reserve_is_copied_although_a_starting_leader_waits_for_the_lost_hosts` fails without this,
 and `tests/test_lone_host.py` has the case on real processes. In a first attempt the copies named no job, so a new host that restarted refused its own directory.
+An independent review [read the change to the oracle](../second-readings-reserve-copies.md).
 
 **What is left.** A host that is gone before its reserve is copied takes it along, and 10 s are too few for 15.8 GB on a line of less than 13 Gbit/s. `a_leaving_host_stays_until_a_slow_copy_of_its_reserve_is_complete`
-is expected to fail. A longer stay has not been tried. A starting leader gets no heartbeats, so it asks another host only when one fails or falls silent, and not when a copy is slow. That rule has no test, since the simulator's copies take no time.
+is expected to fail. A longer stay has not been tried.
+
+A starting leader was meant to ask another host only when one fails or falls silent, but an independent review found that it asks them all. Hosts ping it every 500 ms, and count as heard for only 250 ms, so it keeps forgetting its orders.
+With `--copies 2` and a write of a second, all five new hosts fetched the reserve, and the ledger named other replica hosts about twice a second. At the real size they would share the line of the one source.
+`a_starting_leader_asks_no_further_host_while_a_copy_takes_a_second` is expected to fail. No fix has been tried. One must also repeat an order that a host has ignored for a rival's sake, and pass over a hung disk: today only that forgetting does so.
+The change is kept, since no copy was made before it.

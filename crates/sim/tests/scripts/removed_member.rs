@@ -821,3 +821,63 @@ fn a_leaving_host_stays_until_a_slow_copy_of_its_reserve_is_complete() {
         expect_the_job_to_go_on_from(job, step);
     });
 }
+
+#[test]
+fn hosts_that_have_only_copies_of_the_reserve_make_no_quorum() {
+    for is_ledger_old in [false, true] {
+        six_hosts(Finish::Commit).play(|job| {
+            job.run_steps(5);
+            let old = job.back_up_ledger();
+            leave_an_old_reserve_to_a_starting_leader(job);
+            (1..6).for_each(|host| job.start_host(host));
+            job.run_until("it is copied", |job| job.has_logged("Other hosts have copies"));
+            job.black_out();
+            if is_ledger_old {
+                job.restore_ledger(old);
+            }
+            let term = job.ledger().commit.id.term;
+            job.start_all();
+            job.expect_throughout(secs(60), "no term begins", |job| job.ledger().commit.id.term == term);
+            assert!(job.waiting_for().contains("more of the last"));
+        });
+    }
+}
+
+#[test]
+fn a_starting_leader_copies_nothing_to_another_jobs_disk_that_has_lost_its_record() {
+    six_hosts(Finish::Commit).play(|job| {
+        let step = leave_an_old_reserve_to_a_starting_leader(job);
+        job.insert_foreign_disk(1);
+        let pieces = job.disk(0).pieces.clone();
+        job.damage_disk(1, |disk| {
+            disk.record = None;
+            disk.pieces.extend(pieces.into_iter().take(1));
+        });
+        job.start_host(1);
+        job.run_for(secs(20));
+        job.start_host(2);
+        job.run_for(secs(20));
+        (0..2).for_each(|host| job.lose_disk(host));
+        expect_the_job_to_go_on_from(job, step);
+    });
+}
+
+/// See journal/bugs/reserve-ends-the-stay.md.
+#[test]
+#[should_panic(expected = "hosts have fetched the reserve")]
+fn a_starting_leader_asks_no_further_host_while_a_copy_takes_a_second() {
+    six_hosts(Finish::Commit).play(|job| {
+        leave_an_old_reserve_to_a_starting_leader(job);
+        job.run_for(secs(5));
+        (1..6).for_each(|host| job.start_host(host));
+        // Their promises are synced by then, and no copy has been ordered yet.
+        job.run_for(ms(1_800));
+        let stalls = Vec::from_iter((1..6).map(|host| job.stall_disk(host)));
+        job.run_for(ms(1_400));
+        stalls.into_iter().for_each(|stall| job.end(stall));
+        job.run_for(secs(30));
+        let copies = (1..6).filter(|host| !job.disk(*host).pieces.is_empty()).count();
+        assert!(copies > 0, "it is not copied");
+        assert!(copies == 1, "{copies} hosts have fetched the reserve, and one was needed");
+    });
+}
