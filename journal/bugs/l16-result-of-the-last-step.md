@@ -1,6 +1,6 @@
 # L16: A replay of the very last step is not checked
 
-**Status:** partly fixed. No fix is possible for the rest, except for a spare at the end of its loop. Two attempts to narrow it further were undone.
+**Status:** partly fixed. No fix is possible for the rest, except perhaps for a spare whose loop ends just as the last member is removed. Two attempts to narrow it further were undone.
 
 **How it showed.** Every machine dies just after a step is applied, before the hash of its result is saved. A lone worker replays that step to another result, and is believed.
 That takes an `apply` which gives the same bits for all earlier steps of the log and others for this one, or a fault of the machine in just that step. No step and no sample is lost.
@@ -12,7 +12,9 @@ Under `commit`, and under `advance` if `apply` takes longer than saving, the gap
 
 A spare was also believed although its reported hash differed from that of a sole survivor, if the survivor was lost before its own replay. Such a spare is now treated as the survivor would have been: its host reads
 the saved data, and it replays the step again (`nor_is_it_if_the_survivor_is_lost_before_its_replay` in `unconfirmed_results.rs`, which fails without the fix). That costs a sound spare one reload if the survivor had drifted, or a wait for `instep recover` if the saved data is lost too.
-If that step is the last of its loop, the spare may still return from the loop with its wrong state, which is not saved. Keeping it until the hashes are compared has not been tried, and `nor_does_it_end_its_loop_with_that_state` is expected to fail.
+If that step was the last of its loop, a spare with a large state still returned from the loop with its wrong state. Its host had given that state up as unchecked, and so released the worker without any check.
+The worker is now told to load the state again (`nor_does_it_end_its_loop_with_that_state`, which fails without the fix). That costs a sound spare one reload. The host does this only if it has already heard that the loop
+has ended. A spare whose loop ends just as the last member is removed may still miss the reload; no test has shown that.
 
 **Why no fix is possible.** Let `apply` compute the last step, show its result to the user, as by logging the loss, and let the power fail before it returns. The result has been seen, and the runtime has had no turn
 to hash it. The disks are then the same whether that `apply` was `f`, or a `g` that equals `f` on all earlier steps. A restart with `f` must go on in the first case and be refused in the second.

@@ -334,9 +334,7 @@ fn a_contradicted_spare_keeps_its_state_for_an_operators_decision_if_the_saved_d
     });
 }
 
-/// An open bug: journal/bugs/l16-result-of-the-last-step.md.
 #[test]
-#[should_panic(expected = "finishes with a state that has drifted")]
 fn nor_does_it_end_its_loop_with_that_state() {
     Setup { spares: 1, last_step: Some(6), state_bytes: 16 << 30, ..with_store(2) }.play(|job| {
         leave_a_drifted_spare_alone(job);

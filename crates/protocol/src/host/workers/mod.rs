@@ -437,10 +437,16 @@ impl Host {
 
     /// A learner that nothing can check any more loads the state again, since it may have drifted unnoticed.
     pub(super) fn forget_unchecked_states(&mut self) {
-        let record = &self.cx.record;
-        for worker in self.workers.values_mut() {
-            if worker.sent == Some(record.agreed) && worker.checks.is_beyond_checking(record) {
+        let cx = &mut self.cx;
+        for (serial, worker) in &mut self.workers {
+            if worker.sent == Some(cx.record.agreed) && worker.checks.is_beyond_checking(&cx.record) {
                 worker.forget_state();
+                // One whose loop has ended is sent no snapshot until it returns to that loop.
+                if worker.rest == Some(Rest::Ended) && worker.has_result && !worker.released && !worker.going {
+                    worker.handle_tie(cx.record.agreed, None);
+                    cx.tell(*serial, ToWorker::Unconfirmed);
+                    cx.tell(*serial, ToWorker::Drifted);
+                }
             }
         }
     }
