@@ -1,6 +1,6 @@
 # A survivor's drift becomes the job's state if the others die before they apply that step
 
-**Status:** partly fixed. It is left only where the saved data can't rebuild the state, and no other member is back before the survivor's state is committed. For that no fix is possible.
+**Status:** partly fixed. It is left only where the saved data can't rebuild the state, and no other member is back before the survivor's state is committed. For that no fix is possible. It is also left if the survivor's host gets a notice before the replay.
 
 **How it showed.** The job `large_drift` of the check of the promises, on `e7223cc` with seed 20270111. One member of three flipped a bit in step 361. The other two were killed
 0.1 s later, and on a busy machine had not yet applied that step. The survivor went on alone, its state went into the snapshots, and the others loaded it when they returned.
@@ -19,7 +19,7 @@ A removed member used to drop its state in any dispute that left one veteran. Th
 **What is left.** Without a store, a survivor's disk often lacks a piece. Take two jobs whose other hosts have vanished. In one the survivor is sound and they never return, so it must be believed, or every step
 is lost; scenario 42 demands that this job goes on by itself. In the other it has drifted and they return later. Until then the two look the same, so no rule serves both. The same holds for damaged data in a store.
 A host that has said goodbye counts as away. So without a store, a survivor is also believed if its own host gets a notice before the replay, which [may wait](healthy-lone-survivor-reloads.md) for a slow replacement.
-Holding its snapshot back until the replacement has hashed the result has not been tried. `a_drifted_survivor_is_not_believed_because_its_host_gets_a_notice` is expected to fail.
+Letting the notice end that wait lost data (see below). Holding the snapshot back until the replacement has hashed the result has not been tried. `a_drifted_survivor_is_not_believed_because_its_host_gets_a_notice` is expected to fail.
 
 **A member that returns in time.** That argument does not cover a paused member that wakes before anything is committed. Its host used to become the second disk for the drifted snapshot.
 Now the survivor's hash proves only a reserve while the host of a former member is heard and has not answered, and that host has its workers hash the whole result (`coordinator/returning_members.rs`).
@@ -38,6 +38,12 @@ A sound survivor's reload [breaks the second sentence of D7](healthy-lone-surviv
 
 **Attempts that failed.** Comparing that spare with the survivor's unsaved hash ended its wait, but a sound spare was then charged with the survivor's drift. That was undone.
 Counting a returning member's whole hash among those from before the loop gave the survivor the error for a changed state, so the two kinds are kept apart.
+
+A member's notice was made to end the wait for a replacement, so that the survivor replayed the step within two seconds. In the simulator, with 16 GiB and no store, that healed the drift and the expected failure passed.
+But the replay discards the survivor's state and its snapshot. When the replay was held up until the machine and its disk were taken, and the replacement's download was held up too, a sound job lost all its steps.
+Without the change, the same job went on from the survivor's snapshot, which had been copied to the replacement's host. A survivor is far more often sound than not, so the change was not kept.
+It also did not help if the notice came while the survivor's host was still reading the saved data. Under `--min-workers 2` the survivor left without replaying, and its step got no snapshot.
+Without the change it stayed, but had no committed snapshot 30 s after the notice either, so the steps were lost with its disk.
 
 **Review.** An independent review found three faults in the fix. If the survivor or its host was lost during the read, a snapshot waited for ever and kept any other from being taken, so the job never finished. The read now
 outlasts the worker, and the snapshot is given up with the host. The workers' `timeout` ran during the read, and no longer does while bytes arrive. Both have scripts. The third is [a log that is lost during the replay](log-lost-during-a-replay.md).
