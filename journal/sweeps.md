@@ -3,9 +3,12 @@
 A seed shows its failure only on the commit of its sweep, since almost any change gives it another run. [The README](../README.md#known-issues) lists what is open.
 The sections after the first five are history: "open" there means that a seed had not been traced at the time.
 
-## On `ab7adf36`
-50,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
+## On `ab7adf36` and `377fcc33`
+On `ab7adf36`, 50,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
 **None failed in the everyday sweep, from 900,000,000, and none in the full one, from 901,000,000.**
+
+On `377fcc33`, 25,000 of each ran once. **One failed in the everyday sweep, from 902,000,000,** and none in the full one, from 903,000,000.
+That was 902002502, in which [an evicted worker is never released](bugs/leaver-is-asked-about-a-later-step.md). The seed fails in the same way on `ab7adf36`.
 
 ## On `8ef3f401`
 50,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
