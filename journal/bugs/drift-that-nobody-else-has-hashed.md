@@ -43,7 +43,8 @@ A member's notice was made to end the wait for a replacement, so that the surviv
 But the replay discards the survivor's state and its snapshot. When the replay was held up until the machine and its disk were taken, and the replacement's download was held up too, a sound job lost all its steps.
 Without the change, the same job went on from the survivor's snapshot, which had been copied to the replacement's host. A survivor is far more often sound than not, so the change was not kept.
 It also did not help if the notice came while the survivor's host was still reading the saved data. Under `--min-workers 2` the survivor left without replaying, and its step got no snapshot.
-Without the change it stayed, but had no committed snapshot 30 s after the notice either, so the steps were lost with its disk.
+Without the change it stayed, but had no committed snapshot 30 s after the notice either, so the steps were lost with its disk. The wait for a second hash causes that, since the same job
+saves its snapshot if the result was confirmed. `a_sound_survivor_with_a_notice_saves_its_state_although_the_job_is_below_its_minimum` is expected to fail.
 
 **Review.** An independent review found three faults in the fix. If the survivor or its host was lost during the read, a snapshot waited for ever and kept any other from being taken, so the job never finished. The read now
 outlasts the worker, and the snapshot is given up with the host. The workers' `timeout` ran during the read, and no longer does while bytes arrive. Both have scripts. The third is [a log that is lost during the replay](log-lost-during-a-replay.md).

@@ -379,6 +379,17 @@ fn a_drifted_survivor_is_not_believed_because_its_host_gets_a_notice() {
     });
 }
 
+/// An open bug: journal/bugs/drift-that-nobody-else-has-hashed.md.
+#[test]
+#[should_panic(expected = "the survivor's state is saved")]
+fn a_sound_survivor_with_a_notice_saves_its_state_although_the_job_is_below_its_minimum() {
+    Setup { timings: 1, min_workers: 2, ..with_a_late_host_and_no_store() }.play(|job| {
+        await_a_slow_replacement(job, false);
+        job.give_notice(0);
+        job.expect_within(secs(30), "the survivor's state is saved", |job| job.snapshot() == Some(6));
+    });
+}
+
 #[test]
 fn a_worker_that_gets_nowhere_is_not_awaited_for_long() {
     Setup { late_hosts: 1, ..with_store(2) }.play(|job| {
