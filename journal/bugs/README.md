@@ -30,6 +30,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [L3, L7, L8: Without a store, a restored or copied ledger lets steps be committed twice](l3-l7-l8-minority-and-another-ledger.md) (open)
 - [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md) (open)
 - [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md) (partly fixed)
+- [A worker that has left its loop is asked to check a later step, and is never released](leaver-is-asked-about-a-later-step.md) (open)
 - [The log is lost after a healthy survivor has dropped its state in order to replay it](log-lost-during-a-replay.md) (partly fixed)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md) (partly fixed)
 - [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)

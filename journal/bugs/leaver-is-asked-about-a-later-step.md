@@ -11,4 +11,4 @@ Its host keeps it because it may have the last copy of the state, and `update_st
 
 **Attempts.** None. One to try is that `update_stay` does not wait for the verification of a step that the worker stops before. `check_learners` has such a condition.
 
-**Test.** Only that seed shows it so far.
+**Test.** `crates/sim/tests/seeds.rs` runs that seed, and expects it to fail. It has no script yet.
