@@ -78,9 +78,8 @@ fn the_promises_hold_under_everyday_faults() {
     }
 }
 
-/// An open bug: journal/bugs/leaver-is-asked-about-a-later-step.md.
+/// The seed that first showed journal/bugs/leaver-is-asked-about-a-later-step.md.
 #[test]
-#[should_panic(expected = "waiting for nothing")]
 fn an_evicted_worker_that_has_left_its_loop_is_released_although_later_steps_are_given_up() {
     const SEED: u64 = 902_002_502;
     if let Some(failure) = sweep(SEED..SEED + 1, &Mix::Everyday, 1).failures.first() {

@@ -159,7 +159,12 @@ impl StateChecks {
 
     /// Whether the answer to [`Self::verify`] is outstanding.
     pub fn is_verifying(&self) -> bool {
-        self.verification.is_some_and(|asked| !asked.has_passed)
+        self.step_being_verified().is_some()
+    }
+
+    /// The step that the outstanding answer is about.
+    pub fn step_being_verified(&self) -> Option<Step> {
+        self.verification.filter(|asked| !asked.has_passed).map(|asked| asked.step)
     }
 
     /// Takes the worker's answer, and returns whether its state must be loaded again. An answer to an earlier request

@@ -2,7 +2,7 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{Request, Setup, ms, secs};
+use instep_sim::script::{Node, Request, Setup, ms, secs};
 
 #[test]
 fn workers_in_commit_obey_their_notice_when_the_disks_fill_after_the_step_is_agreed() {
@@ -85,5 +85,40 @@ fn a_host_with_notice_does_not_stay_longer_for_each_new_leader() {
         job.expect_throughout(secs(4), "the host stays", |job| job.is_running(1));
         assert!(job.ledger().term > term, "the standby has taken over");
         job.expect_within(secs(5), "the host has left", |job| !job.is_running(1));
+    });
+}
+
+/// It is in its last flush while six more steps are agreed. Its host sends it those when they are committed, just as it leaves.
+#[test]
+fn a_worker_that_has_left_its_loop_is_released_although_it_is_asked_to_check_a_later_step() {
+    let setup = Setup { hosts: 6, copies: 2, state_bytes: 64 << 20, steady: true, ..Setup::default() };
+    Setup { finish: Finish::Advance, ..setup }.play(|job| {
+        let is_log =
+            |it: Request| matches!(it, Request::WritePieces { is_log, .. } | Request::WriteCopy { is_log, .. } if is_log);
+        job.make_all_wait_for_release();
+        job.run_steps(30);
+        let earlier_segment = job.hold(is_log);
+        job.run_for(ms(300));
+        job.give_worker_notice(0, 0);
+        job.run_until("it is no member", |job| job.ledger().membership.len() == 5);
+        let last_sent = job.ledger().agreed.0 + 6;
+        job.run_until("six more steps are agreed", |job| job.ledger().agreed.0 == last_sent);
+        job.run_for(ms(30));
+        job.release(earlier_segment);
+        let its_segment = job.hold(is_log);
+        job.run_until("later steps are agreed", |job| job.ledger().agreed.0 == last_sent + 8);
+        // Its host would otherwise fetch the later steps, and save them.
+        let cut = job.cut(&[Node::Host(0)], &[1, 2, 3, 4, 5].map(Node::Host));
+        job.release(its_segment);
+        let later_segment = job.hold(is_log);
+        job.run_until_committed(last_sent);
+        job.run_for(ms(20));
+        (1..6).for_each(|host| job.kill_host(host));
+        job.release(later_segment);
+        job.start_all();
+        job.run_until("the later steps are given up", |job| job.ledger().agreed.0 == last_sent);
+        job.end(cut);
+        job.expect_within(secs(30), "the worker has left", |job| job.applied_on(0).iter().all(|it| it.0 >= last_sent));
+        job.settle();
     });
 }

@@ -110,8 +110,8 @@ impl Worker {
         let is_new = |snapshot: &Manifest| Some(snapshot.id) != stay.snapshot && snapshot.step >= self.reached;
         let is_saved = cx.committed.snapshot.as_deref().is_some_and(is_new);
         let is_writing = is_saving && !cx.disk.is_failing(cx.now);
-        if self.checks.is_verifying() {
-            // The snapshot can be ordered only afterwards.
+        // The snapshot can be ordered only after the answer. A worker gives none for a step that it will never apply.
+        if self.checks.step_being_verified().is_some_and(|step| !self.stops_before(step)) {
             self.stay = Some(Stay { since: cx.now, ..stay });
             return;
         }
