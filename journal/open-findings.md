@@ -19,13 +19,11 @@ Each of these leaves less slack, so that a further fault costs more.
 ## Waits and lost time
 
 ### Waits that need an operator
-- In two [older seeds](sweeps.md#what-the-last-round-left-open) the job waited without naming a command after two ledgers were in use, which the promises don't allow. They were not traced, and the sweeps since `05eda2c` have shown no such wait. †
 - No room is reserved for a snapshot in a bucket, whose quota can't be read. If what is needed fills it, the job waits for an operator.
   `Room` in `retention/room.rs` takes a free size from any source, so a budget could feed it.
 - A full store keeps an earlier term's objects of the inherited steps, even a whole snapshot, until those steps are written again, which takes room.
   With 600 to 800 bytes free of 15,000, a script stood still for its 60 s, where before `91351af` it had gone on. † The wait is safe and names its cause, but the promises don't mention these objects.
 - An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that a lost record names. `status` names the command that deletes it.
-- A store that deletes more slowly than the job writes grows, and nothing says so. Only a deletion that fails causes a warning.
 - While a running leader waits for a second host with a step in `commit`, `instep store` waits too, although a store would do in that host's place. It names `instep recover`, which ends the wait.
 - Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store` takes it back.
 - A new store that is full, or has no room for the copy, keeps steps waiting until the command's `--timeout`.

@@ -5,7 +5,7 @@ use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind, ToHost, ToLeader};
 use instep_protocol::record::Body;
-use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, StoreContents, secs};
+use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, StoreContents, ms, secs};
 
 /// The ledger is lost together with the coordinator and host 2, so the new leader waits for that host.
 fn lose_ledger_and_a_host(job: &mut Script) {
@@ -254,5 +254,27 @@ fn members_that_followed_the_history_that_is_given_up_are_removed() {
         job.run_until("the term has begun", |job| !job.ledger().recovering);
         assert!(job.ledger().membership.is_empty());
         job.settle();
+    });
+}
+
+/// An open bug: journal/bugs/kept-steps-that-a-rival-has-committed.md.
+#[test]
+#[should_panic(expected = "the host doesn't have what it takes")]
+fn a_job_goes_on_or_names_a_command_after_a_loss_has_kept_steps_that_a_rival_committed() {
+    let setup = Setup { hosts: 1, finish: Finish::Advance, compute: ms(40), disk_delay: ms(100), ..Setup::default() };
+    Setup { steady: true, ..setup }.play(|job| {
+        let pause = job.pause_coordinator(0);
+        job.run_for(secs(1));
+        let rival = job.start_rival(job.back_up_ledger());
+        job.run_steps(5);
+        job.end(pause);
+        job.run_until("the first leader has stepped down", |job| job.status().recovering);
+        job.begin_decision(DecisionKind::Recover, true);
+        job.run_for(secs(1));
+        let (generation, pause) = (job.ledger().commit.id.generation, job.pause_host(0));
+        job.run_until("a loss is accepted", |job| job.ledger().commit.id.generation > generation);
+        job.kill_coordinator(rival);
+        job.end(pause);
+        job.settle_with_operator();
     });
 }

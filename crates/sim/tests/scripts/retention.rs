@@ -1,5 +1,7 @@
 //! What is kept for learners and exports, what is deleted, and stores that are short of room.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use instep_protocol::Step;
@@ -498,5 +500,29 @@ fn the_whole_log_of_a_job_with_large_and_slow_steps_is_twice_the_state() {
             let state = commit.snapshot.as_ref().unwrap().bytes;
             assert!(logged <= 2 * state, "the log has {logged} bytes, and the state {state}");
         }
+    });
+}
+
+/// An open bug: journal/bugs/store-that-deletes-slowly.md.
+#[test]
+#[should_panic(expected = "the store keeps")]
+fn the_store_stays_bounded_although_it_deletes_more_slowly_than_the_job_writes() {
+    const FOR_EACH_OBJECT: Duration = ms(200);
+    Setup { timings: 1, ..small_state() }.play(|job| {
+        let (usual, end) = (most(job, secs(10), stored), job.now() + secs(300));
+        while job.now() < end {
+            let count = Rc::new(Cell::new(0));
+            let seen = count.clone();
+            let deletion = job.intercept("a deletion", move |request| {
+                let Request::Store { request: StoreRequest::Delete { objects, .. }, .. } = request else {
+                    return false;
+                };
+                seen.set(objects.len() as u32);
+                !objects.is_empty()
+            });
+            job.run_for(FOR_EACH_OBJECT * count.get());
+            job.release(deletion);
+        }
+        assert!(stored(job) < 10 * usual, "the store keeps {} times its usual size", stored(job) / usual);
     });
 }
