@@ -712,14 +712,14 @@ fn jobs_that_lack_a_piece() -> impl Iterator<Item = Setup> {
 fn believe_the_survivor(job: &mut Script, drifter: Option<usize>, away: usize, fault: Fault) -> Vec<Ongoing> {
     job.run_until_committed(5);
     job.run_for(ms(100));
-    let fifth = job.ledger().last_agreed;
+    let (fifth, members) = (job.ledger().last_agreed, job.ledger().membership.len());
     let mut hold_hashes = |hosts: std::ops::Range<usize>| {
         job.hold(move |request| {
             matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, .. }, .. }
                 if hosts.contains(&host) && attempt.index > fifth.index)
         })
     };
-    let (late, lost) = (hold_hashes(1..away + 1), hold_hashes(away + 1..usize::MAX));
+    let (late, lost) = (hold_hashes(1..away + 1), hold_hashes(away + 1..members));
     drifter.into_iter().for_each(|host| job.make_drift(host, 0));
     job.run_until("step 6 is applied", |job| job.applied_on(0)[0].0 == 6);
     let faults = (1..=away).map(|host| fault(job, host)).collect();
