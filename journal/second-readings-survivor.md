@@ -18,3 +18,6 @@ if a replacement joins after one second, although the leader waits for two. With
 and `so_does_the_hash_of_a_replacement_that_comes_soon_however_long_it_then_downloads` check those cases exactly.
 
 A false violation now takes a leader or a joined replacement that stands still for about a second, or a hash that is held up for 0.5 s. None came in 150 drills of two workers with steps of 1 ms on an overloaded machine, with a replacement after 0.2, 1 or 1.6 s or never.
+
+A later review of `a5b0a7f4` stopped processes for 1, 1.5 or 2.5 s, within 0.5 s of the kill, in 54 such drills. None failed when the leader or all processes were stopped, since a stopped process does not count that time.
+When only the replacement's host was stopped, 3 of the 6 drills with 2.5 s failed, and none of the 12 with less. `tests/test_drill_clock.py` passed its three drills 30 times of 30, at a load of 30 to 95.

@@ -199,6 +199,8 @@ def test_faults_held_for_their_moment(tmp_path, finish):
     Drill(tmp_path, 8, faults).passes("--set", f"step.finish={finish}", "--set", "model.bytes=2097152")
 
 
+# The hosts that make the peak have only 2 s to join.
+@pytest.mark.own_cores
 def test_a_trace_sizes_the_fleet(tmp_path):
     (tmp_path / "fleet.csv").write_text("seconds,hosts\n0,20\n60,40\n180,10\n240,30\n")
     faults = [{"do": "trace", "target": "host", "file": "fleet.csv", "speedup": 60}]
