@@ -38,7 +38,7 @@ from judge import KNOWN, Judge
 # When the first process of these namespaces ends, so do all the others, and their networks and mounts go with them.
 # That process is a shell, which reaps the orphans.
 ISOLATE = [*"unshare --net --pid --fork --kill-child --mount-proc sh -c".split(), '"$@"; exit', "sh"]
-TOOLS = INSTEP, "etcd", "s3_server", "unshare", "nsenter", "ip", "nft", "timeout"
+TOOLS = INSTEP, "etcd", "s3_server", "unshare", "nsenter", "ip", "nft", "tc", "timeout"
 
 
 def plan(chance):
