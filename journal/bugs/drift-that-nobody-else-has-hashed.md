@@ -1,6 +1,6 @@
 # A survivor's drift becomes the job's state if the others die before they apply that step
 
-**Status:** partly fixed. It is left only where the saved data can't rebuild the state, and no other member is back before the survivor's state is committed. For that no fix is possible. It is also left if the survivor's host gets a notice before the replay.
+**Status:** partly fixed. It is left only where the saved data can't rebuild the state, and no other member is back before the survivor's state is committed. For that no fix is possible.
 
 **How it showed.** The job `large_drift` of the check of the promises, on `e7223cc` with seed 20270111. One member of three flipped a bit in step 361. The other two were killed
 0.1 s later, and on a busy machine had not yet applied that step. The survivor went on alone, its state went into the snapshots, and the others loaded it when they returned.
@@ -18,8 +18,12 @@ A removed member used to drop its state in any dispute that left one veteran. Th
 
 **What is left.** Without a store, a survivor's disk often lacks a piece. Take two jobs whose other hosts have vanished. In one the survivor is sound and they never return, so it must be believed, or every step
 is lost; scenario 42 demands that this job goes on by itself. In the other it has drifted and they return later. Until then the two look the same, so no rule serves both. The same holds for damaged data in a store.
-A host that has said goodbye counts as away. So without a store, a survivor is also believed if its own host gets a notice before the replay, which [may wait](healthy-lone-survivor-reloads.md) for a slow replacement.
-Letting the notice end that wait lost data (see below). Holding the snapshot back until the replacement has hashed the result has not been tried. `a_drifted_survivor_is_not_believed_because_its_host_gets_a_notice` is expected to fail.
+
+**A survivor whose host leaves.** Without a store, the pieces on the survivor's own host used to count as missing once that host said goodbye or was killed. So a notice or a kill during the [wait for a slow replacement](healthy-lone-survivor-reloads.md)
+had the survivor believed, and its drifted hash saved. Below `--min-workers` a sound survivor with a notice stayed, but its snapshot was not copied, so the steps went with its disk.
+Now a survivor is believed only while its host is heard and stays. At a notice its own hash proves its snapshot as a reserve, which other hosts copy (`Taking::is_unconfirmed`). A commit record names that snapshot only once a second hash has confirmed it.
+If the host goes before the replacement has the state, the job waits for a host with the older data, or for `instep recover`, which goes on from the reserve and loses no step. That wait is the cost: a sound job used to go on by itself.
+The scripts are `a_drifted_survivor_is_not_believed_because_its_host_gets_a_notice` and the four after it.
 
 **A member that returns in time.** That argument does not cover a paused member that wakes before anything is committed. Its host used to become the second disk for the drifted snapshot.
 Now the survivor's hash proves only a reserve while the host of a former member is heard and has not answered, and that host has its workers hash the whole result (`coordinator/returning_members.rs`).
@@ -43,8 +47,6 @@ A member's notice was made to end the wait for a replacement, so that the surviv
 But the replay discards the survivor's state and its snapshot. When the replay was held up until the machine and its disk were taken, and the replacement's download was held up too, a sound job lost all its steps.
 Without the change, the same job went on from the survivor's snapshot, which had been copied to the replacement's host. A survivor is far more often sound than not, so the change was not kept.
 It also did not help if the notice came while the survivor's host was still reading the saved data. Under `--min-workers 2` the survivor left without replaying, and its step got no snapshot.
-Without the change it stayed, but had no committed snapshot 30 s after the notice either, so the steps were lost with its disk. The wait for a second hash causes that, since the same job
-saves its snapshot if the result was confirmed. `a_sound_survivor_with_a_notice_saves_its_state_although_the_job_is_below_its_minimum` is expected to fail.
 
 **Review.** An independent review found three faults in the fix. If the survivor or its host was lost during the read, a snapshot waited for ever and kept any other from being taken, so the job never finished. The read now
 outlasts the worker, and the snapshot is given up with the host. The workers' `timeout` ran during the read, and no longer does while bytes arrive. Both have scripts. The third is [a log that is lost during the replay](log-lost-during-a-replay.md).

@@ -23,7 +23,7 @@ use super::liveness::Liveness;
 use super::moving::FailedDownloads;
 use super::returning_members::ReturningMembers;
 use super::second_opinion;
-use super::unconfirmed_result::{TrialRead, is_beyond_rebuilding};
+use super::unconfirmed_result::{TrialRead, has_left_with_its_disk, is_beyond_rebuilding};
 use crate::audit::{Audit, Coverage, Finding, Hashes};
 use crate::clock::ms;
 use crate::commit::ResultHash;
@@ -317,10 +317,13 @@ impl ResultHashes {
             self.trial_read = None;
             return;
         }
+        let reader = self.trial_read.as_ref().map(|read| read.worker);
+        let survivor = reader.or_else(|| veterans(&cx.record).next());
+        let has_left = survivor.is_some_and(|worker| has_left_with_its_disk(cx, worker.host));
         // The read goes on if only the worker is lost, since its host may hold a snapshot of the only copy.
         self.trial_read.take_if(|read| !cx.fleet.is_heard(cx.now, read.worker.host));
         let has_stalled = self.trial_read.as_mut().is_some_and(|read| read.has_stalled(cx, downloads));
-        if has_stalled || is_beyond_rebuilding(cx, downloads) {
+        if has_stalled || (!has_left && is_beyond_rebuilding(cx, downloads)) {
             (self.is_one_hash_enough, self.trial_read, self.added_in) = (true, None, None);
             cx.note(format!(
                 "warning: only one member has hashed the result of step {}, and the saved data can't be read to check it",
@@ -334,8 +337,7 @@ impl ResultHashes {
     /// The saved data may come back. The veteran's host keeps trying to read it, since that worker would replay the step.
     fn read_for_contest(&mut self, cx: &mut Context) {
         let (record, is_heard) = (&cx.record, |worker: &WorkerId| cx.fleet.is_heard(cx.now, worker.host));
-        let veterans = record.membership.workers().filter(|worker| !record.newcomers.contains(worker));
-        let reader = veterans.chain(self.audit.workers()).chain(record.membership.workers()).find(is_heard);
+        let reader = veterans(record).chain(self.audit.workers()).chain(record.membership.workers()).find(is_heard);
         if self.trial_read.as_ref().map(|read| read.worker) != reader {
             self.trial_read = reader.map(|worker| TrialRead::new(cx.now, worker));
         }
@@ -347,7 +349,9 @@ impl ResultHashes {
         if self.is_contested(&cx.record) {
             return self.trial_read.as_ref().is_some_and(|read| read.has_succeeded);
         }
-        self.is_ready_to_replay(&cx.record) && self.awaited_opinion(cx).is_none()
+        // If the survivor has left, only a replacement would drop its state, just as the saved data goes.
+        let is_here = self.trial_read.as_ref().is_some_and(|read| !has_left_with_its_disk(cx, read.worker.host));
+        is_here && self.is_ready_to_replay(&cx.record) && self.awaited_opinion(cx).is_none()
     }
 
     /// A hash that differs makes it a dispute, which outlasts the member.
@@ -469,6 +473,10 @@ impl ResultHashes {
         (is_uncommitted || follows_snapshot || is_in_snapshot || is_awaited || is_late)
             .then_some(ResultHash { attempt: self.attempt, hash })
     }
+}
+
+fn veterans(record: &Record) -> impl Iterator<Item = WorkerId> {
+    record.membership.workers().filter(|worker| !record.newcomers.contains(worker))
 }
 
 /// Whether the disks that are here lack a piece, so that only a new snapshot lets the job go on.

@@ -10,6 +10,8 @@
 //! | the host has read the snapshot and the log, and no other worker is awaited | a dispute goes into the ledger |
 //! | some piece is known to be lost, or has no reachable copy | the worker is believed |
 //! | no byte has been read for [`LONGEST_STALL`], and the store, if any, answers | the worker is believed |
+//! | without a store, the worker has a notice | its snapshot is copied and becomes the [reserve](crate::reserve), and the wait goes on |
+//! | without a store, its host leaves or is lost | it is not believed, whatever pieces are missing then |
 //!
 //! Until the hash of a worker that is believed is saved, it is compared with those of [members that return](super::returning_members).
 //! If they differ, all keep their states until a majority, a replay or an operator decides. The ledger keeps those hashes meanwhile.
@@ -18,10 +20,11 @@ use std::time::Duration;
 
 use super::Context;
 use super::durability::Protection;
+use super::fleet::Peer;
 use super::moving::FailedDownloads;
 use crate::clock::ms;
 use crate::message::ToHost;
-use crate::{Time, WorkerId};
+use crate::{HostId, Time, WorkerId};
 
 /// The request is repeated, since a message may be lost. The host stops reading when no more come.
 const ASK_EVERY: Duration = ms(250);
@@ -42,6 +45,19 @@ pub fn lacks_saved_data(cx: &Context) -> bool {
         None => Protection::of(cx).copies == 0,
     };
     is_outdated || lacks_a_piece
+}
+
+/// Whether a member on this host has had its notice, or the host has said goodbye.
+pub fn is_leaving(cx: &Context, host: HostId) -> bool {
+    let has_notice = |peer: &Peer| peer.roster.as_ref().is_some_and(|roster| !roster.going.is_empty());
+    cx.fleet.get(host).is_some_and(|peer| peer.goodbye.is_some() || has_notice(peer))
+}
+
+/// Whether this host of a job without a store is away or has said goodbye. The pieces that go with it are no reason to believe
+/// its worker: they may return, and that worker's state is gone, or is in the reserve.
+pub fn has_left_with_its_disk(cx: &Context, host: HostId) -> bool {
+    let is_staying = cx.fleet.is_heard(cx.now, host) && cx.fleet.get(host).is_some_and(|peer| peer.goodbye.is_none());
+    cx.record.commit.store.is_none() && !is_staying
 }
 
 /// The wait for a worker's host to read the saved data.

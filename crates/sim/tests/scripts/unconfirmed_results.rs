@@ -368,9 +368,7 @@ fn a_stop_does_not_wait_for_a_slow_replacement_until_the_survivor_has_gone() {
     }
 }
 
-/// An open bug: journal/bugs/drift-that-nobody-else-has-hashed.md.
 #[test]
-#[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
 fn a_drifted_survivor_is_not_believed_because_its_host_gets_a_notice() {
     Setup { timings: 1, ..with_a_late_host_and_no_store() }.play(|job| {
         await_a_slow_replacement(job, true);
@@ -388,6 +386,76 @@ fn a_sound_survivor_with_a_notice_saves_its_state_although_the_job_is_below_its_
         job.give_notice(0);
         job.expect_within(secs(30), "the survivor's state is saved", |job| job.snapshot() == Some(6));
     });
+}
+
+#[test]
+fn nor_is_it_because_its_host_is_lost_with_or_without_a_notice() {
+    for (min_workers, has_notice) in [(1, false), (2, false), (2, true)] {
+        Setup { timings: 2, min_workers, ..with_a_late_host_and_no_store() }.play(|job| {
+            await_a_slow_replacement(job, true);
+            if has_notice {
+                job.give_notice(0);
+            }
+            job.run_for(secs(20));
+            job.kill_host(0);
+            job.run_until_waiting_for("run `instep recover`");
+            job.end_all_faults();
+            job.start_all();
+            job.run_until_committed(9);
+            assert!(!job.has_logged(BELIEVED));
+        });
+    }
+}
+
+#[test]
+fn the_reserve_of_a_survivor_with_a_notice_is_copied_although_its_worker_leaves_first() {
+    for min_workers in [1, 2] {
+        Setup { timings: 2, min_workers, ..with_a_late_host_and_no_store() }.play(|job| {
+            apply_unconfirmed(job, false);
+            kill_the_others(job, 2);
+            job.hold(|request| matches!(request, Request::Fetch { host: 2 }));
+            job.start_host(2);
+            job.run_for(secs(3));
+            let orders = job.hold(|request| matches!(request, Request::ToHost { message: ToHost::Copy(_), .. }));
+            job.give_notice(0);
+            job.run_until("the survivor has left", |job| job.ledger().membership.is_empty());
+            job.release(orders);
+            job.run_until("two disks have the reserve", |job| {
+                job.ledger().reserve.as_ref().is_some_and(|reserve| reserve.is_on_several_disks())
+            });
+        });
+    }
+}
+
+#[test]
+fn that_reserve_becomes_the_jobs_snapshot_only_if_the_replacement_confirms_it() {
+    for (min_workers, drifts) in [(1, false), (1, true), (2, false), (2, true)] {
+        Setup { timings: 2, min_workers, ..with_a_late_host_and_no_store() }.play(|job| {
+            await_a_slow_replacement(job, drifts);
+            job.give_notice(0);
+            job.run_until("the ledger names a reserve", |job| job.ledger().reserve.is_some());
+            job.expect_throughout(secs(1), "no record names it", |job| job.snapshot() == Some(0));
+            job.end_all_faults();
+            if !drifts {
+                job.run_until("there is a new snapshot", |job| job.snapshot() >= Some(6));
+            }
+            job.run_for(secs(20));
+            job.start_all();
+            job.run_until_committed(9);
+            assert!(job.ledger().reserve.is_none());
+        });
+    }
+}
+
+/// Only the replacement's disk is left, and no committed step may be lost.
+fn recover_without_the_first_hosts(job: &mut Script) {
+    (0..2).for_each(|host| job.lose_disk(host));
+    job.start_host(1);
+    job.run_until_waiting_for("run `instep recover`");
+    job.end_all_faults();
+    job.decide(DecisionKind::Recover, true);
+    assert_eq!(job.snapshot(), Some(6));
+    job.run_until_committed(9);
 }
 
 #[test]

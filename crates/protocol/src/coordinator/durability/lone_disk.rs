@@ -82,7 +82,7 @@ pub fn step_of_reserve_here(cx: &Context) -> Option<Step> {
 
 /// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it, or if it
 /// is older than the job's own. The workers that it was copied from may be gone by now.
-/// `is_contested`: it has to wait until it is known whose state is right, and the workers may not live that long.
+/// `is_contested`: it has to wait until it is known whether its state is right, and the workers may not live that long.
 pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>, is_contested: bool) -> Option<Body> {
     let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
         || cx.record.commit.snapshot_id() == Some(saved.id);

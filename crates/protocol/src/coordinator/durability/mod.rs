@@ -396,7 +396,8 @@ impl Durability {
             return Some(Body::Commit(update));
         }
         let saved = snapshots.saved()?;
-        lone_disk::due_reserve(cx, saved, snapshots.is_contested).inspect(|_| self.proposed_snapshot = Some(saved.id))
+        let is_in_doubt = snapshots.is_contested || snapshots.is_unconfirmed();
+        lone_disk::due_reserve(cx, saved, is_in_doubt).inspect(|_| self.proposed_snapshot = Some(saved.id))
     }
 
     /// Everything that is ready to be committed.

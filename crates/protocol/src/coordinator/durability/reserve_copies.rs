@@ -84,8 +84,12 @@ fn is_needed(cx: &Context, reserve: &Manifest) -> bool {
     let is_here = |hosts: &Replicas| {
         hosts.iter().flat_map(|host| cx.fleet.on_disk_of(*host)).any(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
     };
+    let stays = |hosts: &Replicas| {
+        let mut peers = hosts.iter().flat_map(|host| cx.fleet.on_disk_of(*host));
+        peers.any(|peer| cx.fleet.is_heard(cx.now, peer.info().id) && peer.goodbye.is_none())
+    };
     cx.sink() == Sink::Disk
         && reserve.replicas.iter().all(is_here)
         && !Leader::has_state(cx)
-        && !copies::needed_replicas(&cx.record.commit).all(is_here)
+        && !copies::needed_replicas(&cx.record.commit).all(stays)
 }

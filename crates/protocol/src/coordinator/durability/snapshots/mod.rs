@@ -407,9 +407,14 @@ impl Snapshots {
         self.taking.as_ref().and_then(|taking| taking.saved.as_ref()).or(self.recopying.as_ref())
     }
 
+    /// Whether the snapshot that is being taken waits for a second hash of its step's result.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.taking.as_ref().is_some_and(|taking| taking.is_unconfirmed)
+    }
+
     /// Whether a snapshot is saved and proved, and may be named by a record that commits the steps up to `step`.
     pub fn is_ready(&self, step: Step) -> bool {
-        !self.is_withheld && self.saved().is_some_and(|manifest| manifest.step <= step)
+        !self.is_withheld && !self.is_unconfirmed() && self.saved().is_some_and(|manifest| manifest.step <= step)
     }
 
     pub fn ready(&self, cx: &Context, step: Step) -> Option<NewSnapshot> {

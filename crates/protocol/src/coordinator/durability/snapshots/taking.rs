@@ -14,6 +14,7 @@ use crate::audit::Finding;
 use crate::clock::ms;
 use crate::coordinator::fleet::StoreAccess;
 use crate::coordinator::result_hash::ResultHashes;
+use crate::coordinator::unconfirmed_result::is_leaving;
 use crate::coordinator::{Context, StoreRequest};
 use crate::message::{Order, Sink, SnapshotReport, ToHost};
 use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
@@ -62,6 +63,8 @@ pub struct Taking {
     pub manifest: Manifest,
     /// The whole of it, while the snapshot is saved and proved.
     pub saved: Option<Arc<Manifest>>,
+    /// Only a sole survivor's hash has proved it. It may be copied and become the reserve, but no commit record may name it.
+    pub is_unconfirmed: bool,
     /// Each host's order, without its puts.
     orders: BTreeMap<HostId, Order>,
     /// The hosts that are to be sent theirs.
@@ -122,6 +125,7 @@ impl Taking {
             manifest,
             remembered_hash: old_state.and_then(|it| it.hash.or(cx.record.hash_of_result(it.step, it.attempt))),
             saved: None,
+            is_unconfirmed: false,
             unsent: orders.keys().copied().collect(),
             orders,
             slices,
@@ -265,6 +269,10 @@ impl Taking {
         }
     }
 
+    fn holds_loop(&self) -> bool {
+        self.orders.values().all(|order| order.hold)
+    }
+
     fn silent_hosts(&self, cx: &Context) -> Lost {
         self.orders.keys().copied().filter(|host| is_gone(cx, *host)).collect()
     }
@@ -280,6 +288,8 @@ impl Taking {
         // A job that has no state yet may still have a hash of one that was given up.
         let saved = record.hash_after(step).filter(|_| record.commit.snapshot.is_some());
         let known = saved.or(self.remembered_hash).or(newest.hash.filter(|_| step == record.agreed));
+        let copied = if self.do_sizes_differ { Copied::Differently } else { self.slices.copied() };
+        self.is_unconfirmed = false;
         if let Some(audit) = self.proof.answers().filter(|_| known.is_none() && step == record.agreed)
             && let Some(voter) = reported.sole_voter(cx, audit)
         {
@@ -287,14 +297,29 @@ impl Taking {
             if is_gone(cx, voter.host) {
                 return Err(Failure::Other("the only worker that has hashed that step's result is gone".into()));
             }
+            // The reserve is copied in its own right, and a replacement may have to save its state.
+            let is_reserve = record.reserve.as_ref().is_some_and(|it| it.snapshot.id == self.manifest.id);
+            if is_reserve && cx.fleet.get(voter.host).is_some_and(|peer| peer.goodbye.is_some()) {
+                return Err(Failure::Other(
+                    "no second worker has confirmed it, so it is kept only for `instep recover`".into(),
+                ));
+            }
             // A step that is coming must first show whether the loop has changed the state, which a replay would undo.
             let is_step_coming = !newest.is_held_back && newest.comparison == Comparison::Shares;
             if !is_step_coming && reported.poll_unconfirmed(cx, audit) {
                 self.moved = cx.now;
             }
-            return Ok(None);
+            self.is_unconfirmed = true;
+            if cx.sink() == Sink::Store || !(self.saved.is_some() || is_leaving(cx, voter.host)) {
+                return Ok(None);
+            }
+            return match self.proof.verdict(record, None, copied) {
+                Verdict::Proved(hash) => Ok(Some(hash)),
+                Verdict::MayBeBorrowed(hash) if newest.unconfirmed == Some(hash) => Ok(Some(hash)),
+                Verdict::Refuted if !self.holds_loop() => Err(Failure::Refuted),
+                _ => Ok(None),
+            };
         }
-        let copied = if self.do_sizes_differ { Copied::Differently } else { self.slices.copied() };
         match self.proof.verdict(record, known, copied) {
             Verdict::Proved(hash) => Ok(Some(hash)),
             Verdict::MayBeBorrowed(hash) => self.judge_borrowed(cx, newest, hash),
