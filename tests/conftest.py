@@ -8,6 +8,9 @@ from harness.cluster import Cluster
 
 
 def pytest_addoption(parser):
+    # Keeps tests that count on their cores from starving each other. It is off because few tests can then run at once.
+    # Turn it on for the tests marked `own_cores`, as the Makefile does. The gain was not measured. See
+    # journal/bugs/drill-misses-its-last-epochs.md.
     parser.addoption("--share-out-cores", action="store_true", help="give each of the -n workers cores of its own")
 
 

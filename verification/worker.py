@@ -270,7 +270,11 @@ def main():
     parser.add_argument("--bytes", type=int, default=4 << 20)
     parser.add_argument("--compute-ms", type=float, default=300)
     parser.add_argument("--global-batch", type=int)
+    # Tests steps that are saved in the background. It is off because `commit` gives each receipt in its own step, which
+    # is simpler to judge. Turn it on for a second run. The gain was not measured. See journal/saving-behind.md.
     parser.add_argument("--advance", action="store_true", help="end most steps with `advance`, not `commit`")
+    # These two test workers that step aside, and loops that borrow the state. They are off because a plain loop does
+    # neither. Turn them on after a change to those rules. The gains were not measured. See journal/outside-check.md.
     parser.add_argument("--aside", type=float, default=0, help="the chance of stepping aside after a step")
     parser.add_argument("--borrow", choices=["between steps", "in steps"], help="change the state, and put it back")
     trainer = Trainer(parser.parse_args())

@@ -23,6 +23,8 @@ QUICK = {"workloads": "flat-out,mixed", "sizes": "32", "repeats": 1}
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="make bench", description=__doc__)
     add = parser.add_argument
+    # Gives a first result sooner. It is off because so few runs can't support a comparison. Turn it on to try the
+    # set-up. The gain was not measured. journal/peers.md describes the comparison.
     add("--quick", action="store_true", help=f"change the defaults to {QUICK}")
     add("--runtimes", default=",".join(RUNTIMES), help="default: %(default)s")
     add("--workloads", help=f"names in workloads/, or files; default: {FULL['workloads']}")

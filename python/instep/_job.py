@@ -185,6 +185,8 @@ def join(
     timeout: float = 600,
     on_commit: Callable[[Receipt], object] | None = None,
     on_resize: Callable[[Receipt], object] | None = None,
+    # Gains nothing any more: every loop may borrow the state. It is accepted so that older programs run, and there is
+    # no reason to turn it on. See journal/bugs/303-503-loop-changes-the-state.md.
     borrows_state: bool = False,
 ) -> Job:
     """Joins the job of the surrounding `instep run`, or else starts a job of one worker.

@@ -19,7 +19,12 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", choices=names, default=names, metavar="NAME", help=", ".join(names))
     parser.add_argument("--seeds", type=int, default=1000, help="of the simulator, from 0")
     parser.add_argument("--threads", type=int, default=2, help="of the simulator, which runs beside a drill")
+    # Lets the run work without root, and saves a drill of 8 to 14 s for each bug. It is off because the drill's checker
+    # then goes untested. Turn it on without root. See journal/planted-bugs.md.
     parser.add_argument("--no-drills", action="store_true", help="their cuts and power losses need root")
+    # Shows whether random seeds also catch the bugs that are left to scripts. It is off because those sweeps take time
+    # and decide nothing. Turn it on after a change to the simulator's faults. The gain was not measured. See
+    # journal/planted-bugs.md.
     parser.add_argument("--all-sweeps", action="store_true", help="also for bugs that only a script must catch")
     parser.add_argument("--out", type=Path, default=ROOT / "out/planted", help="where logs and reports go")
     return parser.parse_args()

@@ -37,7 +37,11 @@ def run(path, flags):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("numbers", nargs="*", type=int, metavar="NUMBER", help="the scenarios to run (default: all)")
+    # Shows that a failure comes from the trigger and not from the harness. It is off because it tests no bug. Turn it
+    # on for a new or a failing scenario. The gain was not measured. No journal entry is about it.
     parser.add_argument("--control", action="store_true", help="leave out each scenario's trigger; all should pass")
+    # Keeps the evidence. It is off because it fills the disk. Turn it on to examine a failure. The gain was not
+    # measured. No journal entry is about it.
     parser.add_argument("--keep", action="store_true", help="keep the logs and disks, and say where they are")
     parser.add_argument("--jobs", type=int, default=5, metavar="N", help="how many to run at once (default: 5)")
     arguments = parser.parse_args()

@@ -84,6 +84,9 @@ def run(name, out, options, lifeline):
     folder, began = out / name, time.monotonic()
     folder.mkdir()
     flags = "--inside", name, "--out", folder, "--seed", options.seed, "--minutes", options.minutes
+    # These two test the check itself: that its jobs hold without their triggers, and that its judge catches forgeries.
+    # They are off because they judge no fault. Turn them on after a change to a job or to the judge. No journal entry
+    # is about them; docs/verification.md has their results.
     command = [*ISOLATE, sys.executable, __file__, *map(str, flags), *["--control"] * options.control]
     with contextlib.suppress(subprocess.TimeoutExpired):
         subprocess.run(command, stdin=lifeline, start_new_session=True, timeout=options.minutes * 60 + 600)

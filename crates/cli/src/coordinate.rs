@@ -38,6 +38,10 @@ pub struct Args {
 #[derive(clap::Args)]
 #[group(id = "job", multiple = true)]
 pub struct JobArgs {
+    // Lets the job survive the loss of every host's disk. It is off because only the user can name a store, and its
+    // latency is added to each commit: a step of 320.9 ms took 326.4 ms with a store that answers in 5 ms, and 370.6 ms
+    // at 50 ms. Turn it on for any fleet of preemptible machines. See journal/store.md, and journal/trade-offs.md for
+    // the figures.
     /// Durable storage that outlives every host: file://DIR or s3://BUCKET/PREFIX. Every commit waits for it.
     #[arg(long, value_name = "URL")]
     store: Option<String>,
@@ -47,15 +51,25 @@ pub struct JobArgs {
     /// No step runs with fewer workers.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     min_workers: u32,
+    // Keeps hot spares, which replace a lost member without a download. It is off because a spare computes no
+    // gradients. Turn it on when the number of members must stay level. The gain was not measured by itself. See
+    // journal/copies.md for what spares cost a commit.
     /// Any more workers are hot spares.
     #[arg(long, value_name = "N")]
     max_workers: Option<u32>,
     /// On how many hosts each piece of the log and of a snapshot is saved.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     copies: u32,
+    // Keeps slow or briefly silent workers in the job. It is off because each silent loss then stalls the job for this
+    // long (a median of 515 ms at 0.5 s, against 245 ms by default in other runs), and one host of eight that was four
+    // times slower took goodput down to 0.36. Turn it on if some workers are slow by design. The gain was not measured.
+    // See journal/patience.md and journal/trade-offs.md.
     /// Wait at least this many seconds for a silent or late worker, and let none go for being steadily slow.
     #[arg(long, value_name = "S", value_parser = seconds)]
     patience: Option<Duration>,
+    // Lets browsers and Prometheus watch the job. It is off because it opens another port. Turn it on for any job that
+    // is monitored. The gain was not measured; a status costs the leader about 0.5 ms, twice a second. See
+    // journal/observability.md.
     /// Serve a read-only live page, /metrics and /health here. `instep status` prints the link.
     #[arg(long, value_name = "HOST:PORT", value_parser = crate::address::host_and_port)]
     http: Option<String>,

@@ -36,6 +36,9 @@ pub struct Recover {
     /// The job's store, if nothing is running on --dir.
     #[arg(long, value_name = "URL", conflicts_with = "join")]
     store: Option<String>,
+    // Gets a job going again whose newest committed steps can't be rebuilt. It is off because those steps are given up
+    // for good. Turn it on once a run without it has printed the loss, and the missing disks or store won't return. The
+    // gain was not measured. See journal/recover.md.
     /// Give up the committed steps that can't be rebuilt, and go on from the newest that can.
     #[arg(long)]
     accept_data_loss: bool,
@@ -51,12 +54,20 @@ pub struct ChangeStore {
     /// The new store: file://DIR or s3://BUCKET/PREFIX.
     #[arg(required_unless_present = "none")]
     url: Option<String>,
+    // Takes the store's latency out of each commit: a step of 320.9 ms took 370.6 ms with a store that answers in 50
+    // ms. It is off because the job then doesn't survive the loss of every host's disk. Turn it on to retire a store
+    // that has no successor. See journal/store-change.md, and journal/trade-offs.md for the figures.
     /// Keep the job on its hosts' disks alone.
     #[arg(long, conflicts_with = "url")]
     none: bool,
+    // Frees a job from a store that is gone. It is off because steps that only that store has are given up for good.
+    // Turn it on once --dry-run has printed the loss, and the store won't return. The gain was not measured. See
+    // journal/store-change.md.
     /// Go on even if the old store can't be reached, and give up any committed steps that only it has.
     #[arg(long)]
     accept_data_loss: bool,
+    // Shows the loss beforehand, and limits the later command to it. It is off because the store is not changed then.
+    // Turn it on before every --accept-data-loss. The gain was not measured. See journal/recover.md.
     /// Only print what --accept-data-loss would give up. That command then gives up no more.
     #[arg(long, conflicts_with = "accept_data_loss")]
     dry_run: bool,

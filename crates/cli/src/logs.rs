@@ -11,6 +11,9 @@ use crate::log_queue::LogQueue;
 #[derive(Clone, Copy, clap::Args)]
 #[group(skip)]
 pub struct LogArgs {
+    // JSON lets a collector read the log's fields, and INSTEP_LOG=debug adds detail. Both are off because people read
+    // short text more easily. Turn the first on under a log collector, and the second to trace a fault. Neither gain
+    // was measured, and no journal entry is about them.
     /// How the log on stderr is written. INSTEP_LOG=debug makes it say more.
     #[arg(long, value_name = "FORMAT", env = "INSTEP_LOG_FORMAT", default_value = "text")]
     log_format: Format,

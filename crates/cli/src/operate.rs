@@ -179,6 +179,9 @@ impl Steering {
 pub struct Status {
     #[command(flatten)]
     target: Target,
+    // Gives every field in a form that programs can read. It is off because people read the summary more easily. Turn
+    // it on in scripts. The gain was not measured. No journal entry is about this flag; journal/observability.md is
+    // about the status itself.
     /// Print everything, every worker included, as JSON.
     #[arg(long)]
     json: bool,

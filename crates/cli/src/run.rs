@@ -39,13 +39,23 @@ pub struct Args {
     /// A worker's count of restarts is reset once it has taken part in committed steps for this long, and in 10 at least.
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = coordinate::seconds)]
     restarts_reset_after: Duration,
+    // Lets a job go on that has stopped for an error in its program. It is off because an automatic restart would then
+    // hide that error, and train a wrong model. Turn it on once the program is mended, with the step that the error
+    // names. The gain was not measured. See journal/bugs/501-restart-hides-a-usage-error.md and
+    // journal/bugs/513-failed-first-attempt-is-kept.md.
     /// The program no longer changes the state after this step, as it did when the job stopped with that error.
     /// With 0: go on from the initial state that the job saved before a worker failed, whatever this program's is.
     #[arg(long, value_name = "STEP")]
     mended: Option<u64>,
+    // Lets another launcher start the workers. It is off because instep then restarts no worker that fails. Turn it on
+    // when a scheduler must own the processes. The gain was not measured. No journal entry is about this flag;
+    // journal/restarts.md describes the restarts that it gives up.
     /// Start no workers, and serve those that others start with INSTEP_AGENT set to this socket, until SIGTERM.
     #[arg(long, value_name = "SOCKET", conflicts_with = "command")]
     attach: Option<String>,
+    // Leaves no process or file behind when a program that was started without `instep run` ends. It is off because it
+    // deletes the saved steps. Only the worker library turns it on, for the temporary job of such a program. The gain
+    // was not measured. No journal entry is about it.
     /// Remove the directory and exit when standard input ends.
     #[arg(long, hide = true, requires = "attach")]
     ephemeral: bool,

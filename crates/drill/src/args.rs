@@ -37,6 +37,8 @@ pub struct Args {
     /// Where the machines' disks go; they are removed at the end [default: in --out]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
+    // Keeps the evidence of a failed drill. It is off because the disks can take gigabytes. Turn it on to examine what
+    // the hosts saved. The gain was not measured. No journal entry is about it.
     /// Leave the disks in place, to look at them
     #[arg(long)]
     pub keep_data: bool,
@@ -49,9 +51,14 @@ pub struct Args {
     /// More flags for every agent
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true)]
     pub agent_flags: Vec<String>,
+    // Lets a workload with a power loss run without root. It is off because a kill keeps unsynced writes, and so tests
+    // less. Turn it on for a demonstration, as `make demo` does. The gain was not measured. See
+    // journal/drill-faults.md.
     /// Without the privileges for a real power_loss, apply and report it as a kill instead of failing
     #[arg(long)]
     pub kill_for_power_loss: bool,
+    // Keeps progress lines out of a log. It is off because a drill is silent for minutes then. Turn it on in scripts.
+    // The gain was not measured. No journal entry is about it.
     /// Show no progress
     #[arg(long)]
     pub quiet: bool,

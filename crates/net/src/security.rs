@@ -20,12 +20,20 @@ pub const MIN_TOKEN_CHARS: usize = 16;
 // The flags of every command that opens a connection. A doc comment here would replace that command's own help.
 #[derive(clap::Args, Clone, Debug, Default)]
 pub struct SecurityArgs {
+    // A token lets other machines and users join, and turns TLS on. There is none by default because only the operator
+    // can hand a secret out. Give one, here or in the environment, whenever the job spans machines. The gain was not
+    // measured. See journal/handshake.md.
     /// A file with the job's token [default: $INSTEP_TOKEN; with no token, only this user on this machine is served]
     #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
+    // Turns a forgotten token into an error. It is off because a job on one machine needs no token. Turn it on in a
+    // fleet's scripts. The gain was not measured. See journal/handshake.md.
     /// Fail unless there is a token. With a token, TLS is on even without this flag
     #[arg(long)]
     pub tls: bool,
+    // Saves the cost of encryption. That gain was not measured by itself. It is off because a stranger who is dialled
+    // by mistake can then take a connection over, and did stop a job that way in a review. Turn it on only if every
+    // machine on the network is trusted. See journal/handshake.md.
     /// Turn TLS off although there is a token. Anyone on the network can then read traffic and take over connections
     #[arg(long, conflicts_with = "tls")]
     pub no_tls: bool,

@@ -15,6 +15,8 @@ struct Args {
     /// The first of them.
     #[arg(long, default_value_t = 0)]
     from: u64,
+    // Spends every seed on the faults that users meet most. It is off because a full sweep should leave no fault out.
+    // Turn it on for a second sweep beside the full one. The gain was not measured. See journal/sweeps.md.
     /// Leave out second ledgers, stray runs, rollbacks of the store and changes of the store.
     #[arg(long)]
     everyday: bool,
@@ -24,6 +26,8 @@ struct Args {
     /// Make every run one of these rare kinds, such as huge-state,reckless.
     #[arg(long, value_delimiter = ',')]
     always: Vec<Rarity>,
+    // Lets a reader check each excuse. It is off because the list can be long. Turn it on after a change to the oracle
+    // or to recovery. The gain was not measured. See journal/simulator.md.
     /// List the seeds in which the oracle excused a second history.
     #[arg(long)]
     list_excused: bool,
@@ -36,6 +40,9 @@ struct Args {
     /// Run only this seed, and tell its story.
     #[arg(long)]
     trace: Option<u64>,
+    // Shows who knew what, and when. It is off because it makes the story far longer. Turn it on when the story alone
+    // doesn't explain a failure. The gain was not measured. journal/simulator.md describes the simulator, but not this
+    // flag.
     /// Put every message in the story.
     #[arg(long, requires = "trace")]
     messages: bool,

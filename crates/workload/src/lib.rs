@@ -43,6 +43,8 @@ pub struct Fleet {
     pub workers_per_host: Vec<u32>,
     #[serde(default = "one")]
     pub coordinators: u32,
+    // Puts a store, and its faults, into the drill. It is off because a job has no store by default. Turn it on to
+    // rehearse a fleet that has one. The gain was not measured; journal/trade-offs.md has what a store costs a step.
     #[serde(default)]
     pub store: bool,
     /// The median and the 99th percentile of a log-normal delay that every request to the store suffers.

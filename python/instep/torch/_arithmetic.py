@@ -21,6 +21,9 @@ ADVICE = (
     "ATEN_CPU_CAPABILITY=avx2 and MKL_CBWR=COMPATIBLE on every host"
 )
 _SWITCHES = ("ATEN_CPU_CAPABILITY", "MKL_CBWR", "MKL_ENABLE_INSTRUCTIONS")
+# Setting this to 1 lets a job move to machines whose kernels round differently. It is off because workers that differ
+# get different hashes, and can't replay each other's steps. Turn it on to move a cleanly stopped job to machines that
+# are all alike. The gain was not measured. See journal/torch-adapter.md.
 _OVERRIDE = "INSTEP_TORCH_ANY_KERNELS"
 
 

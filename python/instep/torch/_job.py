@@ -286,9 +286,18 @@ def join(
     scheduler: LRScheduler | Sequence[LRScheduler | None] | None = None,
     scaler: GradScaler | None = None,
     clip_grad_norm: float | None = None,
+    # A 16-bit type halves the traffic and the log of a float32 model, by arithmetic; the gain in time was not measured.
+    # It is off because it rounds the gradients. Turn it on when the network or the store limits the step. Its only
+    # journal entry is journal/bugs/512-complex-gradients.md.
     wire_dtype: torch.dtype | None = None,
     overlap: bool = True,
+    # Allows masks and other edits of a worker's own gradient. It is off because a loop from DDP that clips there would
+    # clip each worker's part, not the average, in silence. Turn it on when the edit is meant for that part. The gain
+    # was not measured. See journal/review-users-loop.md.
     local_edits: bool = False,
+    # Allows one optimizer to get gradients from several losses. It is off because a GAN that mixes or drops gradients
+    # by mistake looks the same, and would train wrongly in silence. Turn it on when the sharing is meant, as for a
+    # trunk with several heads. The gain was not measured. See journal/review-users-loop.md.
     shared_losses: bool = False,
     extra_state: Mapping[str, Stateful] | None = None,
     on_apply: Callable[[Update], object] | None = None,

@@ -52,6 +52,9 @@ pub struct Args {
     /// The job's store.
     #[arg(long, value_name = "URL")]
     store: Option<String>,
+    // Rescues a state when the last one can't be read. It is off because a script would take the older model for the
+    // final one. Turn it on when the last snapshot is lost, and read `step` in the file. The gain was not measured. See
+    // journal/bugs/706-last-snapshot-waits-for-a-spare.md.
     /// If the job has ended and no snapshot of its last step can be read from --dir or --store, write an older one instead of failing.
     #[arg(long, conflicts_with = "join")]
     allow_older: bool,

@@ -111,6 +111,8 @@ impl Setup {
     /// the workers of `hosts`, and the spares have connected.
     #[track_caller]
     pub fn play(&self, script: impl Fn(&mut Script)) {
+        // More timings find races that the usual four miss: with 60, 14 of 504 scripts failed. It is off because the
+        // time grows in proportion. Turn it on for a new script, or after a change to a rule. See journal/sweeps.md.
         let timings = std::env::var("INSTEP_SIM_TIMINGS").ok().and_then(|count| count.parse().ok());
         for seed in 0..timings.unwrap_or(self.timings) {
             println!("---- timing {seed} ----");
@@ -124,6 +126,9 @@ impl Setup {
     }
 
     fn build(&self, seed: u64) -> Script {
+        // Puts every message in the story. It is off because the story gets far longer. Turn it on to explain a failing
+        // script. The gain was not measured. journal/scripted-scenarios.md describes the scripts, but not this
+        // variable.
         let is_verbose = std::env::var_os("INSTEP_SIM_MESSAGES").is_some();
         let verbosity = if is_verbose { Verbosity::Messages } else { Verbosity::Story };
         let finishing = Finishing::fixed(self.finish, self.store_delay, self.disk_delay, seed);

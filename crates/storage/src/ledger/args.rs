@@ -14,6 +14,9 @@ const PASSWORD_VARIABLE: &str = "INSTEP_ETCD_PASSWORD";
 
 #[derive(clap::Args, Clone, Debug, Default)]
 pub struct EtcdArgs {
+    // Lets a standby take over from a lost coordinator. It is off because it needs an etcd cluster. Turn it on when the
+    // coordinator's machine may be lost. The gain over restarting a lone coordinator was not measured. See
+    // journal/ledger.md.
     /// Keep the ledger in the etcd with these client URLs. Coordinators that share it are a leader and standbys
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub etcd: Vec<String>,
@@ -35,6 +38,9 @@ pub struct EtcdArgs {
     /// A file that holds the password of --etcd-user
     #[arg(long, value_name = "FILE", requires = "etcd_user")]
     pub etcd_password_file: Option<PathBuf>,
+    // Keeps the old revisions that etcd's other users may need. It is off because an etcd that nobody compacts grows
+    // until it is full. Turn it on for a shared etcd that compacts by itself. The gain was not measured. See
+    // journal/ledger.md.
     /// Leave etcd's revision history alone, for an etcd that has other users and compacts by itself
     #[arg(long, requires = "etcd")]
     pub etcd_keep_history: bool,
