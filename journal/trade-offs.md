@@ -85,7 +85,7 @@ The store's latency is added to every step in full, since the last round's put c
 arithmetic a calm job then has goodput 0.92 at 5 ms, 0.81 at 50 and 0.64 at 150. So 0.90 needs a store that answers in a
 few milliseconds, or no store.
 
-The other side is `--store-trails`, which stays as an option; [store.md](store.md) has its design. These runs had 8 hosts
+The other side is `--store-trails`, which [has since been removed](saving-behind.md). These runs had 8 hosts
 of 4 on twelve cores of a machine that was busy with other work, three of 8 s for each cell, alternating. All passed the
 checker. The cases are `waits-5`, `trails-5` and so on, and the figures are the median step in ms.
 
