@@ -20,10 +20,9 @@ A load holds the old and the new memory of replaced entries, up to 15.8 GB more 
 That part is undone, and the list of replaced entries takes its place. It needs no name, and so also protects a first value from a cache, and one in an object. The price is what the list below says of first values, which the first fix had mended if they had names.
 
 Another review found that the rule for literal keys breaks programs that don't look up a replaced entry in the state, as docs/api.md demands. One that assigns the item under a second name for the dict now gets `UsageError` after a load.
-One that changes the item in place and stores copies of it now resumes with wrong values, as it did before if the array was in a variable. The rule was kept, since the old bug gave wrong values to programs that keep all their state in `state`.
+One that changes the item in place and stores copies of it resumed with wrong values, and [now gets that error too](first-value-changed-in-place.md). The rule was kept, since the old bug gave wrong values to programs that keep all their state in `state`.
 
 **Left,** each with an expected failure:
-- A first value that `apply` changes in place under its own name, and stores copies of, is not refilled.
 - A load on a running worker writes into a constant without a name that `apply` has added and the job has since replaced. A first value is still written if it only seems to move along, as in a library's object, or in a dict that `apply` changes under a computed key or passes on.
 - The log can't be replayed if `apply` stores a first value, or an array without a name, in several places at different steps.
 - Hashes differ if only some workers have a second name for a constant that `apply` adds.

@@ -90,8 +90,8 @@ def _arrays(value: Any, path: Path) -> Iterator[tuple[Path, Any]]:
         yield from _arrays(child, (*path, key))
 
 
-def _find_all(state: Any, paths: set[Path]) -> dict[Path, Any]:
-    """The arrays at those paths."""
+def _find_all(state: Any, paths: set[Path], is_wanted: Callable[[Any], bool] = _is_array) -> dict[Path, Any]:
+    """The arrays, or the other wanted values, at those paths."""
     containers: dict[Path, dict[str, Any]] = {}
     found = {}
     for path in paths:
@@ -100,6 +100,6 @@ def _find_all(state: Any, paths: set[Path]) -> dict[Path, Any]:
             if path[:depth] not in containers:
                 containers[path[:depth]] = dict(_children(value))
             value = containers[path[:depth]].get(key)
-        if _is_array(value):
+        if is_wanted(value):
             found[path] = value
     return found

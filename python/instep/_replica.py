@@ -132,3 +132,4 @@ class Replica:
                 adopt_layouts(self._state, restored)
             if not isinstance(self._state, dict):
                 self._state.load_state_dict(restored)
+            self._ties.first_values.after_load()

@@ -31,6 +31,7 @@ import numpy as np
 from ._classes import copied
 from ._constants import Variable, Variables
 from ._errors import changed_state
+from ._first_values import FirstValues
 from ._origins import Origins, Path, _is_array
 from ._tensors import is_torch
 
@@ -67,6 +68,7 @@ class Ties:
         self._replaced_before_load: set[Path] = set()
         self._left_alone: list[Variable] = []
         """The variables that have a first value which the last load has taken out of the state."""
+        self.first_values = FirstValues(current)
         # An object may adopt the containers that it is given, so only those that nothing else refers to are safe.
         # Workers may differ in this as they do in their values: all begin with one worker's state and record.
         held = self._held_outside(state) if owners else set()
@@ -103,7 +105,8 @@ class Ties:
         contents = {address: _contents(earlier[address]) for address in shared}
         same = _same_in_the_job(record.groups(), before) if self._owners else {}
         self._left_alone = [each for each in self._left_alone if each.is_still_there()]
-        yield
+        with self.first_values.watching():
+            yield
         state = self._current()
         self._check_left_alone(state)
         containers, shared = _containers(state)
@@ -218,6 +221,8 @@ class Ties:
             own = [path for path in paths if path in places and (path in at_home or id(places[path]) not in reserved)]
             best = max(own, key=claim) if len(own) > 1 else next(iter(own), None)
             targets.add_group(paths, None if best is None else places[best])
+        named = {path: each.value for each in self._left_alone for path in self._homes[each.name]}
+        self.first_values.before_load(old, set(record.replaced), named)
         return targets
 
     def _protect_first_values(self, old: Any, targets: "Targets") -> set[Path]:

@@ -1,0 +1,150 @@
+"""After a load, `apply` may not go on with a first value that it stores copies of. Similar programs are sound."""
+
+import functools
+
+import numpy as np
+import pytest
+
+import instep
+from harness import log
+from test_shared_containers import Attributes, summary
+
+
+def one_element_of_a_large_array():
+    own = np.zeros(100_000)
+    state = {"entry": own}
+    return state, lambda step: (np.add.at(own, 7, step), state.update(entry=own.copy()))
+
+
+def tensor_from_a_cache():
+    import torch
+
+    own = functools.cache(lambda: torch.zeros(9, 9, dtype=torch.bfloat16).T)
+    state = {"entry": own()}
+    return state, lambda step: state.update(entry=own().add_(step).clone())
+
+
+def array_beside_an_object():
+    own, state = np.zeros(2), Attributes()
+    state.entry = own
+    return state, lambda step: setattr(state, "entry", np.add(own, step, out=own).copy())
+
+
+def list_that_grows():
+    own = functools.cache(list)
+    state = {"entry": own()}
+    return state, lambda step: (own().append(step), state.update(entry=list(own())))
+
+
+def dict_that_a_function_changes():
+    own = {"count": 0, "w": np.ones(2)}
+    state = {"entry": own}
+
+    def count(counts):
+        counts["count"] += 1
+
+    return state, lambda _: (count(own), state.update(entry=dict(own)))
+
+
+def constant_that_is_copied():
+    zeros = np.zeros(100)
+    state = {"entry": zeros}
+    return state, lambda step: state.update(entry=zeros.copy() if step in (5, 6) else state["entry"] + step)
+
+
+def two_buffers_in_turn():
+    buffers = np.ones(2), np.ones(2)
+    state = {"entry": buffers[0]}
+    return state, lambda step: state.update(entry=np.add(state["entry"], step != 5, out=buffers[step % 2]))
+
+
+def copy_of_a_buffer_whose_view_is_kept():
+    flat = np.zeros(4)
+    state = {"entry": flat, "view": flat[:2]}
+    return state, lambda step: (np.add(state["view"], step, out=state["view"]), state.update(entry=flat.copy()))
+
+
+def new_dict_of_the_same_arrays():
+    own = {"w": np.ones(2)}
+    state = {"entry": own}
+    return state, lambda step: (np.add(own["w"], step, out=own["w"]), state.update(entry=dict(own)))
+
+
+def work_buffer_for_something_else():
+    work = np.zeros(2)
+    state = {"entry": work}
+    return state, lambda step: state.update(entry=np.add(state["entry"], step, out=work) * 2)
+
+
+GRADIENT = np.zeros(2)
+
+
+def buffer_of_the_loop():
+    state = {"entry": GRADIENT}
+    return state, lambda step: state.update(entry=np.full(2, float(step)))
+
+
+def work_buffer_that_is_copied():
+    work = np.zeros(2)
+    state = {"entry": work}
+    return state, lambda step: state.update(entry=np.add(state["entry"], step, out=work).copy())
+
+
+def multiple_of_a_first_value():
+    own = np.zeros(2)
+    state = {"entry": own}
+    return state, lambda step: state.update(entry=np.add(own, step, out=own) * 2)
+
+
+def train(case, until):
+    state, apply = globals()[case]()
+    with instep.join(state, lambda update: apply(update.step), batch=1, timeout=30) as job:
+        for step in job.steps(until):
+            log("computed", step=step.number)
+            if step.number > 1:
+                GRADIENT[:] = step.number
+            step.commit()
+    log("left", until=until, state=summary(state))
+
+
+def resume(cluster, case):
+    cluster.finish(cluster.host(train, 1, {"case": case.__name__, "until": 3}, dir=cluster.dir / "job"))
+    return cluster.host(train, 1, {"case": case.__name__, "until": 7}, dir=cluster.dir / "job")
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        one_element_of_a_large_array,
+        tensor_from_a_cache,
+        array_beside_an_object,
+        list_that_grows,
+        dict_that_a_function_changes,
+        pytest.param(multiple_of_a_first_value, marks=pytest.mark.xfail(reason="it may be only a work buffer")),
+    ],
+)
+def test_no_step_is_computed_from_a_first_value_that_a_load_has_left_behind(cluster, case):
+    host = resume(cluster, case)
+    assert host.wait() != 0
+    assert 'changed the first value of "entry" in place' in host.output()
+    assert max(event.step for event in cluster.events("computed")) == 4
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        constant_that_is_copied,
+        two_buffers_in_turn,
+        copy_of_a_buffer_whose_view_is_kept,
+        new_dict_of_the_same_arrays,
+        work_buffer_for_something_else,
+        buffer_of_the_loop,
+        pytest.param(work_buffer_that_is_copied, marks=pytest.mark.xfail(reason="`apply` may have read the buffer")),
+    ],
+)
+def test_a_sound_program_is_resumed(cluster, case):
+    cluster.finish(resume(cluster, case))
+    state, apply = case()
+    for step in range(1, 8):
+        apply(step)
+    assert [event.state for event in cluster.events("left", until=7)] == [summary(state)]
