@@ -188,6 +188,7 @@ def resume(case, until, first_step=False):
         apply(1)
     with instep.join(state, lambda update: apply(update.step), batch=1, timeout=30) as job:
         for step in job.steps(until):
+            log("computed", step=step.number)
             step.commit()
     log("left", until=until, state=summary(state))
 
@@ -340,9 +341,16 @@ def item_that_is_changed_in_place_and_copied(logs):
     return state, apply
 
 
-@pytest.mark.xfail(reason="`apply` never assigns to that item, so it seems to be a constant")
-def test_a_load_refills_a_first_value_that_apply_changes_in_place_and_stores_copies_of(cluster):
-    check_resumed(cluster, item_that_is_changed_in_place_and_copied)
+def check_refused_after_a_load(cluster, case):
+    """Step 4 is computed from the loaded state, which is right. No later one may be committed."""
+    host = start_resumed(cluster, case)
+    assert host.wait() != 0
+    assert 'changed the first value of "momentum" in place' in host.output()
+    assert max(event.step for event in cluster.events("computed")) == 4
+
+
+def test_a_first_value_that_apply_changes_in_place_and_stores_copies_of_is_an_error_after_a_load(cluster):
+    check_refused_after_a_load(cluster, item_that_is_changed_in_place_and_copied)
 
 
 def buffer_that_is_stored_in_every_step(logs):
