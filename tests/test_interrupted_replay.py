@@ -1,5 +1,6 @@
 """A signal that arrives while `apply` replays a step ends the worker, and says nothing about that step."""
 
+import functools
 import inspect
 import os
 import signal
@@ -25,7 +26,43 @@ def exit_without_arguments(number, frame):
     sys.exit(143)
 
 
-HANDLERS = {"exit": lambda *_: sys.exit(143), "raise": raise_preempted, "delete": exit_without_arguments}
+def exit_with(code, *arguments):
+    del arguments
+    sys.exit(code)
+
+
+def exit_without_any(*arguments):
+    del arguments
+    sys.exit(143)
+
+
+class Exiting:
+    def __call__(self, number, frame):
+        del number, frame
+        sys.exit(143)
+
+
+def exit_once(number, frame):
+    signal.signal(number, signal.SIG_DFL)
+    del number, frame
+    sys.exit(143)
+
+
+def exit_with_a_name(number, frame):
+    number = signal.Signals(number).name
+    sys.exit(number)
+
+
+HANDLERS = {
+    "exit": lambda *_: sys.exit(143),
+    "raise": raise_preempted,
+    "delete": exit_without_arguments,
+    "delete_all": exit_without_any,
+    "partial": functools.partial(exit_with, 143),
+    "object": Exiting(),
+    "once": exit_once,
+    "name": exit_with_a_name,
+}
 
 
 def count(until, dies_at=None, handler=None, exits_in_apply=False):

@@ -1,9 +1,11 @@
 """Everything that instep raises. The native module looks these classes up by name."""
 
+import functools
 import inspect
 import operator
 import signal
 import traceback
+import types
 from typing import Any
 
 from . import _native
@@ -102,30 +104,48 @@ def wrong_program(message: str) -> UsageError:
     return WrongProgram(message)
 
 
-def is_from_signal(error: BaseException, handled: BaseException | None = None) -> bool:
+def installed_handlers() -> set[types.CodeType]:
+    """The code of each signal's handler, which may also be a partial, a method or a callable object."""
+    found = set()
+    for number in signal.valid_signals():
+        handler: Any = signal.getsignal(number)
+        while isinstance(handler, functools.partial):
+            handler = handler.func
+        if callable(handler) and not inspect.isroutine(handler):
+            handler = type(handler).__call__
+        # A decorator's wrapper passes the arguments on, and is known by those.
+        if isinstance(code := getattr(handler, "__code__", None), types.CodeType):
+            found.add(code)
+    return found
+
+
+def is_from_signal(error: BaseException, handled: BaseException | None, handlers: set[types.CodeType]) -> bool:
     """Whether Ctrl-C or a signal handler has raised it, or an earlier error that has led to it.
 
     `handled` is the error that the program was handling already, which is the context of all later ones.
+    `handlers` has the code of those that were installed at the time.
     """
     chain = [error]
     for each in chain:
         earlier = (it for it in (each.__cause__, each.__context__) if it is not None and it is not handled)
         chain += [it for it in earlier if id(it) not in map(id, chain)]
-    return any(isinstance(each, KeyboardInterrupt) or _is_from_handler(each) for each in chain)
+    return any(isinstance(each, KeyboardInterrupt) or _is_from_handler(each, handlers) for each in chain)
 
 
-def _is_from_handler(error: BaseException) -> bool:
-    """A handler is known by its arguments: a signal's number, and a frame. If it deletes any, it must be installed."""
-    installed = [getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()]
+def _is_from_handler(error: BaseException, handlers: set[types.CodeType]) -> bool:
+    """A handler is known by its arguments: a signal's number, and a frame.
+
+    An installed one may have deleted any of them, or replaced one. If it has no frame, `apply` may have called it.
+    """
     for frame, _ in traceback.walk_tb(error.__traceback__):
         names, rest, _, values = inspect.getargvalues(frame)
-        if frame.f_code in installed and not values.keys() >= set(names):
-            return True
         arguments = [values.get(name) for name in names]
         if rest is not None and isinstance(values.get(rest), tuple):
             arguments += values[rest]
         has_number = any(type(each) in (int, signal.Signals) and each in signal.valid_signals() for each in arguments)
-        if has_number and any(map(inspect.isframe, arguments)):
+        has_frame = any(map(inspect.isframe, arguments))
+        has_deleted = any(name is not None and name not in values for name in (*names, rest))
+        if (has_number and has_frame) or (frame.f_code in handlers and (has_frame or has_deleted)):
             return True
     return False
 

@@ -2,13 +2,14 @@
 
 import json
 import sys
+import types
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
 from . import _native, _state
 from ._classes import Classes
 from ._context import ApplyContext
-from ._errors import StateMismatch, UnsupportedType, changed_state, is_from_signal
+from ._errors import StateMismatch, UnsupportedType, changed_state, installed_handlers, is_from_signal
 from ._origins import Origins
 from ._samples import summary
 from ._tensors import Array, Layout, adopt_layouts, is_torch_module
@@ -54,6 +55,8 @@ class Replica:
         self.has_own_guard = getattr(state, "_instep_has_guard", False)
         """An adapter raises an error if its state is borrowed during a flush, or when the loop ends."""
         self.applied = 0
+        self._handlers: set[types.CodeType] = set()
+        """The signal handlers before the last replayed step. One may uninstall itself before it raises."""
         self._classes = Classes()
         self.describe_class = self._classes.describe
         self._ties = self._follow_ties()
@@ -64,7 +67,7 @@ class Replica:
         return self._state if isinstance(self._state, dict) else self._state.state_dict()
 
     def is_interrupt(self, error: BaseException) -> bool:
-        return is_from_signal(error, sys.exc_info()[1])
+        return is_from_signal(error, sys.exc_info()[1], self._handlers | installed_handlers())
 
     def portable(self, value: Any, name: str) -> tuple[str, Array, Array | Layout | None]:
         return _state.portable(value, name, self._classes)
@@ -105,6 +108,8 @@ class Replica:
     def apply(self, update: Update) -> None:
         self._as_joined = None
         self.applied = update.step - 1
+        if update.replayed:
+            self._handlers = installed_handlers()
         with self._context.entered(), self._ties.watching(self._origins), self._origins.watching(self.current):
             self._apply(update)
         self.applied = update.step
