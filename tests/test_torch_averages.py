@@ -1,5 +1,6 @@
 """An average of the weights that the state leaves out is refused. Copies of the weights are not."""
 
+import base64
 import collections
 import copy
 import gc
@@ -7,6 +8,7 @@ import json
 import threading
 import time
 import types
+import zlib
 
 import numpy as np
 import pytest
@@ -132,13 +134,41 @@ def test_a_tensor_that_is_saved_as_lists_is_not_refused():
     train(keep, "on_apply", is_saved=True)
 
 
-@pytest.mark.xfail(raises=instep.UsageError, reason="text in extra_state is taken for settings")
 def test_a_tensor_that_is_saved_as_text_is_not_refused():
     def keep(model):
         state_dict, update = replacing(model)
         return lambda: {name: json.dumps(each.tolist()) for name, each in state_dict().items()}, update
 
     train(keep, "on_apply", is_saved=True)
+
+
+FORMS = {
+    "rounded": lambda tensor: [round(each, 4) for each in tensor.flatten().tolist()],
+    "three digits": lambda tensor: ",".join(f"{each:.2e}" for each in tensor.flatten().tolist()),
+    "strings": lambda tensor: [f"{each:g}" for each in tensor.flatten().tolist()],
+    "base64": lambda tensor: base64.b64encode(tensor.numpy().tobytes()).decode(),
+    "hex": lambda tensor: tensor.numpy().tobytes().hex(),
+    "compressed": lambda tensor: zlib.compress(tensor.numpy().tobytes() * 2).hex(),
+}
+UNREADABLE = pytest.mark.xfail(raises=instep.UsageError, reason="journal/bugs/average-outside-the-state.md")
+
+
+@pytest.mark.parametrize("form", [pytest.param(it, marks=UNREADABLE if it == "compressed" else ()) for it in FORMS])
+def test_a_tensor_that_is_rounded_or_encoded_is_not_refused(form):
+    def keep(model):
+        state_dict, update = replacing(model)
+        return lambda: {name: FORMS[form](each) for name, each in state_dict().items()}, update
+
+    train(keep, "on_apply", is_saved=True)
+
+
+@pytest.mark.parametrize("write", [lambda tensor: json.dumps(tensor.tolist()), lambda tensor: [0.0] * 100])
+def test_the_weights_as_text_or_a_list_of_zeros_hide_no_average(write):
+    model = linear()
+    _, update = stock(model)
+    part = types.SimpleNamespace(state_dict=lambda: {"saved": write(model.weight)}, load_state_dict=id)
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run(model, torch.optim.AdamW(model.parameters()), lambda _: update(), extra_state={"run": part})
 
 
 def test_a_numpy_copy_in_every_step_hides_no_average_that_is_seldom_replaced():

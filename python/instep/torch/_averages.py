@@ -18,8 +18,9 @@ import numpy as np
 import torch
 
 from .._errors import changed_state
-from .._tensors import Array
+from .._tensors import Array, from_torch
 from ._guard import leaves
+from ._numerals import has_encoded, has_numerals
 from ._objects import _is_library
 from ._optimizers import parameters_of
 from ._schedulers import objects_of, objects_since, subclasses
@@ -142,7 +143,8 @@ class Averages:
                 in_state = [_sample(each).to(self._part(tensor).dtype).double() for each in parts]
                 # A copy of a saved average, such as a teacher, may be one step behind it.
                 is_copy = any(_has_moved_to(each, old.sample, now.sample) for each in (*in_state, *old.in_state))
-                if is_copy or self._may_be_saved_in_another_form(self._part(tensor), arrays):
+                part = self._part(tensor)
+                if is_copy or self._may_be_saved_in_another_form(part, arrays) or self._is_written_out(part):
                     return now._replace(is_saved=True)
                 return now._replace(moves=old.moves + 1, in_state=in_state)
         return now
@@ -188,10 +190,17 @@ class Averages:
                     return True
         return False
 
+    def _is_written_out(self, tensor: torch.Tensor) -> bool:
+        """Whether `extra_state` has the tensor's elements as text or as rounded numbers."""
+        extra = [leaf for name, leaf in leaves("", self._training.state_dict()) if name.startswith("/extra/")]
+        start = from_torch(tensor.detach().take(torch.arange(_FEWEST_ELEMENTS, device=tensor.device)), "").tobytes()
+        positions = _positions(tensor).cpu().numpy()
+        return has_encoded(extra, start) or has_numerals(extra, _sample(tensor).numpy(), positions)
+
     def _arrays_in_state(self, candidate: _Candidate) -> Iterator[tuple[str, torch.Tensor]]:
         """Where only the size of a value is of interest, a tensor without memory stands for it.
 
-        A NumPy array may be saved as text or as rounded numbers. For a tensor, those are taken for settings and losses.
+        A NumPy array may be saved as text or as rounded numbers. For a tensor, their size is not enough.
         """
         is_numpy, numbers = isinstance(candidate, np.ndarray), []
         for name, leaf in leaves("", self._training.state_dict()):
@@ -263,8 +272,11 @@ def _has_memory(tensor: torch.Tensor) -> bool:
 
 def _sample(tensor: torch.Tensor) -> torch.Tensor:
     """The same elements whatever the strides."""
-    positions = torch.arange(0, tensor.numel(), tensor.numel() // _SAMPLED_ELEMENTS | 1, device=tensor.device)
-    return tensor.detach().take(positions).cpu().double()
+    return tensor.detach().take(_positions(tensor)).cpu().double()
+
+
+def _positions(tensor: torch.Tensor) -> torch.Tensor:
+    return torch.arange(0, tensor.numel(), tensor.numel() // _SAMPLED_ELEMENTS | 1, device=tensor.device)
 
 
 def _moves_towards(old: torch.Tensor, new: torch.Tensor, weights: list[torch.Tensor]) -> bool:
