@@ -206,3 +206,33 @@ fn nor_does_it_if_the_disk_is_slow_to_take_the_fence_and_the_power_fails_then() 
 fn nor_does_it_if_that_workers_host_loses_power_at_once() {
     give_up_and_commit(FenceSync::Never);
 }
+
+/// One ledger and a sound store. The members are paused across a takeover, and their disks have failed when they wake.
+/// To wait for those disks would mend the script above, and keep these workers out of the job.
+#[test]
+fn workers_whose_step_is_given_up_rejoin_although_their_disks_have_failed() {
+    for fail_disk in [Script::fill_disk, Script::stall_disk] {
+        Setup { late_hosts: 1, finish: Finish::Advance, steady: true, ..with_two_hosts() }.play(|job| {
+            job.run_steps(2);
+            let step = job.ledger().agreed.0 + 1;
+            let record = job.intercept("the step's record", move |request| {
+                matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. }
+                    if record.step.0 == step)
+            });
+            job.run_until("both hosts have applied it", |job| (0..2).all(|host| job.applied_on(host)[0].0 == step));
+            let pauses = [job.pause_host(0), job.pause_host(1)];
+            job.kill_coordinator(0);
+            job.discard(record);
+            job.start_coordinator(0);
+            job.start_host(2);
+            job.run_until("another step has taken its place", |job| job.committed() > step);
+
+            for (host, pause) in pauses.into_iter().enumerate() {
+                fail_disk(job, host);
+                job.end(pause);
+            }
+            job.expect_within(secs(60), "both workers are members again", |job| job.ledger().membership.len() == 3);
+            assert_eq!(job.count("reloads after steps were given up"), 2);
+        });
+    }
+}
