@@ -1,6 +1,6 @@
 # A lone host's reserve was lost with the ledger, or never saved
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **How it showed.** In a job without a store, five of six hosts were lost for good, and the ledger was lost or restored from a backup. The last host was then killed, and came back
 with its disk. `instep recover` gave up every committed step, although [recovery.md](../../docs/recovery.md#the-ledger) says that the hosts have all that matters. With the ledger, nothing was lost.
@@ -27,19 +27,7 @@ with that hash (`Reserve::is_compared`), and each snapshot's manifest has the ne
 In `removed_member.rs`, `a_reserve_from_before_the_snapshot_outlasts_the_ledger`, `a_reserve_that_has_been_compared_needs_no_other_record_of_the_hash` and
 `a_reserve_is_compared_with_the_hash_on_another_disk_if_the_ledger_is_lost` fail without that.
 
-**What is left.** A reserve that was never compared does not count once the job has dropped its hash: after 2,048 newer ones, or 256 if the ledger is lost too. A removal adds two, and a takeover those of two seconds of steps. The hash is never kept if a spare is missed only
-after more than 128 steps. Take two jobs in which the host has saved the same state, which the members had in the first and not in the second. The host never heard which, so only the members' hash tells the two apart.
-The job can't know which of its lost hosts will return, or when, so it would have to keep a hash for each of them for ever. No fix is possible with saved data of a bounded size.
-`a_reserve_that_was_never_compared_outlasts_any_absence_of_its_host` is expected to fail. All steps after that state are lost in any case.
-
-**Attempts.** Each made that script's job go on from the reserve. The last is the fix that is left to build.
-- `instep recover` took an uncompared reserve as a last resort. In the same script with a drift, the drifted state became the job's.
-- The manifest kept all of the ledger's hashes. That also refused the drifted state, but only until the ledger's own bound. Without any bound, a hash of 24 bytes and a removal every 10 s add 0.4 MB a day
-  to the ledger and to the record that every host syncs for each step.
-- Each host kept every hash in a file beside the record, where `instep recover` looked for the reserve's. This was a prototype in the simulator, with the files in memory and no messages for them. The script passed, and a drifted
-  state was still refused. But the reserve was lost again if the surviving host had come after the hash was dropped, which on a spot fleet is the usual case after a thousand removals. With each new host copying the file
-  from the members, that passed too, and still refused the drift. **So this fix works, and has not been built.** It needs a new file in each host's directory, a transfer to every new host, and a query during recovery. The file grows by 0.4 MB a day.
-  It can't help if no disk from after the removal is left, since nothing else has then seen the members' hash.
+**A reserve that was never compared** was still lost once the job had dropped its hash. [The hash archive](reserve-whose-hash-was-dropped.md) has fixed that.
 
 **Review.** An independent review played about 4,500 random scripts of waves, restarts, restored ledgers, notices, recoveries and moves to a store, half of them with a drift, and 400 with steps that were only agreed.
 It found [two ways to recover a drifted state](drifted-reserve.md), [two in which no reserve was saved](removed-member-saves-no-reserve.md), and [a command that returned too early](store-command-returns-too-early.md).

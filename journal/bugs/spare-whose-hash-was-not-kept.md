@@ -12,4 +12,4 @@ An independent review found two such cases in 96 scripts, as it attacked the rul
 
 **Test.** `a_spare_that_was_paused_saves_its_state_although_it_applies_one_more_step` and the next in `crates/sim/tests/scripts/removed_member.rs`, which fail without the fix.
 
-**Cost.** The ledger's state has one more flag. Each lost spare and each takeover adds up to twice as many hashes, so older ones are [dropped sooner](reserve-lost-with-the-ledger.md).
+**Cost.** The ledger's state has one more flag. Each lost spare and each takeover adds up to twice as many hashes, so older ones are [left to the archive](reserve-whose-hash-was-dropped.md) sooner.

@@ -90,6 +90,7 @@ impl Control {
             record: disk.record(),
             promised: disk.promise(),
             reserve: disk.reserve(),
+            archived_hashes: disk.archived_hashes(),
             pieces: disk.keys(),
             label: disk.label(),
         };
@@ -323,6 +324,7 @@ impl Control {
                 self.data.spawn_blocking(move || drop(slices));
             }
             Action::SaveRecord(record) => self.disk_writer.save_record(record),
+            Action::ArchiveHashes(job, hashes) => self.disk_writer.archive_hashes(job, hashes),
             Action::KeepReserve(reserve) => self.disk_writer.keep_reserve(reserve),
             Action::SavePromise(ballot) => self.disk_writer.save_promise(ballot),
             Action::Fetch { what, pieces, peers } => self.fetch(what, pieces, peers),

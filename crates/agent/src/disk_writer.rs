@@ -1,7 +1,7 @@
-//! The threads that change the host's disk. A disk that hangs holds up these four, and nothing else.
+//! The threads that change the host's disk. A disk that hangs holds up these five, and nothing else.
 //!
 //! The log, the slices of snapshots and the witness's commit record and promise each have a thread, so that none waits
-//! for another's sync. The fourth trims, probes, lists and measures the free space.
+//! for another's sync. The fourth trims, probes, lists and measures the free space. The fifth appends to the hash archive.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use instep_net::Frame;
-use instep_protocol::commit::CommitRecord;
+use instep_protocol::commit::{CommitRecord, ResultHash};
 use instep_protocol::host::{Link, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::{Sink, ToLeader};
@@ -31,6 +31,7 @@ const BATCH_BYTES: usize = 32 << 20;
 const MAX_LAG: Duration = STALL;
 /// So many tasks pile up only behind one that hangs.
 const MAX_MAINTENANCE: usize = 64;
+const RETRY_ARCHIVE_AFTER: Duration = Duration::from_secs(5);
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
 
 pub struct DiskWriter {
@@ -40,6 +41,8 @@ pub struct DiskWriter {
     /// The machine has one of each in flight at a time.
     witness: mpsc::Sender<WitnessWrite>,
     maintenance: mpsc::SyncSender<Maintenance>,
+    /// It holds no more than the machine's own copy of the archive.
+    archive: mpsc::Sender<(JobId, Vec<ResultHash>)>,
     room: Arc<Mutex<Room>>,
     gate: Arc<Gate>,
     desk: Desk,
@@ -122,7 +125,11 @@ impl DiskWriter {
         let (its_disk, its_desk) = (disk.clone(), desk.clone());
         let its_room = room.clone();
         spawn("instep-disk", move || maintain(&its_disk, &its_desk, &queue, &its_room))?;
-        Ok(Self { disk, log, slices, witness, maintenance, room, gate, desk })
+
+        let (archive, queue) = mpsc::channel();
+        let its_disk = disk.clone();
+        spawn("instep-hashes", move || write_archive(&its_disk, &queue))?;
+        Ok(Self { disk, log, slices, witness, maintenance, archive, room, gate, desk })
     }
 
     /// The last measurement of [`Disk::room`], less what has been written since.
@@ -167,6 +174,10 @@ impl DiskWriter {
         self.witness.send(WitnessWrite::Reserve(reserve)).ok();
     }
 
+    pub fn archive_hashes(&self, job: JobId, hashes: Vec<ResultHash>) {
+        self.archive.send((job, hashes)).ok();
+    }
+
     /// If this is dropped, the next one makes up for it.
     pub fn trim(&self, before: Step, spared: Vec<u64>) {
         self.maintenance.try_send(Maintenance::Trim { before, spared }).ok();
@@ -205,6 +216,26 @@ fn write_for_witness(disk: &Disk, desk: &Desk, writes: mpsc::Receiver<WitnessWri
             WitnessWrite::Promise(ballot) => Event::PromiseSaved(ballot, was_saved),
             WitnessWrite::Reserve(_) => Event::ReserveKept,
         });
+    }
+}
+
+/// A failure here doesn't mark the disk as failing, since the job can do without the archive.
+fn write_archive(disk: &Disk, writes: &mpsc::Receiver<(JobId, Vec<ResultHash>)>) {
+    while let Ok((job, mut hashes)) = writes.recv() {
+        let mut has_warned = false;
+        while let Err(error) = disk.archive_hashes(job, &hashes) {
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!("{error}");
+            }
+            let retry_at = Instant::now() + RETRY_ARCHIVE_AFTER;
+            while let Some(pause) = retry_at.checked_duration_since(Instant::now()) {
+                match writes.recv_timeout(pause) {
+                    Ok((_, more)) => hashes.extend(more),
+                    Err(mpsc::RecvTimeoutError::Timeout) => break,
+                    Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                }
+            }
+        }
     }
 }
 

@@ -9,6 +9,7 @@ pub mod coordinator;
 pub mod cursor;
 pub mod demand;
 pub mod frame;
+pub mod hash_archive;
 pub mod host;
 pub mod ids;
 pub mod lineage;

@@ -1,6 +1,6 @@
 //! What hosts and coordinators say to each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use crate::audit::{Audit, Duty, Hashes};
 use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::cursor::{Cursor, Pace};
 use crate::demand::Demand;
+use crate::hash_archive::{Digests, PageId};
 use crate::lineage::Ballot;
 use crate::local::Copied;
 use crate::loss::Forecast;
@@ -218,6 +219,8 @@ pub enum ToLeader {
     HashedLater(AttemptId, Audit),
     /// It has nothing more to add to those. [`Heartbeat::hashed_result`] repeats that.
     HashedAll(AttemptId),
+    /// The hashes that a [`ToHost::ArchivePage`] lacked, if there are any.
+    ArchivedHashes(Vec<ResultHash>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -285,6 +288,8 @@ pub struct Heartbeat {
     /// Members that are not waiting for anyone.
     pub busy: Vec<Serial>,
     pub stage: Stage,
+    /// Of the host's [hash archive](crate::hash_archive), in the first heartbeat after a welcome.
+    pub archive_digests: Option<Digests>,
     /// Workers that wait in `flush` or `commit` for a step to be saved, or that hash all of a result since others' hashes are late.
     pub flushing: Vec<Serial>,
     /// Members whose processes have shown no sign of life, and for how long.
@@ -465,6 +470,8 @@ pub struct Inquiry {
     pub attempt: AttemptId,
     /// The origins of pieces of later steps that its ledger has begun and given up. Such pieces are reported apart.
     pub given_up: Vec<u64>,
+    /// The attempts of reserves that only the [hash archive](crate::hash_archive) can judge.
+    pub sought_hashes: BTreeSet<AttemptId>,
 }
 
 /// What a host has found by reading every piece on its disk.
@@ -511,6 +518,8 @@ pub struct Inventory {
     /// As in [`Roster`].
     pub is_resuming: bool,
     pub reserve: ReserveStatus,
+    /// What its archive has for each of [`Inquiry::sought_hashes`].
+    pub archived_hashes: BTreeMap<AttemptId, BTreeSet<u64>>,
 }
 
 /// Whether a host can save a [`Reserve`] for a starting leader, and how far it has got.
@@ -763,6 +772,8 @@ pub enum ToHost {
     Trace(Arc<crate::trace::Trace>),
     /// The next entry aborts this attempt, and perhaps no other follows. Members that were offered it begin it all the same.
     TakeOffer(AttemptId),
+    /// The leader's copy of a page of the [hash archive](crate::hash_archive), which differs from the host's.
+    ArchivePage(PageId, Vec<ResultHash>),
 }
 
 /// How often hosts speak. The leader's load is messages, so larger fleets speak less often.

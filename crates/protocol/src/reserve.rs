@@ -8,6 +8,7 @@
 //! A worker that was cut off from the others may have a state from before the job's snapshot. If that snapshot is lost, its
 //! state becomes the reserve too, since no commit record may go back to it either.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,18 @@ impl Reserve {
         let Manifest { step, attempt, state_hash, .. } = *self.snapshot;
         self.is_compared |= record.hash_of_result(step, attempt) == Some(state_hash);
         self
+    }
+
+    /// The same by all that the [hash archive](crate::hash_archive) has for its attempt. Hashes that differ show nothing.
+    pub fn compared_with_archive(mut self, hashes: &BTreeSet<u64>) -> Self {
+        self.is_compared |= hashes.iter().eq([&self.snapshot.state_hash]);
+        self
+    }
+
+    /// Whether `record` refutes it only because the members' hash is no longer kept there.
+    pub fn lacks_hash_in(&self, record: &Record) -> bool {
+        let Manifest { step, attempt, .. } = *self.snapshot;
+        attempt != record.last_agreed && record.hash_of_result(step, attempt).is_none() && self.is_refuted_by(record)
     }
 
     /// As [`Self::beside`] the ledger's commit record, unless its step is not agreed in that ledger.

@@ -69,6 +69,7 @@ impl Agent {
             record: disk.record.clone(),
             promised: disk.promised,
             reserve: None,
+            archived_hashes: Vec::new(),
             pieces: disk.pieces.iter().copied().collect(),
             // The only job is named after the command that creates it.
             label: Some(JobId(1)),

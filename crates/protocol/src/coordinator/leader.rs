@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Context;
 use super::admission::{self, Admission};
+use super::archive_copies::ArchiveCopies;
 use super::changed_state::{self, ChangedState};
 use super::culprits::{Consequences, Culprits};
 use super::decisions;
@@ -77,6 +78,7 @@ pub struct Leader {
     last_chores: Time,
     pub steps: VecDeque<StepTimes>,
     pub traces: Traces,
+    archive_copies: ArchiveCopies,
 }
 
 impl Leader {
@@ -108,6 +110,7 @@ impl Leader {
             last_chores: Time::ZERO,
             steps: VecDeque::new(),
             traces: Traces::default(),
+            archive_copies: ArchiveCopies::default(),
         }
     }
 
@@ -132,7 +135,10 @@ impl Leader {
         self.liveness.handle_heard(cx.now, host, silence);
         let Some(peer) = cx.fleet.get_mut(host) else { return };
         match message {
-            ToLeader::Heartbeat(beat) => {
+            ToLeader::Heartbeat(mut beat) => {
+                if let Some(digests) = beat.archive_digests.take() {
+                    self.archive_copies.handle_digests(host, digests);
+                }
                 self.liveness.handle_beat(cx.now, host, &peer.beat, &beat);
                 peer.activity.observe(cx.now, beat.moved);
                 (peer.beat, peer.beaten, peer.bare_pings) = (*beat, cx.now, 0);
@@ -150,6 +156,7 @@ impl Leader {
                     self.changed_state.handle_report(cx, attempt, is_program_wrong);
                 }
             }
+            ToLeader::ArchivedHashes(hashes) => self.archive_copies.handle_hashes(host, hashes),
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),
             ToLeader::Report(attempt, report) if attempt == cx.record.attempt => self.handle_report(cx, host, report),
@@ -254,6 +261,7 @@ impl Leader {
         }
         if cx.since(self.last_chores) >= ms(50) {
             self.last_chores = cx.now;
+            self.archive_copies.advance(cx);
             if !Self::has_state(cx) {
                 self.result_hashes.announce(cx);
             }

@@ -7,6 +7,7 @@ mod aborts;
 mod action;
 mod admission;
 mod advancing;
+mod archive_copies;
 mod broken_links;
 mod changed_state;
 mod context;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 #[cfg(doc)]
 use super::Host;
-use crate::commit::{CommitRecord, RecordId};
+use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::{HostInfo, Membership};
@@ -45,6 +45,8 @@ pub enum Action {
     SavePromise(Ballot),
     /// Sync it in place of any earlier one, then call [`super::Host::handle_reserve_kept`], also after an error.
     KeepReserve(Box<KeptReserve>),
+    /// Append these to the disk's [hash archive](crate::hash_archive), and keep trying if that fails. Nothing waits for it.
+    ArchiveHashes(JobId, Vec<ResultHash>),
     /// Fill the buffers, then call [`Host::handle_fetched`].
     Fetch {
         what: Wanted,
@@ -106,6 +108,8 @@ pub struct DiskContents {
     pub promised: Option<Ballot>,
     /// From the last [`Action::KeepReserve`].
     pub reserve: Option<KeptReserve>,
+    /// From any [`Action::ArchiveHashes`].
+    pub archived_hashes: Vec<ResultHash>,
     /// The keys of its pieces.
     pub pieces: Vec<PieceKey>,
     /// The job that its pieces name: that of the last [`Action::SaveRecord`] that was begun before they were written.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::action::{Action, Link, Write};
+use super::archive::UncomparedReserve;
 use super::disk::DiskHealth;
 use super::disk_snapshots::DiskSnapshots;
 use super::held_messages::HeldMessages;
@@ -39,6 +40,7 @@ pub struct Context {
     pub starting_leader: Option<(Link, JobId)>,
     /// See [`super::own_reserve`].
     pub kept_reserve: Option<KeptReserve>,
+    pub uncompared_reserve: Option<UncomparedReserve>,
     pub disk: DiskHealth,
     pub disk_snapshots: DiskSnapshots,
     /// When this host last moved bytes.
@@ -64,7 +66,8 @@ impl Context {
 
     /// The snapshots of the ledger's reserve and of this host's own.
     pub fn reserves(&self) -> impl Iterator<Item = &Manifest> {
-        let own = self.kept_reserve.iter().map(|kept| &kept.reserve);
+        let own = self.kept_reserve.iter().chain(self.uncompared_reserve.iter().map(|it| &it.kept));
+        let own = own.map(|kept| &kept.reserve);
         self.record.reserve.iter().chain(own).map(|reserve| &*reserve.snapshot)
     }
 

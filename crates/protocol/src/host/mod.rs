@@ -7,6 +7,7 @@
 mod aborts;
 mod action;
 mod advancing;
+mod archive;
 mod attempt;
 mod catch_up;
 mod context;
@@ -51,6 +52,7 @@ use self::workers::Worker;
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
+use crate::hash_archive::HashArchive;
 use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
@@ -113,6 +115,9 @@ pub struct Host {
     own_reserve: OwnReserve,
     /// The last of the ledger's reserves whose description was sent to the disk.
     described_reserve: Option<KeptReserve>,
+    archive: HashArchive,
+    /// The leader has yet to be told which pages the archive has.
+    are_digests_due: bool,
     copying: Copying,
     earlier_copies: EarlierCopies,
     write_failures: WriteFailures,
@@ -145,7 +150,9 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(info: HostInfo, disk: DiskContents) -> Self {
+    pub fn new(info: HostInfo, mut disk: DiskContents) -> Self {
+        let mut archive = HashArchive::default();
+        archive.add(std::mem::take(&mut disk.archived_hashes));
         let seen_running_at = disk.record.as_ref().and_then(|record| record.state());
         let mut cx = Context { info, seen_running_at, kept_reserve: own_reserve::kept_on(&disk), ..Context::default() };
         cx.disk_snapshots.add(disk.pieces.iter().copied());
@@ -174,6 +181,8 @@ impl Host {
             saving: None,
             own_reserve: OwnReserve::None,
             described_reserve: None,
+            archive,
+            are_digests_due: false,
             copying: Copying::default(),
             earlier_copies: EarlierCopies::new(&disk.pieces),
             write_failures: WriteFailures::default(),
@@ -340,6 +349,7 @@ impl Host {
             ToHost::ResultHash(result) => self.check_learners(result),
             ToHost::KeepSnapshots(ids) => self.exported = Some((ids, self.cx.now)),
             ToHost::Trace(trace) => self.traces.push_copy(trace, self.cx.record.membership.clone()),
+            ToHost::ArchivePage(page, hashes) => self.handle_archive_page(page, hashes),
             ToHost::TakeOffer(attempt) => self.handle_take_offer(attempt),
             ToHost::SkipSnapshot(step) => self.handle_skip_snapshot(step),
             ToHost::Progress => {
@@ -457,6 +467,7 @@ impl Host {
             has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.given_up),
             is_resuming: self.workers.values().any(Worker::is_resuming),
             reserve: self.reserve_status(),
+            archived_hashes: inquiry.sought_hashes.iter().map(|it| (*it, self.archive.hashes_of(*it))).collect(),
             ..self.witness.inventory(&self.cx, inquiry)
         };
         self.cx.out.push_back(Action::Send(link, ToLeader::Inventory(Box::new(inventory))));
@@ -484,6 +495,7 @@ impl Host {
         self.cx.out.push_back(Action::UseStore(store));
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());
+        self.are_digests_due = true;
         self.follow_record();
         self.send_heartbeat();
         if is_new_leader && !self.traces.is_empty() {
@@ -530,6 +542,7 @@ impl Host {
         self.witness.handle_committed();
         self.cx.committed = self.cx.record.commit.clone();
         self.trim();
+        self.archive_hashes();
         self.tend_workers();
     }
 
@@ -779,6 +792,7 @@ impl Host {
         let mut beat = Heartbeat {
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),
+            archive_digests: std::mem::take(&mut self.are_digests_due).then(|| self.archive.digests()),
             lease: self.supply.lease,
             reads_snapshot: self.supply.reads_snapshot(),
             synced_snapshot: self.witness.synced_snapshot(),

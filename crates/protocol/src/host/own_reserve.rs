@@ -63,6 +63,7 @@ impl Host {
     pub(super) fn reserve_status(&self) -> ReserveStatus {
         let able = self.reserve_source().filter(|_| matches!(self.own_reserve, OwnReserve::None));
         let saved = self.cx.kept_reserve.as_ref().map(|kept| &kept.reserve).or_else(|| self.named_reserve());
+        let saved = saved.or(self.cx.uncompared_reserve.as_ref().filter(|_| able.is_none()).map(|it| &it.kept.reserve));
         match (&self.own_reserve, saved, able) {
             (OwnReserve::Saving(..), ..) => ReserveStatus::Saving,
             (_, Some(saved), _) if able.is_none_or(|(_, step, _)| step <= saved.snapshot.step) => {
@@ -125,6 +126,7 @@ impl Host {
 
     /// Lets go of the host's own reserve once the ledger has it, or can have no use for it. Has the ledger's described on the disk.
     pub(super) fn follow_reserve(&mut self) {
+        self.compare_reserve_with_archive();
         let record = &self.cx.record;
         // The ledger may have taken an older reserve in place of this disk's while this host was away.
         let named_step = record.reserve.as_ref().map(|named| named.snapshot.step);

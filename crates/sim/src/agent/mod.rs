@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use instep_protocol::commit::CommitRecord;
+use instep_protocol::commit::{CommitRecord, ResultHash};
 use instep_protocol::host::{Action, DiskContents, Host, Keep, Link, Wanted};
 use instep_protocol::local::{Introduction, ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
@@ -132,6 +132,8 @@ pub struct Agent {
     /// Pieces that have been fetched for copying, until the host has them written.
     copied: BTreeMap<PieceKey, Piece>,
     unsynced: BTreeMap<u64, Unsynced>,
+    /// Hashes that are on their way to the archive on the disk.
+    unarchived: Vec<ResultHash>,
     writes: u64,
     /// The SlowDowns so far of those writes.
     retries: BTreeMap<u64, Retries>,
@@ -151,7 +153,8 @@ impl Agent {
         let (record, promised) = (disk.contents.record.clone(), disk.contents.promised);
         let (pieces, label) = (disk.contents.pieces.keys().copied().collect(), disk.contents.label);
         let reserve = disk.contents.reserve.clone();
-        let mut host = Host::new(info, DiskContents { record, promised, reserve, pieces, label });
+        let archived_hashes = disk.contents.archived_hashes.clone();
+        let mut host = Host::new(info, DiskContents { record, promised, reserve, archived_hashes, pieces, label });
         let committed = disk.contents.record.clone().filter(|record| record.store.is_some());
         let seats = match world.embedded_seat(machine) {
             Some(seat) => seat..seat + 1,
@@ -187,6 +190,7 @@ impl Agent {
             copy_fetches: BTreeMap::new(),
             copied: BTreeMap::new(),
             unsynced: BTreeMap::new(),
+            unarchived: Vec::new(),
             writes: 0,
             retries: BTreeMap::new(),
             transfers: Transfers::default(),
@@ -256,6 +260,10 @@ impl Agent {
         self.read_submissions(world);
         self.watch_exchange(world, period);
         self.advance_transfers(world, period);
+        let disk = &mut world.storage.disks[self.machine];
+        if disk.full_until.max(disk.stuck_until) <= world.now {
+            disk.contents.archived_hashes.append(&mut self.unarchived);
+        }
         self.host.handle_moved(self.moved);
         self.host.handle_tick(world.now);
         world.after(period, Event::Agent(self.pid, Input::Tick));
@@ -443,6 +451,7 @@ impl Agent {
             Action::KeepSlice(key, source) => self.keep_slice(world, key, &source),
             Action::ReleaseSlices => self.slices.clear(),
             Action::SaveRecord(record) => self.save_record(world, record),
+            Action::ArchiveHashes(_, hashes) => self.unarchived.extend(hashes),
             Action::KeepReserve(reserve) => self.start_write(world, Unsynced::Reserve(reserve)),
             Action::SavePromise(ballot) => self.start_write(world, Unsynced::Promise(ballot)),
             Action::Fetch { what, pieces, peers } => {

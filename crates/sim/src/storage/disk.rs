@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use instep_protocol::commit::CommitRecord;
+use instep_protocol::commit::{CommitRecord, ResultHash};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::piece::PieceKey;
 use instep_protocol::reserve::KeptReserve;
@@ -17,6 +17,7 @@ pub struct DiskContents {
     pub record: Option<Arc<CommitRecord>>,
     pub promised: Option<Ballot>,
     pub reserve: Option<KeptReserve>,
+    pub archived_hashes: Vec<ResultHash>,
     /// The job that the pieces were written for. It is a file's name, like the disk's id, so damage to files leaves it.
     pub label: Option<JobId>,
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use instep_protocol::commit::ResultHash;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind, ToHost};
 use instep_protocol::piece::{PieceKey, PieceKind};
@@ -457,9 +458,8 @@ fn a_reserve_that_has_been_compared_needs_no_other_record_of_the_hash() {
     });
 }
 
-/// Known issue: journal/bugs/reserve-lost-with-the-ledger.md. Each takeover adds hashes, and a snapshot has only the last 256.
+/// Each takeover adds hashes, and a snapshot has only the last 256.
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_reserve_that_was_never_compared_outlasts_any_absence_of_its_host() {
     Setup { timings: 1, compute: ms(20), ..six_hosts(Finish::Commit) }.play(|job| {
         let step = isolate_after_a_step(job, 0, false);
@@ -471,6 +471,124 @@ fn a_reserve_that_was_never_compared_outlasts_any_absence_of_its_host() {
         }
         await_newer_snapshots(job, 2);
         lose_the_ledger(job);
+        (2..6).for_each(|host| job.lose_disk(host));
+        expect_recovery_from(job, step);
+    });
+}
+
+/// Has the leader restart until neither the ledger nor the snapshot has the hash of host 0's reserve.
+fn drop_the_hash_of_the_reserve(job: &mut Script) {
+    let reserve = job.disk(0).reserve.clone().expect("it has saved one").reserve;
+    assert!(!reserve.is_compared);
+    while !job.ledger().has_dropped_hash_of(reserve.snapshot.attempt) {
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_steps(130);
+    }
+    await_newer_snapshots(job, 2);
+    assert!(reserve.lacks_hash_in(job.ledger()));
+}
+
+/// Host 0 has left with a reserve whose hash the job has dropped. Returns the reserve's step.
+fn leave_for_long(job: &mut Script, drifts: bool) -> u64 {
+    let step = isolate_after_a_step(job, 0, drifts);
+    leave_with_a_reserve(job, 0);
+    drop_the_hash_of_the_reserve(job);
+    step
+}
+
+fn with_short_steps() -> Setup {
+    Setup { timings: 1, compute: ms(20), ..six_hosts(Finish::Commit) }
+}
+
+/// The oracle objects if the job goes on from a drifted state.
+#[test]
+fn a_host_that_came_after_the_hash_was_dropped_shows_whether_a_reserve_has_drifted() {
+    for (drifts, is_ledger_lost) in [(true, true), (true, false), (false, true), (false, false)] {
+        with_short_steps().play(|job| {
+            let step = leave_for_long(job, drifts);
+            job.lose_disk(1);
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.run_steps(5);
+            let full = job.fill_disk(1);
+            job.start_host(1);
+            job.run_for(secs(5));
+            job.end(full);
+            job.run_for(secs(1));
+            if is_ledger_lost {
+                lose_the_ledger(job);
+            }
+            job.kill_host(1);
+            (2..6).for_each(|host| job.lose_disk(host));
+            // A leader that is still running must not make host 0 delete its reserve, although host 1 is away.
+            expect_recovery_from(job, if drifts { 0 } else { step });
+        });
+    }
+}
+
+#[test]
+fn a_running_leader_names_a_reserve_whose_hash_only_the_archive_has() {
+    for drifts in [true, false] {
+        with_short_steps().play(|job| {
+            let step = leave_for_long(job, drifts);
+            (1..6).for_each(|host| job.lose_disk(host));
+            job.end_all_faults();
+            job.start_host(0);
+            job.run_for(secs(10));
+            assert_eq!(job.ledger().reserve.as_ref().map(|it| it.snapshot.step.0), (!drifts).then_some(step));
+            expect_recovery_from(job, if drifts { 0 } else { step });
+        });
+    }
+}
+
+/// The oracle objects if the job goes on from the drifted state.
+#[test]
+fn an_archive_that_is_empty_or_has_two_hashes_makes_no_reserve_count() {
+    for is_empty in [true, false] {
+        with_short_steps().play(|job| {
+            leave_for_long(job, true);
+            let snapshot = job.disk(0).reserve.clone().expect("it has saved one").reserve.snapshot;
+            let own = ResultHash { attempt: snapshot.attempt, hash: snapshot.state_hash };
+            lose_the_ledger(job);
+            job.damage_disk(
+                1,
+                |disk| if is_empty { disk.archived_hashes.clear() } else { disk.archived_hashes.push(own) },
+            );
+            (2..6).for_each(|host| job.lose_disk(host));
+            expect_recovery_from(job, 0);
+        });
+    }
+}
+
+#[test]
+fn a_reserve_that_nothing_can_judge_is_deleted_once_the_job_saves_a_snapshot() {
+    with_short_steps().play(|job| {
+        let step = leave_for_long(job, false);
+        job.black_out();
+        (1..6).for_each(|host| job.damage_disk(host, |disk| disk.archived_hashes.clear()));
+        job.end_all_faults();
+        job.start_all();
+        await_newer_snapshots(job, 3);
+        assert!(job.disk(0).pieces.keys().all(|key| key.step.0 > step));
+        job.settle();
+    });
+}
+
+/// Known issue: journal/bugs/reserve-from-a-forgotten-term.md. A commit record has the fences of only 128 terms.
+#[test]
+#[should_panic(expected = "is lost")]
+fn a_reserve_outlasts_any_number_of_takeovers() {
+    with_short_steps().play(|job| {
+        let step = isolate_after_a_step(job, 0, false);
+        leave_with_a_reserve(job, 0);
+        for _ in 0..130 {
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.run_steps(2);
+        }
+        await_newer_snapshots(job, 2);
+        job.kill_host(1);
         (2..6).for_each(|host| job.lose_disk(host));
         expect_recovery_from(job, step);
     });

@@ -3,6 +3,7 @@
 
 mod direct;
 mod end;
+mod hashes;
 mod index;
 mod pins;
 mod reader;

@@ -19,7 +19,7 @@ mod salvage;
 mod search;
 mod snapshot_choice;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -129,6 +129,8 @@ pub struct Recovery {
     /// When it was last considered whether a host must save a reserve.
     reserve_asked: Time,
     reserve_copies: ReserveCopies,
+    /// See [`Inquiry::sought_hashes`].
+    sought_hashes: BTreeSet<AttemptId>,
 }
 
 impl Recovery {
@@ -167,6 +169,7 @@ impl Recovery {
             finish_reported: Time::ZERO,
             reserve_asked: Time::ZERO,
             reserve_copies: ReserveCopies::default(),
+            sought_hashes: BTreeSet::new(),
         };
         if cx.record.job.is_some() {
             recovery.sightings.add(&cx.record.commit, None, "the ledger");
@@ -188,7 +191,9 @@ impl Recovery {
         let (newest, attempt) = (record.commit.id, record.attempt);
         let later = record.opened.iter().filter(|(step, _)| *step > record.agreed.next());
         let given_up = later.map(|(_, hash)| *hash).collect();
-        let inquiry = Inquiry { ballot: self.ballot, job: record.job, deposed, newest, attempt, given_up };
+        let sought_hashes = self.sought_hashes.clone();
+        let inquiry =
+            Inquiry { ballot: self.ballot, job: record.job, deposed, newest, attempt, given_up, sought_hashes };
         cx.out.push_back(super::Action::Send(hosts, ToHost::Inquiry(inquiry)));
     }
 

@@ -6,6 +6,7 @@
 //! A ledger that is old or empty can't name it, so `instep recover` also considers what the hosts say that they have saved.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::{ASK_EVERY, REDIAL, Recovery};
@@ -95,7 +96,29 @@ impl Recovery {
             let ReserveStatus::Saved(reserve) = &answer.reserve else { return None };
             reserve.beside(commit).filter(|_| self.is_on_history(cx, answer, commit, Some(reserve.snapshot.step)))
         });
-        saved.map(|it| it.compared_with(newest).compared_with(&on_disks)).filter(is_sound).collect()
+        let compared = saved.map(|reserve| {
+            let archived = self.answers.values().filter_map(|it| it.archived_hashes.get(&reserve.snapshot.attempt));
+            let archived = archived.flatten().copied().collect();
+            reserve.compared_with(newest).compared_with(&on_disks).compared_with_archive(&archived)
+        });
+        compared.filter(is_sound).collect()
+    }
+
+    /// Asks the hosts' archives for the hashes of reserves that no record has any more. Returns whether all have answered.
+    pub(super) fn seek_archived_hashes(&mut self, cx: &mut Context, commit: &CommitRecord) -> bool {
+        let on_disks = Record { commit: Arc::new(commit.clone()), ..Record::default() };
+        let records = [self.newest_state(cx, commit), &on_disks];
+        let sought = BTreeSet::from_iter(self.answers.values().filter_map(|answer| {
+            let ReserveStatus::Saved(reserve) = &answer.reserve else { return None };
+            let reserve = reserve.clone().compared_with(records[0]).compared_with(records[1]);
+            records.iter().any(|record| reserve.lacks_hash_in(record)).then_some(reserve.snapshot.attempt)
+        }));
+        if !sought.is_subset(&self.sought_hashes) {
+            self.sought_hashes.extend(&sought);
+            self.ask(cx, cx.fleet.ids().collect());
+        }
+        let has_answered = |host| sought.iter().all(|it| self.answers[&host].archived_hashes.contains_key(it));
+        self.reserve_statuses(cx).all(|(host, _)| has_answered(host))
     }
 
     /// The newest state of this job that the hosts or the ledger have.
