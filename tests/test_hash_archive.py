@@ -2,7 +2,7 @@
 
 import shutil
 
-from chronicle import kill, step_on, stop_and_check, train
+from chronicle import kill, newest_receipt, step_on, stop_and_check, train
 from harness import wait_until
 
 ARGS = {"compute_s": 0}
@@ -22,6 +22,7 @@ def test_a_new_host_gets_the_hashes_that_only_the_disks_of_others_still_have(clu
     step_on(cluster, members=2)
     # Each takeover adds the hashes of the last steps.
     while len(archived_on(hosts[0])) <= HASHES_IN_A_SNAPSHOT:
+        assert newest_receipt(cluster) < 10_000, "the hosts archive no hashes"
         kill(coordinator)
         coordinator.start()
         step_on(cluster, 50, members=2)

@@ -1,15 +1,19 @@
-# A reserve doesn't count after 128 takeovers
+# A reserve did not count after 128 takeovers
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** By reading, and then in a script. Without a store, a host leaves with a [reserve](reserve-lost-with-the-ledger.md). The leader changes 128 times, the job's snapshot is lost, and that host comes back.
-`instep recover` gives up every committed step, although it could have kept those up to the reserve's.
+`instep recover` gave up every committed step, although it could have kept those up to the reserve's.
 
 **Cause.** A commit record has the fences of the last 128 terms (`lineage.rs`). Without the fences that followed the reserve's term, nothing shows that its step was not given up.
 The [hash archive](reserve-whose-hash-was-dropped.md) doesn't show that, since it may have the hash of a step that was agreed and then given up.
 
-**Attempts.** None has been made. The fix that is left to try is to archive the fences too, each with the one before it, and to count a reserve only if an unbroken chain of them leads from its term to the record.
+**Fix.** The archive has all but the newest 64 fences too, each with the one before it. Such a reserve counts only if an unbroken chain of fences leads from its term to the record, and each has kept its step
+(`Descent` in `hash_archive.rs`). Until that is shown, its host keeps it and reports it apart from other reserves.
 
-**Test.** `a_reserve_outlasts_any_number_of_takeovers` in `crates/sim/tests/scripts/removed_member.rs` is expected to fail.
+**Tests.** In `crates/sim/tests/scripts/removed_member.rs`, these fail without the fix: `a_reserve_outlasts_any_number_of_takeovers`, `a_running_leader_names_a_reserve_of_a_forgotten_term_unless_it_has_drifted`
+and `a_reserve_of_a_forgotten_term_counts_only_with_the_fences_since`. A unit test in `hash_archive.rs` covers a step that a forgotten fence has given up. None of this has been run on real processes.
 
-**Cost.** None.
+**Cost.** Without a store, each takeover after the first 64 adds 64 bytes to each host's file. The inquiry of a starting leader and its answer have three more fields.
+
+**Limit.** The chain is broken if no disk that is left has some fence, or if the job had a store for more than 64 terms in between.

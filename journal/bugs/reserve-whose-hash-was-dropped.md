@@ -21,7 +21,6 @@ The reserve counts only if it has the one hash that is found. An entry that is m
 - A reserve that can't be judged stays on its disk until the job's next snapshot.
 
 **Limits.** The hash is gone if no disk that had it is left, since nothing else has then seen it. It is never kept if a spare is missed only after more than 128 steps.
-A reserve also doesn't count [after 128 takeovers](reserve-from-a-forgotten-term.md).
 
 **Attempts that failed.**
 - `instep recover` took an uncompared reserve as a last resort. With a drift, the drifted state became the job's.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Step, Term};
 
 /// Older terms are forgotten. A host that was away for so many is told that its last step's outcome is unknown.
-const MOST_TERMS: usize = 128;
+pub(crate) const MOST_TERMS: usize = 128;
 
 /// One leader's claim. The nonce tells apart two leaders that chose the same term on different ledgers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -11,8 +11,8 @@ use crate::audit::{Audit, Duty, Hashes};
 use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::cursor::{Cursor, Pace};
 use crate::demand::Demand;
-use crate::hash_archive::{Digests, PageId};
-use crate::lineage::Ballot;
+use crate::hash_archive::{Descent, Digests, PageId};
+use crate::lineage::{Ballot, Fence};
 use crate::local::Copied;
 use crate::loss::Forecast;
 use crate::loss::ReplayLimit;
@@ -472,6 +472,8 @@ pub struct Inquiry {
     pub given_up: Vec<u64>,
     /// The attempts of reserves that only the [hash archive](crate::hash_archive) can judge.
     pub sought_hashes: BTreeSet<AttemptId>,
+    /// What would show that those of [`Inventory::old_reserve`] are on the job's history.
+    pub sought_descents: BTreeSet<Descent>,
 }
 
 /// What a host has found by reading every piece on its disk.
@@ -520,6 +522,10 @@ pub struct Inventory {
     pub reserve: ReserveStatus,
     /// What its archive has for each of [`Inquiry::sought_hashes`].
     pub archived_hashes: BTreeMap<AttemptId, BTreeSet<u64>>,
+    /// Whether its archive proves each of [`Inquiry::sought_descents`].
+    pub descents: BTreeMap<Descent, bool>,
+    /// Its own reserve and the fence of that one's term, if the inquirer may have forgotten that term.
+    pub old_reserve: Option<(Reserve, Fence)>,
 }
 
 /// Whether a host can save a [`Reserve`] for a starting leader, and how far it has got.

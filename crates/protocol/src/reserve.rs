@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::{CommitRecord, ResultHash};
 use crate::cursor::Cursor;
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, Shared};
 use crate::record::{Dispute, Record};
 use crate::saved::Manifest;
 use crate::{AttemptId, DiskId, Generation, Step};
@@ -57,6 +57,11 @@ pub struct KeptReserve {
 }
 
 impl KeptReserve {
+    /// Whether it may be on the history of `commit`, which no longer has the fences that would show it.
+    pub fn is_forgotten_by(&self, commit: &CommitRecord) -> bool {
+        self.reserve.counts_for(commit) && commit.lineage.shared_with(&self.lineage) == Shared::Unknown
+    }
+
     /// Whether its step is on the history of `commit`, and has not been given up.
     pub fn is_of(&self, commit: &CommitRecord) -> bool {
         self.reserve.counts_for(commit)

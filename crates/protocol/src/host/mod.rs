@@ -155,6 +155,7 @@ impl Host {
         archive.add(std::mem::take(&mut disk.archived_hashes));
         let seen_running_at = disk.record.as_ref().and_then(|record| record.state());
         let mut cx = Context { info, seen_running_at, kept_reserve: own_reserve::kept_on(&disk), ..Context::default() };
+        cx.uncompared_reserve = archive::UncomparedReserve::on(&disk);
         cx.disk_snapshots.add(disk.pieces.iter().copied());
         Self {
             clock: AwakeClock::default(),
@@ -468,6 +469,8 @@ impl Host {
             is_resuming: self.workers.values().any(Worker::is_resuming),
             reserve: self.reserve_status(),
             archived_hashes: inquiry.sought_hashes.iter().map(|it| (*it, self.archive.hashes_of(*it))).collect(),
+            descents: inquiry.sought_descents.iter().map(|it| (*it, self.archive.proves(*it))).collect(),
+            old_reserve: self.old_reserve(inquiry),
             ..self.witness.inventory(&self.cx, inquiry)
         };
         self.cx.out.push_back(Action::Send(link, ToLeader::Inventory(Box::new(inventory))));

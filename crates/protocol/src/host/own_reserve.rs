@@ -21,6 +21,7 @@ use super::saving::Saving;
 use super::workers::Worker;
 use super::{Action, DiskContents, Host, LEADER_SILENT, LINGER_ALONE, Link, Source, Write, WriteId, disk_snapshots};
 use crate::audit::Duty;
+use crate::commit::CommitRecord;
 use crate::message::{CopyError, CopyOrder, Order, ReserveStatus, Sink, ToLeader};
 use crate::record::Dispute;
 use crate::reserve::{KeptReserve, Reserve};
@@ -52,8 +53,13 @@ pub enum Proof {
 
 /// The reserve that an earlier process has kept, if its slices are still there and the disk's record has not given it up.
 pub fn kept_on(disk: &DiskContents) -> Option<KeptReserve> {
+    whole_on(disk, KeptReserve::is_of)
+}
+
+/// The same with another test against the disk's record.
+pub fn whole_on(disk: &DiskContents, counts: fn(&KeptReserve, &CommitRecord) -> bool) -> Option<KeptReserve> {
     let record = disk.record.as_ref()?;
-    let kept = disk.reserve.as_ref().filter(|kept| kept.is_of(record))?;
+    let kept = disk.reserve.as_ref().filter(|kept| counts(kept, record))?;
     let snapshot = Some(&kept.reserve.snapshot).filter(|it| Some(it.id) != record.snapshot_id())?;
     let slices = disk.pieces.iter().filter(|key| **key == Manifest::slice_key(snapshot.step, snapshot.id, key.index));
     (slices.count() == snapshot.hashes.len()).then(|| kept.clone())
@@ -63,7 +69,9 @@ impl Host {
     pub(super) fn reserve_status(&self) -> ReserveStatus {
         let able = self.reserve_source().filter(|_| matches!(self.own_reserve, OwnReserve::None));
         let saved = self.cx.kept_reserve.as_ref().map(|kept| &kept.reserve).or_else(|| self.named_reserve());
-        let saved = saved.or(self.cx.uncompared_reserve.as_ref().filter(|_| able.is_none()).map(|it| &it.kept.reserve));
+        // The leader takes what is saved to be on the history that this host has followed.
+        let uncompared = self.cx.uncompared_reserve.as_ref().filter(|it| it.kept.is_of(&self.cx.record.commit));
+        let saved = saved.or(uncompared.filter(|_| able.is_none()).map(|it| &it.kept.reserve));
         match (&self.own_reserve, saved, able) {
             (OwnReserve::Saving(..), ..) => ReserveStatus::Saving,
             (_, Some(saved), _) if able.is_none_or(|(_, step, _)| step <= saved.snapshot.step) => {

@@ -575,9 +575,8 @@ fn a_reserve_that_nothing_can_judge_is_deleted_once_the_job_saves_a_snapshot() {
     });
 }
 
-/// Known issue: journal/bugs/reserve-from-a-forgotten-term.md. A commit record has the fences of only 128 terms.
+/// A commit record has the fences of only 128 terms.
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_reserve_outlasts_any_number_of_takeovers() {
     with_short_steps().play(|job| {
         let step = isolate_after_a_step(job, 0, false);
@@ -592,6 +591,52 @@ fn a_reserve_outlasts_any_number_of_takeovers() {
         (2..6).for_each(|host| job.lose_disk(host));
         expect_recovery_from(job, step);
     });
+}
+
+fn forget_the_term(job: &mut Script) {
+    for _ in 0..135 {
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_steps(20);
+    }
+    await_newer_snapshots(job, 2);
+}
+
+/// Host 0 is killed after it has followed a leader that has forgotten its term. The oracle objects to a drifted state.
+#[test]
+fn a_running_leader_names_a_reserve_of_a_forgotten_term_unless_it_has_drifted() {
+    for drifts in [true, false] {
+        with_short_steps().play(|job| {
+            let step = isolate_after_a_step(job, 0, drifts);
+            leave_with_a_reserve(job, 0);
+            forget_the_term(job);
+            (1..6).for_each(|host| job.lose_disk(host));
+            job.end_all_faults();
+            job.start_host(0);
+            job.run_for(secs(10));
+            assert_eq!(job.ledger().reserve.as_ref().map(|it| it.snapshot.step.0), (!drifts).then_some(step));
+            expect_recovery_from(job, if drifts { 0 } else { step });
+        });
+    }
+}
+
+/// Host 0 has followed a record that has forgotten its term, and is restarted before it has any of the archive.
+#[test]
+fn a_reserve_of_a_forgotten_term_counts_only_with_the_fences_since() {
+    for has_fences in [true, false] {
+        with_short_steps().play(|job| {
+            let step = isolate_after_a_step(job, 0, false);
+            leave_with_a_reserve(job, 0);
+            forget_the_term(job);
+            let record = job.disk(1).record.clone();
+            lose_the_ledger(job);
+            job.damage_disk(0, |disk| disk.record = record);
+            job.damage_disk(1, |disk| disk.archived_hashes.retain(|it| has_fences || it.attempt.index < u64::MAX));
+            (2..6).for_each(|host| job.lose_disk(host));
+            expect_recovery_from(job, if has_fences { step } else { 0 });
+            assert_eq!(job.has_logged("No whole snapshot is left"), !has_fences);
+        });
+    }
 }
 
 /// Host 0 was removed before the job's snapshot. Host 1 outlives the wave, saves a newer reserve, and then goes too.

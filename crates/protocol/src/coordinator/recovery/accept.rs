@@ -179,7 +179,7 @@ impl Recovery {
         }
         let limit = replay_limit(cx, chosen).filter(|_| !self.may_replay_again());
         let named = self.newest_state(cx, chosen).reserve.clone();
-        let are_hashes_known = self.seek_archived_hashes(cx, chosen);
+        let have_archives_answered = self.seek_in_archives(cx, chosen);
         let hosts_reserves = self.hosts_reserves(cx, chosen);
         let search = self.search.get_or_insert_with(|| Search::begin(cx, decision, chosen, store));
         let searching = || wait("the hosts and the store, to check every piece that they hold");
@@ -201,7 +201,7 @@ impl Recovery {
         search.seek_older();
         others.iter().for_each(|other| search.seek(other));
         search.advance(cx);
-        if !search.is_idle(cx) || !search.has_waited_for_hosts(cx) || !are_hashes_known {
+        if !search.is_idle(cx) || !search.has_waited_for_hosts(cx) || !have_archives_answered {
             return searching();
         }
         for record in others {

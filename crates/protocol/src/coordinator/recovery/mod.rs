@@ -35,6 +35,7 @@ use super::store_scan::StoreScan;
 use super::{Context, StoreAnswer, StoreRequest};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
+use crate::hash_archive::Descent;
 use crate::lineage::Ballot;
 use crate::loss::Forecast;
 use crate::message::{Answer, Command, Holdup, Inquiry, Inventory, PieceList, Promise, ToHost};
@@ -131,6 +132,7 @@ pub struct Recovery {
     reserve_copies: ReserveCopies,
     /// See [`Inquiry::sought_hashes`].
     sought_hashes: BTreeSet<AttemptId>,
+    sought_descents: BTreeSet<Descent>,
 }
 
 impl Recovery {
@@ -170,6 +172,7 @@ impl Recovery {
             reserve_asked: Time::ZERO,
             reserve_copies: ReserveCopies::default(),
             sought_hashes: BTreeSet::new(),
+            sought_descents: BTreeSet::new(),
         };
         if cx.record.job.is_some() {
             recovery.sightings.add(&cx.record.commit, None, "the ledger");
@@ -191,9 +194,10 @@ impl Recovery {
         let (newest, attempt) = (record.commit.id, record.attempt);
         let later = record.opened.iter().filter(|(step, _)| *step > record.agreed.next());
         let given_up = later.map(|(_, hash)| *hash).collect();
-        let sought_hashes = self.sought_hashes.clone();
+        let (sought_hashes, sought_descents) = (self.sought_hashes.clone(), self.sought_descents.clone());
+        let ballot = self.ballot;
         let inquiry =
-            Inquiry { ballot: self.ballot, job: record.job, deposed, newest, attempt, given_up, sought_hashes };
+            Inquiry { ballot, job: record.job, deposed, newest, attempt, given_up, sought_hashes, sought_descents };
         cx.out.push_back(super::Action::Send(hosts, ToHost::Inquiry(inquiry)));
     }
 

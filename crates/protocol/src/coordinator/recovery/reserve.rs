@@ -13,6 +13,7 @@ use super::{ASK_EVERY, REDIAL, Recovery};
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::GONE;
+use crate::hash_archive::Descent;
 use crate::message::{CopyError, CopyId, ReserveStatus, ToHost};
 use crate::piece::Replicas;
 use crate::record::Record;
@@ -96,7 +97,9 @@ impl Recovery {
             let ReserveStatus::Saved(reserve) = &answer.reserve else { return None };
             reserve.beside(commit).filter(|_| self.is_on_history(cx, answer, commit, Some(reserve.snapshot.step)))
         });
-        let compared = saved.map(|reserve| {
+        let is_proved = |descent: &Descent| self.answers.values().any(|it| it.descents.get(descent) == Some(&true));
+        let old = self.old_reserves(commit).filter(|(_, descent)| is_proved(descent));
+        let compared = saved.chain(old.filter_map(|(reserve, _)| reserve.beside(commit))).map(|reserve| {
             let archived = self.answers.values().filter_map(|it| it.archived_hashes.get(&reserve.snapshot.attempt));
             let archived = archived.flatten().copied().collect();
             reserve.compared_with(newest).compared_with(&on_disks).compared_with_archive(&archived)
@@ -104,21 +107,36 @@ impl Recovery {
         compared.filter(is_sound).collect()
     }
 
-    /// Asks the hosts' archives for the hashes of reserves that no record has any more. Returns whether all have answered.
-    pub(super) fn seek_archived_hashes(&mut self, cx: &mut Context, commit: &CommitRecord) -> bool {
+    /// The hosts' reserves of terms that `commit` may have forgotten, each with what would show it to be on that history.
+    fn old_reserves<'a>(&'a self, commit: &'a CommitRecord) -> impl Iterator<Item = (&'a Reserve, Descent)> {
+        let old = self.answers.values().filter_map(|answer| answer.old_reserve.as_ref());
+        old.filter_map(|(reserve, fence)| {
+            Some((reserve, Descent::new(*fence, reserve.snapshot.step, &commit.lineage)?))
+        })
+    }
+
+    /// Asks the hosts' archives about reserves that no record can judge any more. Returns whether all have answered.
+    pub(super) fn seek_in_archives(&mut self, cx: &mut Context, commit: &CommitRecord) -> bool {
         let on_disks = Record { commit: Arc::new(commit.clone()), ..Record::default() };
         let records = [self.newest_state(cx, commit), &on_disks];
-        let sought = BTreeSet::from_iter(self.answers.values().filter_map(|answer| {
-            let ReserveStatus::Saved(reserve) = &answer.reserve else { return None };
+        let saved = self.answers.values().filter_map(|answer| match &answer.reserve {
+            ReserveStatus::Saved(reserve) => Some(reserve),
+            _ => None,
+        });
+        let (old, descents): (Vec<&Reserve>, BTreeSet<Descent>) = self.old_reserves(commit).unzip();
+        let attempts = BTreeSet::from_iter(saved.chain(old).filter_map(|reserve| {
             let reserve = reserve.clone().compared_with(records[0]).compared_with(records[1]);
             records.iter().any(|record| reserve.lacks_hash_in(record)).then_some(reserve.snapshot.attempt)
         }));
-        if !sought.is_subset(&self.sought_hashes) {
-            self.sought_hashes.extend(&sought);
+        if !attempts.is_subset(&self.sought_hashes) || !descents.is_subset(&self.sought_descents) {
+            self.sought_hashes.extend(&attempts);
+            self.sought_descents.extend(&descents);
             self.ask(cx, cx.fleet.ids().collect());
         }
-        let has_answered = |host| sought.iter().all(|it| self.answers[&host].archived_hashes.contains_key(it));
-        self.reserve_statuses(cx).all(|(host, _)| has_answered(host))
+        self.reserve_statuses(cx).map(|(host, _)| &self.answers[&host]).all(|answer| {
+            attempts.iter().all(|it| answer.archived_hashes.contains_key(it))
+                && descents.iter().all(|it| answer.descents.contains_key(it))
+        })
     }
 
     /// The newest state of this job that the hosts or the ledger have.
