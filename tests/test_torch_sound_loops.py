@@ -91,6 +91,19 @@ class FreezingOnlyOnce(Loop):
             self.is_frozen = True
 
 
+class PerturbingWeightsAndAssigningTheBackup(Loop):
+    """As adversarial training with FGM or AWP does. The perturbed values stay behind in the old memory."""
+
+    def compute(self, step):
+        super().compute(step)
+        backups = {parameter: parameter.data.clone() for parameter in self.model.parameters()}
+        for parameter in backups:
+            parameter.data.add_(parameter.grad, alpha=0.01)
+        self.model(batch(step)).sin().mean().backward()
+        for parameter, backup in backups.items():
+            parameter.data = backup
+
+
 LOOPS = [
     Loop,
     SamplingInTrainingMode,
@@ -100,6 +113,7 @@ LOOPS = [
     TrainingAHeadInSomeSteps,
     FreezingAndThawingAfterBackward,
     FreezingOnlyOnce,
+    PerturbingWeightsAndAssigningTheBackup,
 ]
 
 
@@ -123,6 +137,15 @@ def test_a_correct_loop_trains_as_in_plain_pytorch_although_steps_are_refused(ki
             if step.advance():
                 ours.after(step.number)
     torch.testing.assert_close(ours.model.state_dict(), plain.model.state_dict(), rtol=0, atol=0)
+
+
+def test_a_sparse_change_is_found_in_a_parameter_that_has_moved_to_other_memory():
+    model = nn.Linear(3, 100, bias=False)
+    with pytest.raises(instep.UsageError, match="weight was changed"), join(model) as job:
+        for step in job.steps(until=1):
+            model.weight.data = model.weight.data.clone()
+            model.weight.data[0, 1] += 1
+            step.advance()
 
 
 @pytest.mark.parametrize("failing", [[3, 5], [3, 4], [3, 3], [2]], ids=str)

@@ -51,7 +51,7 @@ class Guard:
         self._model = model
         self._optimizers = optimizers
         self._places: dict[str, _Place] | None = None
-        self._windows: Iterator[tuple[str, torch.Tensor]] = iter(())
+        self._windows: Iterator[tuple[str, int]] = iter(())
         self.remember()
 
     def remember(self) -> None:
@@ -69,7 +69,7 @@ class Guard:
             self._make_views()
         self._samples = _Samples(self._sample_views)
         window = next(self._windows, None)
-        self._window = None if window is None else (*window, _bits([window[1]]))
+        self._window = None if window is None else (*window, self._read_window(*window))
 
     def lend(self) -> None:
         """Until `remember`, the loop may overwrite parameters in place, if it puts the same bits back."""
@@ -104,9 +104,13 @@ class Guard:
         _compare(values, self._part_values)
         self._part_samples.compare(samples)
         if self._window is not None:
-            name, window, copied = self._window
-            if not torch.equal(_bits([window]), copied):
+            name, start, copied = self._window
+            if not torch.equal(self._read_window(name, start), copied):
                 _complain(name)
+
+    def _read_window(self, name: str, start: int) -> torch.Tensor:
+        """Looked up each time, since `weight.data = backup` leaves borrowed values behind in the old memory."""
+        return _bits([self._flats[name][start : start + _WINDOW_ELEMENTS]])
 
     def _follow_moves(self) -> None:
         """A parameter may move to other memory with its values, as in an LSTM's `flatten_parameters`."""
@@ -172,9 +176,9 @@ class Guard:
         return values, samples
 
     def _make_views(self) -> None:
-        flats = {name: _flat(parameter) for name, parameter in self._parameters.items() if parameter.numel()}
-        self._sample_views = {name: _sample(flat) for name, flat in flats.items()}
-        self._windows = _windows(flats)
+        self._flats = {name: _flat(parameter) for name, parameter in self._parameters.items() if parameter.numel()}
+        self._sample_views = {name: _sample(flat) for name, flat in self._flats.items()}
+        self._windows = _windows(self._flats)
 
 
 class _Samples:
@@ -225,11 +229,12 @@ def _flat(parameter: torch.Tensor) -> torch.Tensor:
     return tensor.view(-1)
 
 
-def _windows(flats: dict[str, torch.Tensor]) -> Iterator[tuple[str, torch.Tensor]]:
+def _windows(flats: dict[str, torch.Tensor]) -> Iterator[tuple[str, int]]:
+    """The parameter and the first element of each, in an endless cycle."""
     while flats:
         for name, flat in flats.items():
             for start in range(0, len(flat), _WINDOW_ELEMENTS):
-                yield name, flat[start : start + _WINDOW_ELEMENTS]
+                yield name, start
 
 
 def _bits(views: list[torch.Tensor]) -> torch.Tensor:
