@@ -97,6 +97,28 @@ def test_work_after_a_break_is_spared_although_the_steps_are_still_referred_to(c
     cluster.finish(host)
 
 
+def work_after_a_break_from_a_sampler():
+    import torch
+
+    from instep.torch import Sampler, join
+
+    model = torch.nn.Linear(1, 1)
+    with join(model, torch.optim.SGD(model.parameters()), batch=1, timeout=10) as job:
+        sampler = Sampler(job, 10)
+        steps = sampler.steps(torch.utils.data.DataLoader(range(10), batch_sampler=sampler))
+        for _ in steps:
+            break
+        log("working")
+        time.sleep(LONGER_THAN_THE_TIMEOUT)
+
+
+def test_work_after_a_break_is_spared_although_a_samplers_steps_are_still_referred_to(cluster):
+    host = cluster.host(work_after_a_break_from_a_sampler)
+    cluster.wait_events("working")
+    host.terminate()
+    cluster.finish(host)
+
+
 def change_the_state(index):
     """Worker 0 changes the state and fails. Worker 1, which has joined later, is then killed by their parent."""
     if index == 1:

@@ -2,12 +2,13 @@
 
 import hashlib
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from typing import Any
 
 import torch.utils.data
 
 from .._errors import UsageError, whole_number
+from .._job import Steps
 from ._job import Job, Step
 
 _FEISTEL_ROUNDS = 6
@@ -61,6 +62,11 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
 
     def steps(self, loader: torch.utils.data.DataLoader[Any], until: int | None = None) -> Iterator[tuple[Step, Any]]:
         """Yields each of `job.steps(until)` with the batch of exactly its samples, or `None` if it has none."""
+        return Steps(self._steps(loader, until))
+
+    def _steps(
+        self, loader: torch.utils.data.DataLoader[Any], until: int | None
+    ) -> Generator[tuple[Step, Any], None, None]:
         if loader.batch_sampler is not self or not getattr(loader, "in_order", True):
             raise UsageError("make the DataLoader with batch_sampler= this sampler, and leave in_order=True")
         batches = None
