@@ -1,5 +1,6 @@
 """Hand-written optimizers that keep one dict or list in two places, of which one is an object or a group."""
 
+import collections
 import types
 
 import pytest
@@ -47,6 +48,29 @@ class SharingInTuples(Descent):
         entry["history"].append(0)
         entry["pair"][1].append(0)
         return 1 / len(entry["preconditioner"].histories[0]) + 1 / len(entry["preconditioner"].pair[1])
+
+
+class SharingInATupleWithoutAnObject(Descent):
+    def rate(self, entry):
+        if not entry:
+            entry["history"] = []
+            entry["histories"] = self.wrap([entry["history"]])
+        entry["history"].append(0)
+        return 1 / len(entry["histories"][0])
+
+    wrap = tuple
+
+
+class SharingInADequeWithoutAnObject(SharingInATupleWithoutAnObject):
+    wrap = collections.deque
+
+
+class SharingADequeBetweenEntries(Descent):
+    def rate(self, entry):
+        if not entry:
+            entry["window"] = next(iter(self.state.values())).get("window", collections.deque())
+        entry["window"].append(0)
+        return 1 / len(entry["window"])
 
 
 class SharingUnderAParameter(Descent):
@@ -106,13 +130,44 @@ def train(name, until):
     log("ended", is_plain=all(map(torch.equal, model.parameters(), plain.parameters())))
 
 
+PARTED = pytest.mark.xfail(reason="journal/bugs/shared-list-in-an-optimizers-entry.md", raises=AssertionError)
+
+
 @pytest.mark.parametrize(
-    "name", ["SharingWithAnObject", "SharingInTuples", "SharingUnderAParameter", "SharingWithAGroup"]
+    "name",
+    [
+        "SharingWithAnObject",
+        "SharingInTuples",
+        "SharingInATupleWithoutAnObject",
+        pytest.param("SharingInADequeWithoutAnObject", marks=PARTED),
+        pytest.param("SharingADequeBetweenEntries", marks=PARTED),
+        "SharingUnderAParameter",
+        "SharingWithAGroup",
+    ],
 )
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
     for until, workers in ((2, 1), (5, 2)):
         cluster.finish(cluster.host(train, workers, {"name": name, "until": until}, dir=cluster.dir / "job"))
     assert [event.is_plain for event in cluster.events("ended")] == [True] * 3
+
+
+class AppendingAConstant(StoringAConstantAgain):
+    def rate(self, entry):
+        entry.setdefault("window", collections.deque(maxlen=10)).append(BETAS)
+        return len(entry["window"])
+
+
+def builder(kind):
+    def build(_):
+        torch.manual_seed(0)
+        model = torch.nn.Linear(3, 3)
+        return model, [kind(model.parameters())]
+
+    return build
+
+
+def test_a_step_may_append_a_constant_list_to_a_deque():
+    check_resumes(builder(AppendingAConstant))
 
 
 @pytest.mark.xfail(reason="journal/bugs/constant-in-an-optimizers-object.md", raises=AssertionError)

@@ -103,8 +103,10 @@ def load_optimizer(
 
 def _tied_as_saved(loaded: Any, saved: Any, made: Loaded) -> Any:
     """PyTorch makes a container for each place, also if several had the same."""
-    if type(loaded) is not type(saved) or type(saved) not in (dict, list) or len(loaded) != len(saved):
+    if type(loaded) is not type(saved) or type(saved) not in (dict, list, tuple) or len(loaded) != len(saved):
         return loaded
+    if isinstance(saved, tuple):
+        return tuple(_tied_as_saved(*pair, made) for pair in zip(loaded, saved, strict=True))
     if id(saved) not in made:
         made[id(saved)] = saved, loaded
         for key in loaded.keys() & saved.keys() if isinstance(saved, dict) else range(len(saved)):
