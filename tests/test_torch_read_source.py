@@ -472,6 +472,26 @@ class ReadingThroughAPartial(ReadingThroughGet):
         self.get = functools.partial(dict.get, TABLE)
 
 
+class ReadingThroughValues(Descent):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.rates = TABLE.values
+
+    def rate(self, index, parameter):
+        TABLE[index] *= 0.9
+        return min(self.rates())
+
+
+class ReadingThroughAView(Descent):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.rates = TABLE.values()
+
+    def rate(self, index, parameter):
+        TABLE[index] *= 0.9
+        return min(self.rates)
+
+
 class PrintingThroughGet(Descent):
     def __init__(self, parameters):
         super().__init__(parameters)
@@ -491,6 +511,8 @@ class PrintingThroughGet(Descent):
     [
         "ReadingThroughGet",
         "PrintingThroughGet",
+        "ReadingThroughValues",
+        pytest.param("ReadingThroughAView", marks=pytest.mark.xfail(reason="a view doesn't name its dict")),
         pytest.param(
             "ReadingThroughAPartial", marks=pytest.mark.xfail(reason="a partial may only report its arguments")
         ),

@@ -43,3 +43,5 @@ A second review made default arguments count like global variables. `CountingInA
 A third found that a tensor, an array or a long list was lost in a restart if the step read it as a default argument and updated it as a global variable. An array that is updated is now saved under each of its names.
 `test_an_array_may_be_read_as_a_default_and_updated_as_a_global` fails without that.
 A dict that steers only through its bound `get` now counts too, and `ReadingThroughGet` fails without that. One that is read only through a `functools.partial` is still not saved, so `ReadingThroughAPartial` is expected to fail.
+A fourth independent review found that a dict which steers through another bound method, as after `rates = TABLE.values`, was lost in a restart. The other methods that read a container now count too, and `ReadingThroughValues` fails without that.
+A view that was made before `join`, such as `TABLE.values()`, doesn't name its dict, so `ReadingThroughAView` is expected to fail. There was no time to try a fix for that.

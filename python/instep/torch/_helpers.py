@@ -59,6 +59,8 @@ _LONGEST_WATCHED = 1000
 _LARGEST_WATCHED_ARRAY = 1 << 16
 _READ_BY_OTHERS = "step data grad state param_groups attributes parts helpers made modules class".split()
 """Names that steer although the optimizer's own code may not read them, and those of the parts of the saved state."""
+_BUILT_IN_METHODS = types.BuiltinMethodType, types.MethodWrapperType
+_READING_METHODS = "get keys values items copy count index __getitem__ __contains__ __len__".split()
 _CLOCK_OWNERS = time, datetime, datetime.datetime, datetime.date
 _CLOCK_STEERS = (
     "a step has computed {name} from a clock and uses it, so no other worker would reach the same state\n"
@@ -414,9 +416,9 @@ class Helpers:
                 self._named.add(name)
 
     def _looked_up(self, named: list[tuple[str, Any]]) -> set[str]:
-        """The names of the dicts that steer through a bound method, as after `lookup = COUNTS.get`."""
-        methods = [(name, value) for name, value in named if type(value) is types.BuiltinMethodType]
-        lookups = [(name, it) for name, it in methods if it.__name__ in ("get", "__getitem__")]
+        """The names of the containers that steer through a bound method, as after `lookup = COUNTS.get`."""
+        methods = [(name, value) for name, value in named if type(value) in _BUILT_IN_METHODS]
+        lookups = [(name, it) for name, it in methods if it.__name__ in _READING_METHODS]
         read = {id(it.__self__) for name, it in lookups if self._flows.call_steers(name)}
         return {name for name, value in named if id(value) in read}
 
