@@ -272,6 +272,30 @@ class KeepingAStartInPlaceOfNone(Descent):
         return 1 if milliseconds() < entry["start"] + 86_400_000 else 0
 
 
+class KeepingAStartThatWasAssignedNone(Descent):
+    def rate(self, parameter):
+        entry = self.state[parameter]
+        if not entry:
+            entry["start"] = None
+        if entry["start"] is None:
+            entry["start"] = milliseconds()
+        return 1 if milliseconds() < entry["start"] + 86_400_000 else 0
+
+
+class KeepingAStartWhoseKeywordWasNone(Descent):
+    def rate(self, parameter):
+        entry = self.state.setdefault(parameter, dict(start=None))
+        if entry["start"] is None:
+            entry["start"] = milliseconds()
+        return 1 if milliseconds() < entry["start"] + 86_400_000 else 0
+
+
+class KeepingAStartAsADefault(Descent):
+    def rate(self, parameter):
+        start = self.state[parameter].setdefault("start", int(time.time() * 1e6))
+        return 1 if start / 1e6 > time.time() - 86_400 else 0
+
+
 class KeepingAStartWhoseNameIsAKeyword(Descent):
     def rate(self, parameter):
         if "start" not in self.state[parameter]:
@@ -459,6 +483,9 @@ def test_a_time_without_a_mark_that_steers_the_steps_is_refused_at_once():
         KeepingAStartInAHelper,
         KeepingAStartFromARenamedModule,
         KeepingAStartInPlaceOfNone,
+        KeepingAStartThatWasAssignedNone,
+        KeepingAStartWhoseKeywordWasNone,
+        pytest.param(KeepingAStartAsADefault, marks=pytest.mark.xfail(reason="only assignments are followed")),
         pytest.param(KeepingAStartWhoseNameIsAKeyword, marks=pytest.mark.xfail(reason="the name has another use")),
     ],
 )

@@ -54,4 +54,7 @@ That let three wrong programs pass again: one with `import datetime as dt`, one 
 The first two are refused once more, with tests. The third, `KeepingAStartWhoseNameIsAKeyword`, is an expected failure, since `entry.update(start=1)` may bind the key.
 It also [read the replaced test](../second-readings-times.md).
 
+Another independent review found that a time passed if its name had first been given `None`, by an assignment or as a keyword. Such a job's log could not be replayed. `None` no longer counts as another use of the name,
+and `KeepingAStartThatWasAssignedNone` and `KeepingAStartWhoseKeywordWasNone` fail without that. A time that is stored by `setdefault` still passes, so `KeepingAStartAsADefault` is expected to fail. There was no time to try a fix for that.
+
 A later review found that a reported time [blanked another optimizer's counter](misread-optimizer-source.md) of the same name, and mended that.

@@ -144,7 +144,7 @@ class Flows:
                 return found
 
     def certain_times(self, clocks: Iterable[str], aliases: Iterable[str]) -> set[str]:
-        """The names that are assigned nothing but times without a mark, whichever branch is taken.
+        """The names that are assigned nothing but `None` and times without a mark, whichever branch is taken.
 
         Args:
             clocks: As for `times`.
@@ -153,7 +153,8 @@ class Flows:
         owners = {*_CLOCK_OWNERS, *aliases}
         assigned = defaultdict(list)
         for name, value, scope in self._assignments:
-            assigned[name].append((value, scope))
+            if name in self._functions or not _is_none(value):
+                assigned[name].append((value, scope))
         found: dict[str, bool] = {}
         followed = dict.fromkeys(clocks, True)
         while True:
@@ -312,7 +313,7 @@ def _certain_marks(
 
 
 def _possible_keys(definition: _Definition) -> Iterator[str]:
-    """Keywords, and strings other than those in `x["key"]`, `x.get("key")`, `"key" in x` and `{"key": None}`."""
+    """Keywords and strings, but not `x["key"]`, `x.get("key")`, `"key" in x`, `{"key": None}` or `key=None`."""
     looked_up: set[ast.AST] = set()
     for node in ast.walk(definition):
         match node:
@@ -320,9 +321,15 @@ def _possible_keys(definition: _Definition) -> Iterator[str]:
                 looked_up.add(key)
             case ast.Dict(keys, values):
                 pairs = zip(keys, values, strict=True)
-                looked_up.update(key for key, it in pairs if key and isinstance(it, ast.Constant) and it.value is None)
+                looked_up.update(key for key, it in pairs if key and _is_none(it))
+            case ast.keyword(_, value) if _is_none(value):
+                pass
             case ast.keyword(str(name)) | ast.Constant(str(name)) if node not in looked_up:
                 yield name
+
+
+def _is_none(node: ast.AST) -> bool:
+    return isinstance(node, ast.Constant) and node.value is None
 
 
 def _writes_to_an_array(definition: _Definition) -> bool:
