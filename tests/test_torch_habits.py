@@ -350,6 +350,30 @@ def test_a_scripted_model_may_have_batch_norm(cluster):
     assert [event.batches for event in cluster.events("ended")] == [2]
 
 
+class Centring(torch.nn.Linear):
+    def __init__(self):
+        super().__init__(3, 3)
+        self.register_buffer("mean", torch.zeros(3))
+
+    def forward(self, inputs):
+        self.mean = (self.mean + inputs[0]) / 2
+        return (inputs - self.mean) @ self.weight + self.bias
+
+
+def train_a_scripted_model_that_replaces_a_buffer():
+    model = torch.jit._script.script(torch.nn.Sequential(Centring()))
+    with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.1), batch=1) as job:
+        for step in job.steps(2):
+            model(torch.eye(3)).sin().sum().backward()
+            step.commit()
+    log("ended", mean=model.state_dict()["0.mean"].tolist())
+
+
+def test_a_scripted_model_may_replace_a_buffer(cluster):
+    cluster.finish(cluster.host(train_a_scripted_model_that_replaces_a_buffer))
+    assert [event.mean for event in cluster.events("ended")] == [[0.75, 0, 0]]
+
+
 def train_and_report_norms(until):
     def build(reports):
         torch.manual_seed(0)

@@ -20,3 +20,5 @@ Those are now carried over to that worker's next step, as after an evaluation, s
 A second review found that any buffer with the name `_v` was taken for such a vector, so a hook's change to a velocity of that name was lost in a restart. Its module must now be spectrally normalised.
 `test_a_hooks_change_is_saved_although_the_buffer_is_named_like_a_singular_vector` fails without that.
 That check made `join` raise for a TorchScript model with BatchNorm, and the check of the model's structure did so for any TorchScript model. `test_a_scripted_model_may_have_batch_norm` fails without either fix.
+A third independent review found that a TorchScript model still failed if its `forward` replaced a buffer, since putting the buffer back called `get_submodule`, which such a model lacks.
+`test_a_scripted_model_may_replace_a_buffer` fails without the fix.

@@ -47,11 +47,7 @@ class Buffers:
 
     def _live(self, name: str) -> torch.Tensor:
         # Looked up each time, since a module may replace a buffer instead of writing to it.
-        # `get_buffer` would cost a step of a deep model tens of milliseconds.
-        *path, attribute = name.split(".")
-        module: Any = self._model
-        for child in path:
-            module = module._modules[child]
+        module, attribute = _owner_of(self._model, name)
         buffer: torch.Tensor = module._buffers[attribute]
         return buffer
 
@@ -97,8 +93,7 @@ class Buffers:
     def _write(self, values: dict[str, torch.Tensor]) -> None:
         for name, value in values.items():
             if self._live(name) is not self._own[name]:
-                module, _, attribute = name.rpartition(".")
-                setattr(self._model.get_submodule(module), attribute, self._own[name])
+                setattr(*_owner_of(self._model, name), self._own[name])
             self._own[name].detach().copy_(value)
 
     def copies(self) -> dict[str, torch.Tensor]:
@@ -172,13 +167,21 @@ class Buffers:
         self.reset()
 
 
-def _is_singular_vector(model: torch.nn.Module, name: str) -> bool:
-    """The name is not enough, since a module of the program may keep a velocity as `_v`."""
+def _owner_of(model: torch.nn.Module, name: str) -> tuple[Any, str]:
+    """A buffer's module, and its name there.
+
+    A scripted model has no `get_submodule`, and `get_buffer` would cost a step of a deep model tens of milliseconds.
+    """
     *path, attribute = name.split(".")
-    # A scripted model has no `get_submodule`.
     module: Any = model
     for child in path:
         module = module._modules[child]
+    return module, attribute
+
+
+def _is_singular_vector(model: torch.nn.Module, name: str) -> bool:
+    """The name is not enough, since a module of the program may keep a velocity as `_v`."""
+    module, attribute = _owner_of(model, name)
     is_normalised = hasattr(module, "n_power_iterations") or hasattr(module, "weight_orig")
     return attribute in _SINGULAR_VECTORS and is_normalised
 
