@@ -170,6 +170,25 @@ def test_a_step_may_append_a_constant_list_to_a_deque():
     check_resumes(builder(AppendingAConstant))
 
 
+class MovingAGlobalList(StoringAConstantAgain):
+    def __init__(self, parameters):
+        global WINDOWS
+        super().__init__(parameters)
+        WINDOWS = {"current": [1]}
+
+    def rate(self, entry):
+        if not entry:
+            entry["preconditioner"] = types.SimpleNamespace(first=WINDOWS["current"])
+            WINDOWS["current"] = [1]
+            return 1
+        WINDOWS["current"].append(1)
+        return 1 / len(entry["preconditioner"].first) + 1 / len(WINDOWS["current"])
+
+
+def test_a_step_may_move_a_global_list_into_an_object():
+    check_resumes(builder(MovingAGlobalList))
+
+
 @pytest.mark.xfail(reason="journal/bugs/constant-in-an-optimizers-object.md", raises=AssertionError)
 def test_a_step_may_store_a_constant_list_that_an_object_in_the_entry_has_too():
     def build(_):
