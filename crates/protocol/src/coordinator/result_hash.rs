@@ -8,7 +8,7 @@
 //! | of two members differ | a dispute goes into the ledger: see [`Record::must_replay`] |
 //! | the same, with one veteran at most | a majority decides, or else they are a [`Contest`] until a trial read allows a dispute |
 //! | of the only veteran, of a step with several members | see [`super::unconfirmed_result`] |
-//! | of members that are gone, and a lone spare has reported another | the same for that spare |
+//! | of members that are gone, and a lone replay gives another | the same for the worker that replayed |
 //! | of the step's only member | it is known, unless there is a dispute |
 //! | the same under `--max-workers 1`, while a spare follows | it waits a while for that spare's hash |
 //! | of that member and of every spare differ | a dispute, if the saved data can rebuild the state |
@@ -248,9 +248,8 @@ impl ResultHashes {
         }
         let worker = audit.sole_voter(record)?;
         let hashes = *audit.get(worker)?;
-        // A worker that has only replayed the step is believed, unless a member's hash is known to differ from the one it reported.
-        let is_contradicted =
-            |own| self.replays.contains(&own) && self.audit.sum().is_some_and(|of_members| of_members != own);
+        // A worker that has only replayed the step is believed, unless a member's hash is known to differ from its own.
+        let is_contradicted = |own| self.audit.sum().is_some_and(|of_members| of_members != own);
         let is_in_doubt = self.has_computed(record, worker) || hashes.whole().is_some_and(is_contradicted);
         let mut all = self.audit.clone();
         all.add(worker, hashes);
@@ -270,8 +269,11 @@ impl ResultHashes {
             self.trial_read = Some(TrialRead::new(cx.now, worker));
         }
         self.second_opinion.get_or_insert_with(|| second_opinion::Wait::new(cx.now, self.since));
-        // A replay must not confirm itself.
-        let hash = audit.get(worker).and_then(Hashes::whole).filter(|_| self.has_computed(&cx.record, worker));
+        let mut hash = audit.get(worker).and_then(Hashes::whole);
+        if !self.has_computed(&cx.record, worker) {
+            // A replay must not confirm itself. It was not reported if the members had gone by then.
+            self.replays.extend(hash.take());
+        }
         if std::mem::replace(&mut self.sole_hash, hash) != hash {
             self.added_in = None;
         }

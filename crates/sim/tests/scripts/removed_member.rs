@@ -408,6 +408,27 @@ fn so_does_a_spare_that_nothing_has_reached_although_it_was_heard() {
     });
 }
 
+/// An open bug: journal/bugs/spare-whose-hash-was-not-kept.md.
+#[test]
+#[should_panic(expected = "is lost")]
+fn so_it_does_if_it_takes_a_lost_members_place_before_it_is_missed() {
+    let setup = Setup { spares: 1, compute: ms(100), state_bytes: 1 << 20, timings: 8, ..six_hosts(Finish::Commit) };
+    setup.play(|job| {
+        job.run_steps(8);
+        job.run_until("the spare has the newest step", |job| job.applied_on(6) == [job.ledger().agreed]);
+        let cut = job.cut_towards_host(6);
+        let step = job.applied_on(6)[0].0;
+        job.run_for(ms(200));
+        job.lose_disk(5);
+        await_newer_snapshots(job, 2);
+        (0..6).for_each(|host| job.lose_disk(host));
+        job.end(cut);
+        job.run_for(secs(25));
+        job.kill_host(6);
+        expect_recovery_from(job, step);
+    });
+}
+
 /// The job goes on with a new ledger, and only then does the removed host come back.
 #[test]
 fn a_reserve_is_compared_although_the_ledger_was_lost_while_its_host_was_away() {

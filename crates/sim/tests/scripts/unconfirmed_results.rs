@@ -293,10 +293,7 @@ fn a_spare_that_has_drifted_is_not_believed_because_the_survivor_is_lost_during_
 
 /// Returns once the spare, which has drifted in step 6, has reported its hash, and the survivor is lost before any replay.
 fn leave_a_drifted_spare_alone(job: &mut Script) {
-    job.run_until_committed(5);
-    job.run_for(ms(100));
-    job.make_drift(2, 0);
-    apply_unconfirmed(job, false);
+    apply_beside_a_drifting_spare(job);
     lose_the_survivor_before_its_replay(job);
 }
 
@@ -338,6 +335,108 @@ fn a_contradicted_spare_keeps_its_state_for_an_operators_decision_if_the_saved_d
 fn nor_does_it_end_its_loop_with_that_state() {
     Setup { spares: 1, last_step: Some(6), state_bytes: 16 << 30, ..with_store(2) }.play(|job| {
         leave_a_drifted_spare_alone(job);
+        job.run_for(secs(10));
+    });
+}
+
+fn with_a_spare_and_six_steps(finish: Finish) -> Setup {
+    Setup { finish, spares: 1, last_step: Some(6), state_bytes: 16 << 30, ..with_store(2) }
+}
+
+/// Returns once host 0 has applied step 6, in which the spare will drift or has drifted.
+fn apply_beside_a_drifting_spare(job: &mut Script) {
+    job.run_until_committed(5);
+    job.run_for(ms(100));
+    job.make_drift(2, 0);
+    apply_unconfirmed(job, false);
+}
+
+/// Its host hears of the last step and of the survivor's removal at once, and only then that the loop has ended.
+#[test]
+fn nor_does_it_if_its_loop_ends_just_as_the_survivor_is_removed() {
+    with_a_spare_and_six_steps(Finish::Advance).play(|job| {
+        apply_beside_a_drifting_spare(job);
+        let pause = job.pause_host(2);
+        lose_the_survivor_before_its_replay(job);
+        job.run_for(ms(500));
+        job.end(pause);
+        job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
+    });
+}
+
+/// It has been sent the snapshot and the log again, which a worker whose loop has ended leaves in its inbox.
+#[test]
+fn nor_is_that_state_saved_if_the_spare_applies_the_last_step_late() {
+    with_a_spare_and_six_steps(Finish::Commit).play(|job| {
+        apply_beside_a_drifting_spare(job);
+        let pause = job.pause_worker(2, 0);
+        lose_the_survivor_before_its_replay(job);
+        job.run_for(ms(500));
+        job.end(pause);
+        job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
+    });
+}
+
+/// An open bug: journal/bugs/l16-result-of-the-last-step.md.
+#[test]
+#[should_panic(expected = "finishes with a state that has drifted")]
+fn a_spare_whose_host_gets_a_notice_does_not_end_its_loop_with_a_state_that_has_drifted() {
+    Setup { timings: 1, ..with_a_spare_and_six_steps(Finish::Commit) }.play(|job| {
+        leave_a_drifted_spare_alone(job);
+        job.give_notice(2);
+        job.run_for(secs(10));
+    });
+}
+
+#[test]
+fn a_spare_that_replays_the_step_only_after_the_survivor_is_lost_is_compared_with_the_survivors_hash() {
+    for (last_step, store) in [(Some(6), true), (None, true), (None, false)] {
+        for (state_bytes, drifter) in [(1 << 10, 2), (16 << 30, 2), (1 << 10, 0), (16 << 30, 0)] {
+            Setup { spares: 1, last_step, store, state_bytes, timings: 2, ..with_store(2) }.play(|job| {
+                job.run_until_committed(5);
+                job.run_for(ms(100));
+                job.make_drift(drifter, 0);
+                let pause = job.pause_worker(2, 0);
+                apply_unconfirmed(job, false);
+                lose_the_survivor_before_its_replay(job);
+                job.run_for(ms(500));
+                job.end(pause);
+                if last_step.is_none() {
+                    job.run_for(secs(5));
+                    job.start_host(1);
+                    job.run_until_committed(9);
+                } else {
+                    job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn so_is_a_worker_that_starts_only_then() {
+    for (state_bytes, last_step) in [(1 << 10, None), (16 << 30, None), (1 << 10, Some(6)), (16 << 30, Some(6))] {
+        Setup { late_hosts: 1, last_step, state_bytes, ..with_store(2) }.play(|job| {
+            apply_unconfirmed(job, true);
+            lose_the_survivor_before_its_replay(job);
+            job.run_for(ms(500));
+            job.start_host(2);
+            job.run_until("the job goes on", |job| job.committed() >= 9 || job.snapshot() == Some(6));
+            assert!(job.has_logged(DISPUTES));
+        });
+    }
+}
+
+/// An open bug: journal/bugs/l16-result-of-the-last-step.md.
+#[test]
+#[should_panic(expected = "is not the state after step 6")]
+fn a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash() {
+    Setup { spares: 1, last_step: Some(6), timings: 1, ..with_store(2) }.play(|job| {
+        job.run_until_committed(5);
+        job.run_for(ms(100));
+        job.make_drift(2, 0);
+        apply_with_hashes_of(job, 0, false);
+        (0..2).for_each(|host| job.kill_host(host));
         job.run_for(secs(10));
     });
 }

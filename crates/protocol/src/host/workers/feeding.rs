@@ -10,6 +10,7 @@ use crate::host::{Action, Context, Host};
 use crate::local::{Crews, Ending, ToWorker};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
+use crate::record::Dispute;
 use crate::reserve::AppliedStep;
 use crate::saved::{AgreedStep, Manifest};
 use crate::{Serial, Step, WorkerId};
@@ -52,7 +53,9 @@ impl Worker {
         }
         let has_computed = self.computed == Some(record.last_agreed);
         if record.veteran_count() == 0 {
-            return has_computed || self.reported == Some(record.last_agreed);
+            let may_be_contradicted =
+                record.dispute == Dispute::Open && self.outlived_members == Some(record.last_agreed);
+            return has_computed || may_be_contradicted || self.reported == Some(record.last_agreed);
         }
         let is_veteran = record.membership.contains(id) && !record.newcomers.contains(&id);
         has_computed && (is_veteran || self.waits_at(cx).is_some())
@@ -166,6 +169,10 @@ impl Host {
                 }
                 None => break,
             }
+        }
+        let is_undisputed = cx.record.dispute == Dispute::None;
+        if worker.sent == Some(cx.record.agreed) && is_undisputed && cx.record.veteran_count() == 0 {
+            worker.outlived_members = Some(cx.record.last_agreed);
         }
         if worker.sent == Some(released) {
             // It may not be given the later steps yet, but its host may be the only one that can save them.

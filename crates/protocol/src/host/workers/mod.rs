@@ -65,6 +65,9 @@ pub struct Worker {
     reported: Option<AttemptId>,
     /// The hash of that result has arrived.
     has_reported: bool,
+    /// Its state is the result of this attempt, and was so while none of that step's members was left and there was no
+    /// dispute. A dispute that begins then may be about this state, whether or not its hash was reported.
+    outlived_members: Option<AttemptId>,
     checks: StateChecks,
     catch_up: CatchUp,
     aborts: Aborts,
@@ -185,6 +188,7 @@ impl Worker {
     pub fn forget_state(&mut self) {
         self.has_lost_initial_state |= self.sent.is_some();
         (self.sent, self.candidate, self.computed, self.reported) = (None, false, None, None);
+        self.outlived_members = None;
     }
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
@@ -438,11 +442,14 @@ impl Host {
     /// A learner that nothing can check any more loads the state again, since it may have drifted unnoticed.
     pub(super) fn forget_unchecked_states(&mut self) {
         let cx = &mut self.cx;
+        let ends_loop = cx.record.step(cx.record.agreed).is_some_and(|step| step.finishes.ends_loop);
         for (serial, worker) in &mut self.workers {
             if worker.sent == Some(cx.record.agreed) && worker.checks.is_beyond_checking(&cx.record) {
                 worker.forget_state();
-                // One whose loop has ended is sent no snapshot until it returns to that loop.
-                if worker.rest == Some(Rest::Ended) && worker.has_result && !worker.released && !worker.going {
+                // One whose loop has ended is sent no snapshot until it returns to that loop. If this step has
+                // ended the members' loops, the worker may end its own before it reads the snapshot.
+                let has_ended = worker.rest == Some(Rest::Ended) && worker.has_result;
+                if (has_ended || (ends_loop && worker.rest.is_none())) && !worker.released && !worker.going {
                     worker.handle_tie(cx.record.agreed, None);
                     cx.tell(*serial, ToWorker::Unconfirmed);
                     cx.tell(*serial, ToWorker::Drifted);
