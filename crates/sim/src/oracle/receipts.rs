@@ -98,6 +98,8 @@ pub struct WorkerHistory {
     ties: FxHashSet<AttemptId>,
     /// And those whose unknown result has.
     unknown_results: FxHashSet<AttemptId>,
+    /// Those of them for which a dispute has excused a load.
+    disputed_results: FxHashSet<AttemptId>,
     /// The snapshots that it has hashed its state for since its last load, each with that state.
     pub hashed_for: Vec<(u64, Option<Position>)>,
 }
@@ -307,6 +309,13 @@ impl Oracle {
             && self.history(worker).unknown_results.insert(attempt)
     }
 
+    /// A worker that loaded the state again because nothing could check it may then be contradicted by a lost member's hash.
+    fn take_disputed_result(&mut self, now: Time, worker: WorkerId, attempt: AttemptId) -> bool {
+        let has_reloaded = self.history(worker).unknown_results.contains(&attempt);
+        (has_reloaded || self.take_unknown_result(now, worker, attempt))
+            && self.history(worker).disputed_results.insert(attempt)
+    }
+
     /// Whether this result was disputed, and some `apply` had indeed gone wrong by then. That excuses one load of a worker
     /// that has computed the step, and one of a spare if no such worker is a member any more.
     fn is_disputed(&self, had: Position) -> bool {
@@ -346,7 +355,7 @@ impl Oracle {
                 || self.records.is_dropped(had.attempt, had.step)
                 || self.take_tie(worker, had.step)
                 || (took_part && self.is_unconfirmed(had))
-                || (self.is_disputed(had) && (took_part || self.take_unknown_result(now, worker, had.attempt)));
+                || (self.is_disputed(had) && (took_part || self.take_disputed_result(now, worker, had.attempt)));
             demand!(
                 has_cause,
                 Progress as NeedlessReload,
