@@ -250,6 +250,9 @@ impl Leader {
             }
         }
         self.durability.handle_tick(cx, &mut self.snapshots);
+        if self.result_hashes.withdraw_belief(cx) && self.is_saving_newest(cx) {
+            self.snapshots.cancel(cx);
+        }
         self.result_hashes.handle_tick(cx, &self.failed_downloads);
         let is_in_doubt = self.result_hashes.is_dispute_due(cx, true) || self.result_hashes.awaits_spare(cx);
         if !(is_in_doubt && self.is_saving_newest(cx)) {
@@ -303,7 +306,11 @@ impl Leader {
             }
             _ => None,
         };
-        self.result_hashes.known(cx).or(agreed)
+        let known = self.result_hashes.known(cx).or(agreed);
+        // A survivor that is believed may be lost while its snapshot is withheld, and the attempt that proved it ends then.
+        let is_believed = self.result_hashes.is_unchecked(&cx.record) && !self.result_hashes.is_contested(&cx.record);
+        let saved = self.snapshots.saved().filter(|it| is_believed && it.step == cx.record.agreed);
+        known.or(saved.filter(|_| cx.record.veteran_count() == 0).map(|it| it.state_hash))
     }
 
     fn take_census(&self, cx: &Context) -> Census {

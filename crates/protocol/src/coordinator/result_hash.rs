@@ -23,7 +23,7 @@ use super::liveness::Liveness;
 use super::moving::FailedDownloads;
 use super::returning_members::ReturningMembers;
 use super::second_opinion;
-use super::unconfirmed_result::{TrialRead, has_left_with_its_disk, is_beyond_rebuilding};
+use super::unconfirmed_result::{TrialRead, has_left_with_its_disk, is_beyond_rebuilding, lacks_saved_data};
 use crate::audit::{Audit, Coverage, Finding, Hashes};
 use crate::clock::ms;
 use crate::commit::ResultHash;
@@ -63,6 +63,8 @@ pub struct ResultHashes {
     sole_hash: Option<u64>,
     /// The saved data can't rebuild the result, so one member's hash has to do.
     is_one_hash_enough: bool,
+    /// The disks that are here have lacked a piece while it was last believed. Those that have the piece may come back.
+    has_lacked_piece: bool,
     /// Even then, it is compared with every other that arrives before it is saved.
     returning: ReturningMembers,
     /// Hashes of the whole state that those members, the next step or a snapshot have added, with one veteran at most.
@@ -167,8 +169,23 @@ impl ResultHashes {
     pub fn is_in_question(&mut self, cx: &Context) -> bool {
         self.is_unchecked(&cx.record) && {
             self.add_up(cx);
-            self.is_contested || self.awaited_host(cx).is_some()
+            self.is_contested || self.awaited_host(cx).is_some() || self.awaits_disks(cx) || self.can_be_checked(cx)
         }
+    }
+
+    /// Whether the hosts that have the missing pieces seem to be coming back.
+    fn awaits_disks(&self, cx: &Context) -> bool {
+        awaits_snapshot(cx) && self.returning.are_hosts_restarting(cx) && !self.has_two_alike(&cx.record)
+    }
+
+    /// Whether those pieces are back, so that there is no longer any reason to believe a single hash.
+    fn can_be_checked(&self, cx: &Context) -> bool {
+        self.has_lacked_piece && !lacks_saved_data(cx) && !self.has_two_alike(&cx.record)
+    }
+
+    /// Whether two workers agree on the whole result, with the survivor or against it. That needs no replay.
+    fn has_two_alike(&self, record: &Record) -> bool {
+        self.is_seconded(record) || self.whole_hashes().majority().is_some()
     }
 
     fn awaited_host(&self, cx: &Context) -> Option<HostId> {
@@ -200,6 +217,11 @@ impl ResultHashes {
     pub fn describe_question(&self, cx: &Context) -> Option<String> {
         let step = cx.record.agreed;
         if !self.is_contested(&cx.record) {
+            if self.is_unchecked(&cx.record) && self.awaits_disks(cx) {
+                return Some(format!(
+                    "more hosts to come back with the saved data, for a few seconds, since only one member has hashed the result of step {step}"
+                ));
+            }
             let host = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.record))?;
             return Some(format!("{} to report its workers' hashes of the result of step {step}", cx.fleet.name(host)));
         }
@@ -306,10 +328,27 @@ impl ResultHashes {
         self.trial_read.as_ref().is_some_and(|read| read.has_succeeded) && self.needs_second_hash(record)
     }
 
+    /// Stops believing a single hash once the result can be checked. Returns whether it has, since that hash may have proved a snapshot.
+    pub fn withdraw_belief(&mut self, cx: &mut Context) -> bool {
+        if !self.is_unchecked(&cx.record) || !self.can_be_checked(cx) {
+            return false;
+        }
+        // A contest has a trial read of its own.
+        self.add_up(cx);
+        if self.is_contested {
+            return false;
+        }
+        self.is_one_hash_enough = false;
+        (self.confirmed, self.added_in, self.second_opinion) = (None, None, None);
+        cx.note(format!("the saved data is back, so the result of step {} will be checked", cx.record.agreed));
+        true
+    }
+
     /// Drives the trial read, and believes a single hash once it is clear that no replay is possible.
     pub fn handle_tick(&mut self, cx: &mut Context, downloads: &FailedDownloads) {
         if self.is_unchecked(&cx.record) {
             self.returning.handle_tick(cx);
+            self.has_lacked_piece |= awaits_snapshot(cx);
         }
         if self.is_contested(&cx.record) {
             return self.read_for_contest(cx);
@@ -325,8 +364,11 @@ impl ResultHashes {
         // The read goes on if only the worker is lost, since its host may hold a snapshot of the only copy.
         self.trial_read.take_if(|read| !cx.fleet.is_heard(cx.now, read.worker.host));
         let has_stalled = self.trial_read.as_mut().is_some_and(|read| read.has_stalled(cx, downloads));
-        if has_stalled || (!has_left && is_beyond_rebuilding(cx, downloads)) {
+        // Hosts may still be reporting the downloads that failed before the disks came back.
+        let is_lost = if self.has_lacked_piece { lacks_saved_data(cx) } else { is_beyond_rebuilding(cx, downloads) };
+        if has_stalled || (!has_left && is_lost) {
             (self.is_one_hash_enough, self.trial_read, self.added_in) = (true, None, None);
+            self.has_lacked_piece = awaits_snapshot(cx);
             cx.note(format!(
                 "warning: only one member has hashed the result of step {}, and the saved data can't be read to check it",
                 cx.record.agreed

@@ -3,8 +3,11 @@
 //! Such a worker may have reported only a share of the result, or nothing, so its host is asked for a hash of all of it.
 //! A host that has just woken may be the second disk that a commit needs. So it is awaited from the moment that it is
 //! heard, until it says that it has no such hash to give. A spare that is about to hash its replay of the step is awaited too.
+//!
+//! A host that has restarted has no hash to give, but its disk has some of the saved data. Hosts that were lost together tend to
+//! come back together, and the first of them must not be the second disk for a state that all of them could have checked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Context;
@@ -12,20 +15,27 @@ use crate::audit::time_to_hash;
 use crate::clock::ms;
 use crate::message::{SecondOpinion, ToHost};
 use crate::transfer::STALL;
-use crate::{HostId, Step, Time};
+use crate::{DiskId, HostId, Step, Time};
 
 /// The request is repeated, since a message may be lost.
 const ASK_EVERY: Duration = ms(250);
+/// How long further hosts are awaited after one has restarted. They may be gone for good, so the wait is short.
+const NEXT_RESTART: Duration = ms(5_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct ReturningMembers {
     /// Since when each host has been heard without having answered.
     since: BTreeMap<HostId, Time>,
     asked: Option<Time>,
+    /// When each disk with saved data was first heard of after a restart. A crash loop does not prolong the wait.
+    restarted: BTreeMap<DiskId, Time>,
 }
 
 impl ReturningMembers {
     pub fn handle_tick(&mut self, cx: &mut Context) {
+        for disk in restarted_disks(cx) {
+            self.restarted.entry(disk).or_insert(cx.now);
+        }
         let since = |host| (host, self.since.get(&host).copied().unwrap_or(cx.now));
         self.since = unanswered(cx).map(since).collect();
         if !self.since.is_empty() && self.asked.is_none_or(|asked| cx.since(asked) >= ASK_EVERY) {
@@ -36,12 +46,25 @@ impl ReturningMembers {
         }
     }
 
+    /// Whether a host has only just come back with some of the saved data.
+    pub fn are_hosts_restarting(&self, cx: &Context) -> bool {
+        restarted_disks(cx).any(|disk| self.restarted.get(&disk).is_none_or(|since| cx.since(*since) < NEXT_RESTART))
+    }
+
     /// A host whose answer is worth waiting for. Its worker may first have to end a step, but it may also hang for ever.
     pub fn awaited(&self, cx: &Context) -> Option<HostId> {
         let state_bytes = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
         let patience = STALL + ms(cx.record.typical_ms.into()) * 2 + time_to_hash(state_bytes);
         unanswered(cx).find(|host| self.since.get(host).is_none_or(|since| cx.since(*since) < patience))
     }
+}
+
+/// The disks that have saved data, and whose present hosts have written none of it.
+fn restarted_disks(cx: &Context) -> impl Iterator<Item = DiskId> {
+    let writers: BTreeSet<HostId> = cx.record.commit.needed_replicas().flatten().copied().collect();
+    let disks: BTreeSet<DiskId> = writers.iter().map(|host| host.disk).collect();
+    let hosts = cx.fleet.heard(cx.now).map(|peer| peer.info().id);
+    hosts.filter(move |host| disks.contains(&host.disk) && !writers.contains(host)).map(|host| host.disk)
 }
 
 fn unanswered(cx: &Context) -> impl Iterator<Item = HostId> {

@@ -13,6 +13,8 @@
 //! | without a store, the worker has a notice | its snapshot is copied and becomes the [reserve](crate::reserve), and the wait goes on |
 //! | without a store, its host leaves or is lost | it is not believed, whatever pieces are missing then |
 //!
+//! If the disks with the missing pieces come back before anything rests on the worker's hash, it is no longer believed.
+//!
 //! Until the hash of a worker that is believed is saved, it is compared with those of [members that return](super::returning_members).
 //! If they differ, all keep their states until a majority, a replay or an operator decides. The ledger keeps those hashes meanwhile.
 

@@ -833,6 +833,123 @@ fn a_drift_is_healed_although_part_of_the_log_is_only_on_hosts_that_are_away() {
     });
 }
 
+/// Returns once host 0 is believed, and has waited for a second host.
+fn kill_all_but_the_survivor(job: &mut Script, drifts: bool) -> usize {
+    apply_unconfirmed(job, drifts);
+    let hosts = job.ledger().membership.len();
+    kill_the_others(job, hosts);
+    job.run_for(secs(10));
+    assert!(job.has_logged(BELIEVED));
+    hosts
+}
+
+#[test]
+fn a_survivor_is_no_longer_believed_if_the_other_hosts_restart_within_seconds_of_each_other() {
+    for setup in jobs_that_lack_a_piece() {
+        for (drifts, gap) in [(true, 0), (true, 300), (true, 3_000), (false, 0), (false, 3_000)] {
+            setup.play(|job| {
+                for host in 1..kill_all_but_the_survivor(job, drifts) {
+                    job.start_host(host);
+                    job.run_for(ms(gap));
+                }
+                job.run_until_committed(9);
+                assert_eq!(job.count("drifts healed"), drifts.into());
+                job.run_until("the reserve is dropped", |job| job.ledger().reserve.is_none());
+            });
+        }
+    }
+}
+
+#[test]
+fn nor_is_it_if_it_or_the_leader_is_lost_while_they_restart() {
+    let losses: [fn(&mut Script); 3] =
+        [|job| job.kill_worker(0, 0), |job| job.kill_host(0), |job| job.kill_coordinator(0)];
+    for setup in jobs_that_lack_a_piece() {
+        for (lose, drifts) in losses.into_iter().flat_map(|lose| [(lose, false), (lose, true)]) {
+            setup.play(|job| {
+                kill_all_but_the_survivor(job, drifts);
+                job.start_host(1);
+                job.run_for(secs(2));
+                lose(job);
+                job.run_for(secs(1));
+                job.start_all();
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_sound_survivor_goes_on_with_the_only_host_that_restarts_even_if_that_crashes_again() {
+    for setup in jobs_that_lack_a_piece() {
+        for crashes in [0, 4] {
+            setup.play(|job| {
+                kill_all_but_the_survivor(job, false);
+                for _ in 0..crashes {
+                    job.start_host(1);
+                    job.run_for(secs(1));
+                    job.kill_host(1);
+                }
+                job.start_host(1);
+                job.expect_within(secs(10 - crashes), "the job goes on", |job| job.committed() >= 9);
+            });
+        }
+    }
+}
+
+#[test]
+fn no_step_is_lost_if_a_sound_survivor_or_the_restarted_hosts_go_for_good_meanwhile() {
+    for setup in jobs_that_lack_a_piece() {
+        for delay in [1_000, 2_000, 4_000] {
+            Setup { late_hosts: 1, ..setup.clone() }.play(|job| {
+                let hosts = kill_all_but_the_survivor(job, false);
+                job.start_host(1);
+                job.run_for(ms(delay));
+                job.lose_disk(0);
+                job.start_host(hosts);
+                job.run_until_committed(9);
+            });
+            Setup { late_hosts: 1, ..setup.clone() }.play(|job| {
+                let hosts = kill_all_but_the_survivor(job, false);
+                (1..hosts).for_each(|host| job.start_host(host));
+                job.run_for(ms(delay / 10));
+                (1..hosts).for_each(|host| job.lose_disk(host));
+                job.start_host(hosts);
+                job.run_until_committed(9);
+            });
+        }
+    }
+}
+
+#[test]
+fn nor_is_one_if_the_leader_is_lost_with_the_survivors_disk() {
+    for setup in jobs_that_lack_a_piece() {
+        Setup { late_hosts: 1, ..setup }.play(|job| {
+            let hosts = kill_all_but_the_survivor(job, false);
+            job.start_host(1);
+            job.run_for(secs(3));
+            job.lose_disk(0);
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.start_host(hosts);
+            job.run_for(secs(10));
+            job.decide(DecisionKind::Recover, true);
+            assert_eq!(job.snapshot(), Some(6));
+        });
+    }
+}
+
+#[test]
+fn a_drift_is_healed_without_any_other_host_of_the_step_if_every_disk_has_a_copy() {
+    Setup { store: false, copies: 6, late_hosts: 1, ..with_store(6) }.play(|job| {
+        apply_unconfirmed(job, true);
+        kill_the_others(job, 6);
+        job.run_for(secs(10));
+        job.start_host(6);
+        expect_healing(job);
+    });
+}
+
 #[test]
 fn a_drift_is_healed_if_a_paused_member_wakes_just_after_the_survivor_is_believed() {
     Setup { store: false, timings: 1, ..with_store(6) }.play(|job| {

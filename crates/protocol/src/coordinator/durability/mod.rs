@@ -396,7 +396,12 @@ impl Durability {
             return Some(Body::Commit(update));
         }
         let saved = snapshots.saved()?;
-        let is_in_doubt = snapshots.is_contested || snapshots.is_unconfirmed();
+        if snapshots.is_withheld
+            && let Some(body) = ReserveCopies::entry_for(cx, &self.snapshot_copies)
+        {
+            return Some(body);
+        }
+        let is_in_doubt = snapshots.is_contested || snapshots.is_withheld || snapshots.is_unconfirmed();
         lone_disk::due_reserve(cx, saved, is_in_doubt).inspect(|_| self.proposed_snapshot = Some(saved.id))
     }
 

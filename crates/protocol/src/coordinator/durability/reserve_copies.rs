@@ -53,8 +53,13 @@ impl ReserveCopies {
 
     /// The entry that names the reserve with its new copies, once those are synced.
     pub fn due_entry(&self, cx: &Context) -> Option<Body> {
-        let named = cx.record.reserve.as_ref().filter(|_| !self.is_under_way())?;
-        let synced = self.copies.replicas_of(cx, &named.snapshot)?;
+        Self::entry_for(cx, &self.copies)
+    }
+
+    /// The same for any `copies`. Those of a snapshot that waits for its commit record may be the reserve's too.
+    pub fn entry_for(cx: &Context, copies: &SnapshotCopies) -> Option<Body> {
+        let named = cx.record.reserve.as_ref().filter(|_| copies.awaited().is_empty())?;
+        let synced = copies.replicas_of(cx, &named.snapshot)?;
         let parts = || synced.iter().zip(&named.snapshot.replicas);
         let has_new_copy = parts().any(|(synced, known)| synced.iter().any(|host| !known.contains(host)));
         if !has_new_copy {
