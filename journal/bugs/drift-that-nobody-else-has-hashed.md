@@ -1,6 +1,6 @@
 # A survivor's drift becomes the job's state if the others die before they apply that step
 
-**Status:** partly fixed. It is left only where the saved data can't rebuild the state, and no other member is back before the survivor's state is committed. For that no fix is possible.
+**Status:** partly fixed. It is left only where the saved data can't rebuild the state, and neither another member nor [the missing data](survivor-believed-although-the-hosts-return.md) is back before the survivor's state is committed. For that no fix is possible, short of more copies.
 
 **How it showed.** The job `large_drift` of the check of the promises, on `e7223cc` with seed 20270111. One member of three flipped a bit in step 361. The other two were killed
 0.1 s later, and on a busy machine had not yet applied that step. The survivor went on alone, its state went into the snapshots, and the others loaded it when they returned.
@@ -18,6 +18,15 @@ A removed member used to drop its state in any dispute that left one veteran. Th
 
 **What is left.** Without a store, a survivor's disk often lacks a piece. Take two jobs whose other hosts have vanished. In one the survivor is sound and they never return, so it must be believed, or every step
 is lost; scenario 42 demands that this job goes on by itself. In the other it has drifted and they return later. Until then the two look the same, so no rule serves both. The same holds for damaged data in a store.
+Other ways out were considered:
+
+| rule | why it does not serve |
+| --- | --- |
+| Wait for the absent hosts or for `instep recover`. | Scenarios 42 and 43 have no operator, and their hosts never return. Every sound job would stop after such a wave, to guard against a fault in that very step. |
+| Apply the step a second time. | `apply` overwrites the state before the step, and the missing piece is what would rebuild it. Nobody knows beforehand which member will be left, so all would have to copy the whole state in every step, which doubles its memory. This was not built. |
+| Let members apply the step one after another. | Some member is the first, and it may be the one that is left. |
+| Go on, and compare when the hosts return. | By then steps were confirmed on the wrong state. |
+| Keep every piece on every disk. | This works, and `--copies` set to the number of hosts does it (`a_drift_is_healed_without_any_other_host_of_the_step_if_every_disk_has_a_copy`). Every host then writes every step. A store does the same with one copy. |
 
 **A survivor whose host leaves.** Without a store, the pieces on the survivor's own host used to count as missing once that host said goodbye or was killed. So a notice or a kill during the [wait for a slow replacement](healthy-lone-survivor-reloads.md)
 had the survivor believed, and its drifted hash saved. Below `--min-workers` a sound survivor with a notice stayed, but its snapshot was not copied, so the steps went with its disk.

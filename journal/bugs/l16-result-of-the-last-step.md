@@ -1,6 +1,6 @@
 # L16: A replay of the very last step is not checked
 
-**Status:** partly fixed. No fix is possible for the rest, except perhaps for a spare whose loop ends just as the last member is removed. Two attempts to narrow it further were undone.
+**Status:** partly fixed. No fix is possible for the rest, except for a spare with a notice. Two attempts to narrow it further were undone.
 
 **How it showed.** Every machine dies just after a step is applied, before the hash of its result is saved. A lone worker replays that step to another result, and is believed.
 That takes an `apply` which gives the same bits for all earlier steps of the log and others for this one, or a fault of the machine in just that step. No step and no sample is lost.
@@ -13,8 +13,11 @@ Under `commit`, and under `advance` if `apply` takes longer than saving, the gap
 A spare was also believed although its reported hash differed from that of a sole survivor, if the survivor was lost before its own replay. Such a spare is now treated as the survivor would have been: its host reads
 the saved data, and it replays the step again (`nor_is_it_if_the_survivor_is_lost_before_its_replay` in `unconfirmed_results.rs`, which fails without the fix). That costs a sound spare one reload if the survivor had drifted, or a wait for `instep recover` if the saved data is lost too.
 If that step was the last of its loop, a spare with a large state still returned from the loop with its wrong state. Its host had given that state up as unchecked, and so released the worker without any check.
-The worker is now told to load the state again (`nor_does_it_end_its_loop_with_that_state`, which fails without the fix). That costs a sound spare one reload. The host does this only if it has already heard that the loop
-has ended. A spare whose loop ends just as the last member is removed may still miss the reload; no test has shown that.
+The worker is now told to load the state again (`nor_does_it_end_its_loop_with_that_state`, which fails without the fix). That costs a sound spare one reload. A review found [three ways round that](replay-that-was-not-reported.md), which are fixed.
+
+**Two cases with a spare are left.** If no member has reported any hash, a lone spare's result is saved as a lone worker's replay is, and the argument below applies.
+And a spare whose loop has ended is released at a notice without waiting for a saved hash, so it returns as `"finished"` even if it has drifted. Its state does not become the job's.
+Telling it to reload when the last member is removed was tried, and came too late, since the notice releases it first. It could leave as `"preempted"`, but so would every sound worker with a notice at that moment, and there was no time to try that.
 
 **Why no fix is possible.** Let `apply` compute the last step, show its result to the user, as by logging the loss, and let the power fail before it returns. The result has been seen, and the runtime has had no turn
 to hash it. The disks are then the same whether that `apply` was `f`, or a `g` that equals `f` on all earlier steps. A restart with `f` must go on in the first case and be refused in the second.
@@ -35,7 +38,8 @@ The script below failed in both attempts. The limit that ends the hangs also giv
 So the second attempt kept no promise that could be stated, and was undone too. Saving each hash at once without any wait made five scripts fail.
 
 **Test.** `the_record_that_commits_an_applied_step_has_the_hash_of_its_result` in `crates/sim/tests/scripts/result_hashes.rs`, which fails without the fix.
-`a_replay_of_the_very_last_step_must_give_the_result_that_the_members_had` in `crates/sim/tests/scripts/limits.rs` is expected to fail.
+`a_replay_of_the_very_last_step_must_give_the_result_that_the_members_had` in `crates/sim/tests/scripts/limits.rs` is expected to fail. So are
+`a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash` and `a_spare_whose_host_gets_a_notice_does_not_end_its_loop_with_a_state_that_has_drifted` in `unconfirmed_results.rs`.
 
 **Cost.** Under `advance`, one more commit record in a step whose hash arrives while its record is on the way to the store.
 

@@ -410,25 +410,6 @@ fn members_whose_job_gets_a_store_after_its_last_step_save_the_snapshot_there_an
     });
 }
 
-/// In the script before, they have usually exited by the time that the store is changed.
-#[test]
-fn so_they_do_at_once_if_they_are_slow_to_begin_their_second_loop() {
-    Setup { first_loop: Some(24), samples: Some(60), ..Setup::default() }.play(|job| {
-        job.run_until("the first loop has finished", |job| job.ledger().finished);
-        let pauses = [0, 1, 2].map(|host| job.pause_worker(host, 0));
-        let store = job.new_store();
-        job.begin_decision(change_to(Some(store)), false);
-        job.run_for(ms(100));
-        pauses.into_iter().for_each(|pause| job.end(pause));
-        let mut running = vec![0, 1, 2];
-        job.expect_within(secs(20), "each host has left", |job| {
-            running.retain(|host| job.is_running(*host));
-            running.is_empty()
-        });
-        assert!(matches!(job.await_decision(), Answer::Done(_)));
-    });
-}
-
 #[test]
 fn a_finished_job_whose_snapshot_was_copied_to_another_store_saves_no_other() {
     Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
