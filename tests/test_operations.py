@@ -4,6 +4,7 @@ import contextlib
 import re
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -217,6 +218,19 @@ def test_a_change_that_the_ledger_does_not_take_is_no_success(cluster):
     cluster.etcd_members[0].pause()
     said = operate(cluster, "resize", "--max-workers", 3, "--timeout", 1, succeeds=False)
     assert "isn't known to be in the ledger" in said
+
+
+def test_two_resizes_in_one_step_each_change_their_own_limit(cluster):
+    start(cluster)
+    # No commit comes, so each change waits for two seconds, and the other arrives meanwhile.
+    cluster.flag("dawdle")
+    stuck_on(cluster, "the compute of rank")
+    for least, most in (2, 7), (3, 6):
+        flags = [("--min-workers", least), ("--max-workers", most)]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda flag: operate(cluster, "resize", *flag), flags))
+        status = cluster.status()
+        assert (status["min_workers"], status["max_workers"]) == (least, most)
 
 
 def test_nonsense_is_refused_and_changes_nothing(cluster):

@@ -19,9 +19,34 @@ pub struct Demand {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
-    Resize(Limits),
+    Resize(NewLimits),
     Evict(BTreeSet<WorkerId>),
     Stop,
+}
+
+/// The limits that an operator has named. The other is left as it is, also if another command changes it meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NewLimits {
+    pub min_workers: Option<u32>,
+    pub max_workers: Option<u32>,
+}
+
+impl NewLimits {
+    /// The limits once this change is made to `old`.
+    pub fn applied_to(self, old: Limits) -> Limits {
+        Limits {
+            min_workers: self.min_workers.unwrap_or(old.min_workers),
+            max_workers: self.max_workers.unwrap_or(old.max_workers),
+        }
+    }
+
+    /// One change that does what `earlier` and then this one do.
+    pub fn after(self, earlier: Self) -> Self {
+        Self {
+            min_workers: self.min_workers.or(earlier.min_workers),
+            max_workers: self.max_workers.or(earlier.max_workers),
+        }
+    }
 }
 
 impl Demand {
@@ -29,7 +54,7 @@ impl Demand {
         // A deposed leader's record may agree by chance, but it can't begin an epoch.
         let renewed = record.epoch() > self.made;
         match &self.change {
-            Change::Resize(limits) => renewed && record.limits == *limits,
+            Change::Resize(limits) => renewed && record.limits == limits.applied_to(record.limits),
             Change::Evict(workers) => {
                 workers.iter().all(|it| record.evicted.contains(it) && !record.membership.contains(*it))
             }

@@ -10,7 +10,7 @@ use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
 use super::liveness::Liveness;
 use crate::clock::ms;
 use crate::cursor::Pace;
-use crate::demand::{Change, Demand};
+use crate::demand::{Change, Demand, NewLimits};
 use crate::membership::{Crew, HostInfo, Limits, Proposal};
 use crate::message::{Answer, Command, ToHost};
 use crate::{Step, Time, WorkerId};
@@ -27,7 +27,7 @@ const WRITER_WAIT: Duration = ms(2_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct Admission {
-    limits: Option<Limits>,
+    limits: Option<NewLimits>,
     evict: BTreeSet<WorkerId>,
     stop: bool,
     /// When the oldest of those was asked for.
@@ -44,12 +44,7 @@ pub struct Admission {
 impl Admission {
     pub fn handle_command(&mut self, cx: &mut Context, command: Command) -> Answer {
         let change = match command {
-            Command::Resize { min_workers, max_workers } => {
-                let now = self.limits.unwrap_or(cx.record.limits);
-                let (min_workers, max_workers) =
-                    (min_workers.unwrap_or(now.min_workers), max_workers.unwrap_or(now.max_workers));
-                Change::Resize(Limits { min_workers, max_workers })
-            }
+            Command::Resize { min_workers, max_workers } => Change::Resize(NewLimits { min_workers, max_workers }),
             Command::Evict(whom) => {
                 let named = find(cx, &whom);
                 if named.is_empty() {
@@ -73,7 +68,9 @@ impl Admission {
 
     fn take(&mut self, cx: &mut Context, demand: Demand) -> Answer {
         match &demand.change {
-            &Change::Resize(limits @ Limits { min_workers, max_workers }) => {
+            Change::Resize(named) => {
+                let limits = named.after(self.limits.unwrap_or_default());
+                let Limits { min_workers, max_workers } = limits.applied_to(cx.record.limits);
                 if min_workers == 0 || min_workers > max_workers {
                     return Answer::Refused(format!(
                         "no job can have at least {min_workers} and at most {max_workers} workers"
@@ -245,7 +242,9 @@ impl Admission {
             proposal.stop = true;
             proposal.because("an operator stopped the job");
         }
-        proposal.limits = self.limits.take();
+        // If the other limit has changed since and no longer fits, the operator's next question is refused.
+        let limits = self.limits.take().map(|named| named.applied_to(cx.record.limits));
+        proposal.limits = limits.filter(|limits| limits.min_workers <= limits.max_workers);
         if proposal.limits.is_some() {
             proposal.because("an operator changed the limits");
         }
