@@ -255,6 +255,22 @@ def test_an_evicted_worker_or_host_ends_cleanly_and_stays_out(cluster):
     assert all("an operator evicted host-" in note["reason"] for note in status["epochs"][-2:])
 
 
+def train_with_a_late_worker():
+    if local_rank() == 1:
+        await_flag("imported")
+    train()
+
+
+def test_an_evicted_host_leaves_although_one_of_its_workers_was_still_starting(cluster):
+    start(cluster, hosts=1)
+    evicted = cluster.host(train_with_a_late_worker, 2)
+    goes_on(cluster, 3)
+    assert "1 worker(s) leave" in operate(cluster, "evict", "host-1")
+    cluster.flag("imported")
+    cluster.finish(evicted)
+    goes_on(cluster, 2)
+
+
 def test_evicting_a_worker_that_hangs_frees_the_step(cluster):
     start(cluster)
     cluster.flag("dawdle")

@@ -9,7 +9,7 @@ use crate::membership::Limits;
 use crate::record::Record;
 use crate::{Epoch, WorkerId};
 
-/// Names are resolved once, so asking again never evicts a worker that has started since.
+/// Names are resolved once, so asking again never evicts a host that has been started again since.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Demand {
     pub change: Change,
@@ -56,7 +56,8 @@ impl Demand {
         match &self.change {
             Change::Resize(limits) => renewed && record.limits == limits.applied_to(record.limits),
             Change::Evict(workers) => {
-                workers.iter().all(|it| record.evicted.contains(it) && !record.membership.contains(*it))
+                let is_named = |it: WorkerId| workers.contains(&it) || workers.contains(&WorkerId::all_on(it.host));
+                workers.iter().all(|it| record.evicted.contains(it)) && !record.membership.workers().any(is_named)
             }
             Change::Stop => renewed && record.stopped,
         }
@@ -67,7 +68,12 @@ impl fmt::Display for Change {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Resize(_) => f.write_str("the limits are changed"),
-            Self::Evict(workers) => write!(f, "{} worker(s) leave the job", workers.len()),
+            Self::Evict(workers) => {
+                let count = workers.iter().filter(|it| !it.is_whole_host()).count();
+                let others =
+                    if count < workers.len() { ", and so does any that the host is still starting" } else { "" };
+                write!(f, "{count} worker(s) leave the job{others}")
+            }
             Self::Stop => f.write_str("the job is stopped"),
         }
     }

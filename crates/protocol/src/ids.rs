@@ -92,6 +92,19 @@ pub struct WorkerId {
     pub serial: Serial,
 }
 
+impl WorkerId {
+    /// Stands for every worker of this run of a host, those that have yet to attach included, in a list of evictions.
+    /// It is a serial that no worker gets, and not a type of its own, so that the ledger's format stays as it is.
+    pub fn all_on(host: HostId) -> Self {
+        Self { host, serial: Serial::MAX }
+    }
+
+    /// Whether this is [`Self::all_on`] some host.
+    pub fn is_whole_host(self) -> bool {
+        self == Self::all_on(self.host)
+    }
+}
+
 impl fmt::Display for WorkerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.host, self.serial)

@@ -555,6 +555,11 @@ impl Record {
         self.opened.drain(..self.opened.len().saturating_sub(MOST_OPENED));
     }
 
+    /// Whether an operator has evicted this worker, by itself or with its host.
+    pub fn is_evicted(&self, worker: WorkerId) -> bool {
+        self.evicted.contains(&worker) || self.evicted.contains(&WorkerId::all_on(worker.host))
+    }
+
     pub(crate) fn note_evicted(&mut self, workers: impl Iterator<Item = WorkerId>) {
         for worker in workers {
             if !self.evicted.contains(&worker) {

@@ -224,7 +224,11 @@ impl Admission {
     fn add_operators(&mut self, cx: &Context, proposal: &mut Proposal) {
         let membership = &cx.record.membership;
         self.asked = None;
-        for worker in std::mem::take(&mut self.evict) {
+        let mut evict = std::mem::take(&mut self.evict);
+        // One may have joined since the host's name was looked up.
+        let with_host: Vec<_> = membership.workers().filter(|it| evict.contains(&WorkerId::all_on(it.host))).collect();
+        evict.extend(with_host);
+        for worker in evict {
             if membership.contains(worker) {
                 proposal.leave.insert(worker);
             } else if cx.record.evicted.contains(&worker) {
@@ -233,6 +237,8 @@ impl Admission {
             proposal.evict.insert(worker);
             let whom = if membership.contains(worker) {
                 membership.whereabouts(worker)
+            } else if worker.is_whole_host() {
+                cx.fleet.name(worker.host).to_string()
             } else {
                 format!("{}, worker {worker}", cx.fleet.name(worker.host))
             };
@@ -278,7 +284,9 @@ impl Admission {
             let mut members = roster.candidates.clone();
             members.retain(|member| {
                 let worker = WorkerId { host: peer.info().id, serial: member.serial };
-                let is_evicted = record.evicted.contains(&worker) || proposal.evict.contains(&worker);
+                let is_evicted = record.is_evicted(worker)
+                    || proposal.evict.contains(&worker)
+                    || proposal.evict.contains(&WorkerId::all_on(worker.host));
                 let is_kept_out = is_for_exempt_only && !changed_state::is_exempt(cx, worker);
                 !is_evicted
                     && !is_kept_out
@@ -357,7 +365,8 @@ fn find(cx: &Context, whom: &str) -> BTreeSet<WorkerId> {
     }
     let named = hosts.into_values().flat_map(|(host, workers)| {
         let whole = host.name == whom || host.address == whom || host.id.to_string() == whom;
-        workers.into_iter().filter(move |worker| whole || worker.to_string() == whom)
+        let attached = workers.into_iter().filter(move |worker| whole || worker.to_string() == whom);
+        attached.chain(whole.then_some(WorkerId::all_on(host.id)))
     });
     named.collect()
 }

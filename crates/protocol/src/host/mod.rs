@@ -67,7 +67,7 @@ use crate::reserve::KeptReserve;
 use crate::tensor::Signature;
 use crate::trace::Traces;
 use crate::transfer::{Failure, FailureKind, FetchFailure, Moved};
-use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step, Time};
+use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step, Time, WorkerId};
 
 /// How often slow things are done: probing a failed disk or peer, and repeating what may have been lost.
 const CHORES_EVERY: Duration = ms(500);
@@ -597,8 +597,9 @@ impl Host {
             self.crew = (crew, self.cx.record.epoch());
         }
         self.begun = self.cx.record.attempt;
-        let evicted = self.cx.record.evicted.iter().filter(|worker| worker.host == self.cx.id());
-        let evicted: Vec<Serial> = evicted.map(|worker| worker.serial).collect();
+        let (record, host) = (&self.cx.record, self.cx.id());
+        let is_evicted = |&serial: &Serial| record.is_evicted(WorkerId { host, serial });
+        let evicted: Vec<Serial> = self.workers.keys().copied().filter(is_evicted).collect();
         self.for_workers(&evicted, |worker| worker.going = true);
         self.forget_unchecked_states();
         self.supply.follow_record(&self.cx);

@@ -30,7 +30,7 @@ use crate::mismatch::Tenure;
 use crate::piece::Buffer;
 use crate::reserve::AppliedStep;
 use crate::saved::AgreedStep;
-use crate::{AttemptId, Epoch, Serial, Step, Time};
+use crate::{AttemptId, Epoch, Serial, Step, Time, WorkerId};
 
 /// A worker beats far more often than this.
 const SILENT: Duration = ms(180);
@@ -248,7 +248,8 @@ fn shows_state(message: &ToAgent) -> bool {
 impl Host {
     pub fn handle_attached(&mut self, now: Time, serial: Serial, introduction: Introduction) {
         self.cx.now = self.clock.advance(now);
-        let (now, going) = (self.cx.now, self.leaving);
+        let now = self.cx.now;
+        let going = self.leaving || self.cx.record.is_evicted(WorkerId { host: self.cx.id(), serial });
         self.workers.insert(serial, Worker { introduction, attached: now, heard: now, going, ..Worker::default() });
         self.tend_workers();
     }
