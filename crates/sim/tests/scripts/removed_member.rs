@@ -964,11 +964,13 @@ fn hosts_that_have_never_followed_a_leader_keep_its_copies_through_a_restart() {
             }
             job.run_for(secs(30));
             job.end_all_faults();
+            if fault == "foreign disk" {
+                // That host was turned away and came back with an empty disk, so it may have the second copy.
+                job.lose_disk(1);
+                job.run_for(secs(10));
+            }
             job.lose_disk(0);
             job.black_out();
-            if fault == "foreign disk" {
-                job.lose_disk(1);
-            }
             job.start_all();
             expect_the_job_to_go_on_from(job, step);
         });
