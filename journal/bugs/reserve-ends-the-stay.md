@@ -1,6 +1,6 @@
 # The last host left with the only state, although new hosts were there to take a copy
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **How it showed.** In the simulator, five of six hosts of a job without a store were lost with their disks, and replaced. The sixth was cut off, had its notice, and saved a [reserve](removed-member-saves-no-reserve.md).
 When the cut ended, its worker left within 0.1 s and the host 2 s later. Its disk went with its machine, and every step was lost.
@@ -15,19 +15,14 @@ When the cut ended, its worker left within 0.1 s and the host 2 s later. Its dis
 
 **The reserve is copied too.** If the worker's state is older than the last committed step, the job needs `instep recover`, and the steps were lost if the disk went before an operator came.
 While a piece is lost and no member has the state, the leader now gives the reserve `--copies` copies, replaces those that are lost, and names them in the ledger (`coordinator/durability/reserve_copies.rs`).
-A leaving host stays for that for up to 10 s. `a_reserve_that_needs_an_operator_outlasts_its_disk_if_new_hosts_were_there` and the two scripts after it fail without this.
+A leaving host stays for that. `a_reserve_that_needs_an_operator_outlasts_its_disk_if_new_hosts_were_there` and the two scripts after it fail without this.
 
 One run of failed fetches ended the copying for the whole term, although the network may have been the cause. It now pauses for 5 s (`the_reserve_is_copied_after_a_fault_that_made_every_fetch_of_it_fail`).
 
 **A starting leader orders those copies too,** while it waits for the lost hosts (`coordinator/recovery/reserve.rs`). A host takes the order only from a leader that has its promise, and only if its directory is empty or that job's.
-The copy's files name the job, so a new host counts as one that has lost its commit record. A leaving host with a reserve stays for 13 s. `a_reserve_is_copied_although_a_starting_leader_waits_for_the_lost_hosts` fails without this,
+The copy's files name the job, so a new host counts as one that has lost its commit record. A leaving host with a reserve stays for 13 s, in case an order comes. `a_reserve_is_copied_although_a_starting_leader_waits_for_the_lost_hosts` fails without this,
 and `tests/test_lone_host.py` has the case on real processes. In a first attempt the copies named no job, so a new host that restarted refused its own directory.
 An independent review [read the change to the oracle](../second-readings-reserve-copies.md).
 
-**What is left.** A host that is gone before its reserve is copied takes it along, and 10 s are too few for 15.8 GB on a line of less than 13 Gbit/s. `a_leaving_host_stays_until_a_slow_copy_of_its_reserve_is_complete`
-is expected to fail. A longer stay has not been tried.
-
-A starting leader was meant to ask another host only when one fails or falls silent, but an independent review found that it asks them all. Hosts ping it every 500 ms, and count as heard for only 250 ms, so it keeps forgetting its orders.
-With `--copies 2` and a write of a second, all five new hosts fetched the reserve, and the ledger named other replica hosts about twice a second. At the real size they would share the line of the one source.
-`a_starting_leader_asks_no_further_host_while_a_copy_takes_a_second` is expected to fail. No fix has been tried. One must also repeat an order that a host has ignored for a rival's sake, and pass over a hung disk: today only that forgetting does so.
-The change is kept, since no copy was made before it.
+**Two later faults.** A leaving host at first stayed for only 10 to 13 s of a copy, and a starting leader had every host fetch the reserve. [Both are fixed](last-host-leaves-during-a-copy.md).
+A machine that is taken with its disk before any copy is complete still takes the reserve along. No fix for that is possible without a store.

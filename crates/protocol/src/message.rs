@@ -526,6 +526,9 @@ pub struct Inventory {
     pub descents: BTreeMap<Descent, bool>,
     /// Its own reserve and the fence of that one's term, if the inquirer may have forgotten that term.
     pub old_reserve: Option<(Reserve, Fence)>,
+    /// As in [`Heartbeat`]. A starting leader judges the copies of the reserve by these two.
+    pub moved: Moved,
+    pub disk_failing: bool,
 }
 
 /// Whether a host can save a [`Reserve`] for a starting leader, and how far it has got.
@@ -780,6 +783,10 @@ pub enum ToHost {
     TakeOffer(AttemptId),
     /// The leader's copy of a page of the [hash archive](crate::hash_archive), which differs from the host's.
     ArchivePage(PageId, Vec<ResultHash>),
+    /// Others are fetching what may be the only copy of the state from this host, which must stay for that. Repeated twice a second.
+    BeingCopied {
+        is_moving: bool,
+    },
 }
 
 /// How often hosts speak. The leader's load is messages, so larger fleets speak less often.

@@ -18,6 +18,8 @@ use crate::{DiskId, Epoch, HostId, Step, Time};
 pub const GONE: Duration = ms(3_000);
 /// A host that is no member and has been silent for this long has vanished, and its link is closed.
 pub const VANISHED: Duration = ms(10_000);
+/// A host that sends no heartbeats still pings twice in this time.
+const TWO_PINGS: Duration = ms(1_000);
 
 #[derive(Clone, Debug)]
 pub struct Peer {
@@ -117,6 +119,8 @@ pub struct Fleet {
     peers: BTreeMap<HostId, Peer>,
     /// The disks whose hosts have said goodbye, and have not connected since. It outlasts their links, and the term.
     departed: BTreeSet<DiskId>,
+    /// See [`Self::expect_only_pings`].
+    expects_only_pings: bool,
 }
 
 impl Fleet {
@@ -176,9 +180,15 @@ impl Fleet {
         Some(now.saturating_sub(std::mem::replace(&mut peer.heard, now)))
     }
 
+    /// Until a term begins, a host counts as heard between two of its pings. A starting leader gets no heartbeats.
+    pub fn expect_only_pings(&mut self) {
+        self.expects_only_pings = true;
+    }
+
     /// Hosts only ping a standby now and then, so silences are counted from here. A host that has missed several pings
     /// stays silent, or each new term would wait for it again.
     pub fn begin_term(&mut self, now: Time) {
+        self.expects_only_pings = false;
         for peer in self.peers.values_mut() {
             if now.saturating_sub(peer.heard) < GONE {
                 peer.heard = now;
@@ -233,6 +243,9 @@ impl Fleet {
     }
 
     fn moment(&self) -> Duration {
+        if self.expects_only_pings {
+            return TWO_PINGS;
+        }
         ms(150) + 2 * crate::message::Cadence::of(self.peers.len()).heartbeat
     }
 

@@ -10,7 +10,7 @@ use super::archive_copies::ArchiveCopies;
 use super::changed_state::{self, ChangedState};
 use super::culprits::{Consequences, Culprits};
 use super::decisions;
-use super::durability::{Durability, Protection, Snapshots, lone_disk};
+use super::durability::{Durability, Protection, Snapshots, depends_on_disks, lacks_a_piece, lone_disk};
 use super::early_leavers::{self, EarlyLeavers};
 use super::finish;
 use super::fleet::Peer;
@@ -369,7 +369,14 @@ impl Leader {
         let is_committing = is_committing || cx.record.unsaved_end(&cx.committed).is_some();
         let is_committing = is_committing || self.changed_state.is_unsaved(cx);
         let writers = self.durability.writers();
+        // A learner also finds nothing if it has not yet been told of a host that is no member.
+        let can_learn = depends_on_disks(cx) && !(is_in_vain && lacks_a_piece(cx));
+        let hosts = departing.iter().map(|(host, _)| *host).filter(|_| can_learn);
+        let learners_sources = self.durability.last_sources.keep_for_learners(cx, hosts);
         for (host, since) in departing {
+            if learners_sources.contains(&host) || self.durability.is_copied_from(cx, host) {
+                continue;
+            }
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
             let saving = saving || self.durability.reserve_copies.is_under_way();
             // After a crash, a starting leader would wait for a witness that has left.

@@ -24,6 +24,7 @@ mod refusals;
 mod result_hashes;
 mod saving;
 mod segments;
+mod source_stay;
 mod state_checks;
 mod supply;
 mod tally;
@@ -45,6 +46,7 @@ use self::earlier_copies::EarlierCopies;
 use self::own_reserve::OwnReserve;
 use self::result_hashes::ResultHashes;
 use self::saving::Saving;
+use self::source_stay::SourceStay;
 use self::supply::Supply;
 use self::trial_read::TrialRead;
 use self::witness::Witness;
@@ -118,6 +120,7 @@ pub struct Host {
     archive: HashArchive,
     /// The leader has yet to be told which pages the archive has.
     are_digests_due: bool,
+    source_stay: SourceStay,
     copying: Copying,
     earlier_copies: EarlierCopies,
     write_failures: WriteFailures,
@@ -184,6 +187,7 @@ impl Host {
             described_reserve: None,
             archive,
             are_digests_due: false,
+            source_stay: SourceStay::default(),
             copying: Copying::default(),
             earlier_copies: EarlierCopies::new(&disk.pieces),
             write_failures: WriteFailures::default(),
@@ -275,6 +279,9 @@ impl Host {
             }
             ToHost::SaveReserve(id) => self.begin_reserve(id),
             ToHost::Copy(order) if !leads => self.copy_reserve(link, order),
+            ToHost::BeingCopied { is_moving } => {
+                self.source_stay.handle_report(self.cx.now, self.cx.record.agreed, is_moving)
+            }
             ToHost::Finished(_) if self.has_live_leader() => self.cx.reported_finish = None,
             ToHost::Finished(record) => self.handle_finished(*record),
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
@@ -471,6 +478,8 @@ impl Host {
             archived_hashes: inquiry.sought_hashes.iter().map(|it| (*it, self.archive.hashes_of(*it))).collect(),
             descents: inquiry.sought_descents.iter().map(|it| (*it, self.archive.proves(*it))).collect(),
             old_reserve: self.old_reserve(inquiry),
+            moved: self.cx.activity.moved(),
+            disk_failing: self.cx.disk.is_failing(self.cx.now),
             ..self.witness.inventory(&self.cx, inquiry)
         };
         self.cx.out.push_back(Action::Send(link, ToLeader::Inventory(Box::new(inventory))));
@@ -781,7 +790,9 @@ impl Host {
             // Each new leader would keep the host for its whole time again.
             let is_overdue = self.cx.since(since) > crate::notice::LINGER + LINGER_ALONE;
             let is_alone = self.cx.since(self.last_heard) > LINGER_ALONE || self.begun == AttemptId::default();
-            if (is_overdue || (is_alone && !self.may_be_copied_from())) && !self.is_writing_reserve() {
+            let is_needed =
+                self.is_writing_reserve() || self.source_stay.lasts(self.cx.now, self.cx.record.agreed, since);
+            if (is_overdue || (is_alone && !self.may_be_copied_from())) && !is_needed {
                 self.cx.out.push_back(Action::Exit(None));
             }
         }

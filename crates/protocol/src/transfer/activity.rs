@@ -72,11 +72,6 @@ impl Activity {
         self.moved = moved;
     }
 
-    /// Counts the flow as moving now, without a report that says so.
-    pub fn touch(&mut self, flow: Flow, now: Time) {
-        self.changed[flow as usize] = now;
-    }
-
     pub fn moved(&self) -> Moved {
         self.moved
     }

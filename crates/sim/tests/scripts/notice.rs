@@ -2,7 +2,7 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{Node, Request, Setup, ms, secs};
+use instep_sim::script::{Node, Request, Route, Script, Setup, ms, secs};
 
 #[test]
 fn workers_in_commit_obey_their_notice_when_the_disks_fill_after_the_step_is_agreed() {
@@ -121,4 +121,53 @@ fn a_worker_that_has_left_its_loop_is_released_although_it_is_asked_to_check_a_l
         job.expect_within(secs(30), "the worker has left", |job| job.applied_on(0).iter().all(|it| it.0 >= last_sent));
         job.settle();
     });
+}
+
+#[test]
+fn the_last_host_stays_while_its_replacement_downloads_the_state_and_no_longer() {
+    for fault in ["none", "pause", "cut", "notice"] {
+        let setup = Setup { hosts: 2, late_hosts: 1, copies: 2, state_bytes: 64 << 20, ..Setup::default() };
+        Setup { steady: true, ..setup }.play(|job| {
+            job.run_steps(10);
+            job.run_until("both disks have every piece", |job| job.status().copies == 2);
+            job.make_line_thin(Route::Hosts, 1 << 20, ms(0));
+            // Copies take no time in the simulator, however thin the line is.
+            job.lose_copies_towards(2);
+            job.start_host(2);
+            job.run_for(secs(1));
+            job.give_notice(0);
+            job.give_notice(1);
+            job.run_until("the workers have left", |job| job.applied_on(0).is_empty() && job.applied_on(1).is_empty());
+            job.lose_disk(1);
+            let step = job.committed();
+            job.expect_throughout(secs(30), "the host stays", |job| job.is_running(0));
+            match fault {
+                "pause" => {
+                    let pause = job.pause_host(2);
+                    job.expect_throughout(secs(30), "the host stays", |job| job.is_running(0));
+                    job.end(pause);
+                }
+                "cut" => {
+                    job.cut(&[Node::Host(0)], &[Node::Host(2)]);
+                    // The downloads of two snapshots stall for 10 s each, and the host waits 40 s more.
+                    return job.expect_within(secs(65), "the host has left", |job| !job.is_running(0));
+                }
+                "notice" => {
+                    job.give_notice(2);
+                    return job.expect_within(secs(10), "the host has left", |job| !job.is_running(0));
+                }
+                _ => {}
+            }
+            // It may download two snapshots, of 64 s each.
+            let has_state = |job: &Script| job.applied_on(2).iter().any(|applied| applied.0 >= step);
+            job.expect_within(secs(200), "the replacement has the state", has_state);
+            // Its disk still has the only copy of the committed pieces, and it waits 40 s for a further fetch.
+            job.expect_within(secs(45), "the host has left", |job| !job.is_running(0));
+            job.lose_disk(0);
+            job.end_all_faults();
+            job.start_all();
+            job.expect_within(secs(60), "the job goes on", |job| job.committed() > step + 3);
+            job.settle();
+        });
+    }
 }

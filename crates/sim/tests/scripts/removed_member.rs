@@ -991,9 +991,8 @@ fn a_starting_leader_replaces_lost_copies_of_the_reserve() {
     });
 }
 
-/// See journal/bugs/reserve-ends-the-stay.md.
+/// See journal/bugs/last-host-leaves-during-a-copy.md.
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_leaving_host_stays_until_a_slow_copy_of_its_reserve_is_complete() {
     six_hosts(Finish::Commit).play(|job| {
         let (cut, step) = leave_only_an_old_reserve(job, 0);
@@ -1048,9 +1047,8 @@ fn a_starting_leader_copies_nothing_to_another_jobs_disk_that_has_lost_its_recor
     });
 }
 
-/// See journal/bugs/reserve-ends-the-stay.md.
+/// See journal/bugs/last-host-leaves-during-a-copy.md.
 #[test]
-#[should_panic(expected = "hosts have fetched the reserve")]
 fn a_starting_leader_asks_no_further_host_while_a_copy_takes_a_second() {
     six_hosts(Finish::Commit).play(|job| {
         leave_an_old_reserve_to_a_starting_leader(job);
@@ -1065,5 +1063,129 @@ fn a_starting_leader_asks_no_further_host_while_a_copy_takes_a_second() {
         let copies = (1..6).filter(|host| !job.disk(*host).pieces.is_empty()).count();
         assert!(copies > 0, "it is not copied");
         assert!(copies == 1, "{copies} hosts have fetched the reserve, and one was needed");
+    });
+}
+
+/// The worker of host 0 is the last, and saves a reserve in many parts for the running leader. Returns its step.
+fn leave_a_reserve_in_parts(job: &mut Script) -> u64 {
+    job.run_steps(30);
+    cut_from_peers(job);
+    job.run_until_members(5);
+    let step = lose_the_others(job);
+    job.run_until("the ledger names the reserve", |job| job.ledger().reserve.is_some());
+    job.end_all_faults();
+    job.kill_worker(0, 0);
+    step
+}
+
+fn has_copy_of_reserve(job: &Script) -> bool {
+    job.ledger().reserve.as_ref().is_some_and(|reserve| reserve.is_on_several_disks())
+}
+
+fn is_write_of_copy(request: Request) -> bool {
+    matches!(request, Request::WriteCopy { .. })
+}
+
+/// The first leader copies it as a new snapshot. A later one copies it as the reserve, whether or not it can begin its term.
+#[test]
+fn a_leaving_host_stays_for_as_long_as_the_copy_of_its_reserve_advances() {
+    for leader_restarts in ["never", "before the copy", "during the copy"] {
+        Setup { state_bytes: 3 << 30, timings: 1, ..six_hosts(Finish::Commit) }.play(|job| {
+            let restart_if = |job: &mut Script, moment| {
+                if leader_restarts == moment {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                }
+            };
+            let step = leave_a_reserve_in_parts(job);
+            let is_copied = |job: &Script| has_copy_of_reserve(job) || job.snapshot() >= Some(step);
+            restart_if(job, "before the copy");
+            (1..3).for_each(|host| job.start_host(host));
+            let mut writes = job.intercept("the first write", is_write_of_copy);
+            job.give_notice(0);
+            restart_if(job, "during the copy");
+            let began = job.now();
+            // A host fetches further parts only as its writes end.
+            while !is_copied(job) {
+                job.release(writes);
+                writes = job.hold(is_write_of_copy);
+                job.run_at_most(secs(4), |job| is_copied(job) || !job.is_running(0));
+                assert!(job.is_running(0), "it has left before the copy is complete");
+                assert!(job.now() < began + secs(300), "the copy never ends");
+            }
+            job.release(writes);
+            assert!(job.now() > began + secs(45), "the copy was too quick to show anything");
+            job.expect_within(secs(45), "the host has left", |job| !job.is_running(0));
+            job.lose_disk(0);
+            expect_the_job_to_go_on_from(job, step);
+        });
+    }
+}
+
+#[test]
+fn a_leaving_host_goes_if_no_copy_of_its_reserve_advances_however_often_the_leader_changes() {
+    for restarts in [0, 4] {
+        six_hosts(Finish::Commit).play(|job| {
+            let (cut, _) = leave_only_an_old_reserve(job, 0);
+            for host in 1..6 {
+                job.lose_copies_towards(host);
+            }
+            job.end(cut);
+            job.run_until("the worker has left", |job| job.applied_on(0).is_empty());
+            let end = job.now() + secs(45);
+            for _ in 0..restarts {
+                job.expect_throughout(secs(9), "the host waits for a copy", |job| job.is_running(0));
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            job.expect_within(end - job.now(), "the host has left", |job| !job.is_running(0));
+        });
+    }
+}
+
+#[test]
+fn a_leaving_host_stays_while_the_only_other_host_fails_to_fetch_its_reserve_for_a_while() {
+    six_hosts(Finish::Commit).play(|job| {
+        let (cut, step) = leave_only_an_old_reserve(job, 0);
+        (2..6).for_each(|host| job.kill_host(host));
+        let fault = job.lose_copies_towards(1);
+        job.end(cut);
+        job.run_at_most(secs(25), |job| !job.is_running(0));
+        job.end(fault);
+        job.run_at_most(secs(30), |job| !job.is_running(0));
+        job.lose_disk(0);
+        expect_the_job_to_go_on_from(job, step);
+    });
+}
+
+#[test]
+fn a_starting_leader_passes_over_a_host_whose_disk_hangs() {
+    for copies in [2, 3] {
+        Setup { copies, ..six_hosts(Finish::Commit) }.play(|job| {
+            let step = leave_an_old_reserve_to_a_starting_leader(job);
+            job.start_host(1);
+            let write = job.intercept("its write", is_write_of_copy);
+            job.stall_disk(1);
+            job.release(write);
+            job.start_host(2);
+            job.expect_within(secs(10), "another host has a copy", has_copy_of_reserve);
+            (0..2).for_each(|host| job.lose_disk(host));
+            job.end_all_faults();
+            expect_the_job_to_go_on_from(job, step);
+        });
+    }
+}
+
+/// A host that has promised a rival ignores the order, and its link stays open.
+#[test]
+fn a_starting_leader_repeats_an_order_that_was_ignored() {
+    six_hosts(Finish::Commit).play(|job| {
+        let step = leave_an_old_reserve_to_a_starting_leader(job);
+        job.start_host(1);
+        let order = job.intercept("the order", |it| matches!(it, Request::ToHost { message: ToHost::Copy(_), .. }));
+        job.discard(order);
+        job.expect_within(secs(15), "the host has a copy", has_copy_of_reserve);
+        job.lose_disk(0);
+        expect_the_job_to_go_on_from(job, step);
     });
 }

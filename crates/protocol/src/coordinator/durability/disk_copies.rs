@@ -13,7 +13,7 @@ use crate::coordinator::fleet::Peer;
 use crate::membership::HostInfo;
 use crate::message::CopyError;
 use crate::piece::Replicas;
-use crate::transfer::Flow;
+use crate::transfer::{Flow, STALL};
 use crate::{HostId, Time};
 
 /// How long a host whose copy failed is given no other.
@@ -84,6 +84,22 @@ impl DiskCopies {
         }
     }
 
+    /// Takes the orders of a host that has moved no byte for [`STALL`] as failed, and prefers other hosts from then on.
+    pub fn give_up_stalled(&mut self, cx: &mut Context) {
+        let has_stalled = |copy: &&PartCopy| {
+            let idle = |peer: &Peer| cx.since(last_copied(peer).max(copy.ordered));
+            copy.synced.is_none() && cx.fleet.get(copy.host).is_some_and(|peer| idle(peer) >= STALL)
+        };
+        let stalled = BTreeSet::from_iter(self.parts.values().flatten().filter(has_stalled).map(|copy| copy.host));
+        for host in stalled {
+            self.forget_orders(host);
+            self.failed.insert(host, cx.now);
+            if let Some(peer) = cx.fleet.get_mut(host) {
+                peer.shunned_until = cx.now + SHUNNED;
+            }
+        }
+    }
+
     pub fn handle_answer(&mut self, cx: &mut Context, host: HostId, part: u32, error: Option<&CopyError>) {
         let Some(copies) = self.parts.get_mut(&part) else { return };
         let Some(error) = error else {
@@ -142,8 +158,7 @@ impl DiskCopies {
         for copy in copies.iter().filter(|copy| copy.synced.is_none()) {
             let behind = cx.since(first.max(copy.ordered));
             let Some(peer) = cx.fleet.get_mut(copy.host) else { continue };
-            let last_moved = peer.activity.last_moved(Flow::Disk).max(peer.activity.last_moved(Flow::Fetch));
-            if self.times.is_late(copy.source, behind, cx.now.saturating_sub(last_moved)) {
+            if self.times.is_late(copy.source, behind, cx.now.saturating_sub(last_copied(peer))) {
                 peer.shunned_until = cx.now + SHUNNED;
                 late += 1;
             }
@@ -182,6 +197,11 @@ impl DiskCopies {
         hosts.extend(others);
         hosts.into_iter().filter_map(|host| Some(cx.fleet.get(host)?.info().clone())).collect()
     }
+}
+
+/// When the host was last seen to fetch a byte or to write one.
+pub fn last_copied(peer: &Peer) -> Time {
+    peer.activity.last_moved(Flow::Disk).max(peer.activity.last_moved(Flow::Fetch))
 }
 
 fn synced(cx: &Context, copies: &[PartCopy]) -> Replicas {

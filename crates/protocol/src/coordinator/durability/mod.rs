@@ -6,6 +6,7 @@
 mod copies;
 mod disk_copies;
 mod failed_copies;
+mod last_sources;
 mod late_copies;
 pub mod lone_disk;
 mod placement;
@@ -31,9 +32,10 @@ use std::time::Duration;
 
 pub use self::copies::{Protection, do_all_disks_fail};
 pub use self::failed_copies::FailedCopies;
+pub use self::last_sources::LastSources;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
-pub use self::reserve_copies::ReserveCopies;
+pub use self::reserve_copies::{ReserveCopies, lacks_a_piece};
 use self::retention::Deleter;
 use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;
@@ -69,6 +71,7 @@ pub struct Durability {
     pub window: Window,
     snapshot_copies: SnapshotCopies,
     pub reserve_copies: ReserveCopies,
+    pub last_sources: LastSources,
     records: RecordWriter,
     scrub: Scrub,
     deleter: Deleter,
@@ -102,6 +105,7 @@ impl Durability {
             window,
             snapshot_copies: SnapshotCopies::default(),
             reserve_copies: ReserveCopies::default(),
+            last_sources: LastSources::default(),
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
@@ -318,7 +322,17 @@ impl Durability {
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
         self.snapshot_copies.advance(cx, snapshots);
-        self.reserve_copies.advance(cx, !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some());
+        // A host copies one snapshot at a time, and a member with the state can save one that the job goes on from.
+        let is_copying_another = !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some();
+        self.reserve_copies.advance(cx, is_copying_another || super::Leader::has_state(cx));
+        let copies = copies_of_last_state(cx, &self.snapshot_copies, &self.reserve_copies);
+        self.last_sources.report_copies(cx, copies);
+    }
+
+    /// Whether a departing host must stay, since what may be the only whole state is being copied from it.
+    pub fn is_copied_from(&self, cx: &Context, host: HostId) -> bool {
+        let copies = copies_of_last_state(cx, &self.snapshot_copies, &self.reserve_copies);
+        self.last_sources.is_copied_from(cx, host, copies)
     }
 
     /// Whether a snapshot of the newest step would wait for a host that can't copy it, although the disks that are here
@@ -502,6 +516,17 @@ impl Durability {
 fn may_be_last_copy(cx: &Context) -> bool {
     cx.record.pending.iter().any(|step| step.finishes.advance)
         && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(cx.record.commit.step))
+}
+
+/// Whether the job has a saved state and further steps to take, and would need a host's disk for that.
+pub fn depends_on_disks(cx: &Context) -> bool {
+    let is_running = cx.record.commit.snapshot.is_some() && !cx.record.is_over() && !cx.record.has_ended();
+    cx.sink() == Sink::Disk && is_running && !super::Leader::has_state(cx)
+}
+
+/// The copies of a new snapshot that no member could save again, or else those of the reserve.
+fn copies_of_last_state<'a>(cx: &Context, new: &'a SnapshotCopies, reserve: &'a ReserveCopies) -> &'a SnapshotCopies {
+    if new.awaited_snapshot().is_some() && depends_on_disks(cx) { new } else { reserve.copies() }
 }
 
 #[cfg(test)]

@@ -9,12 +9,11 @@ use std::time::Duration;
 use super::copies;
 use super::snapshot_copies::SnapshotCopies;
 use crate::clock::ms;
-use crate::coordinator::{Context, Leader};
+use crate::coordinator::Context;
 use crate::message::{CopyError, CopyId, Sink};
 use crate::piece::Replicas;
 use crate::record::Body;
 use crate::saved::Manifest;
-use crate::transfer::Flow;
 use crate::{HostId, Time};
 
 /// The pause after a slice could not be fetched. A fault of the network looks like damage, and no other snapshot can take
@@ -29,21 +28,24 @@ pub struct ReserveCopies {
 }
 
 impl ReserveCopies {
-    /// Orders the copies that are missing. A host copies one snapshot at a time, so this gives way if `is_copying_another`.
-    pub fn advance(&mut self, cx: &mut Context, is_copying_another: bool) {
+    /// Orders the copies that are missing, unless they `must_wait`.
+    pub fn advance(&mut self, cx: &mut Context, must_wait: bool) {
         let reserve = cx.record.reserve.as_ref().map(|reserve| reserve.snapshot.clone());
-        let reserve = reserve.filter(|it| !is_copying_another && cx.now >= self.paused_until && is_needed(cx, it));
+        let reserve = reserve.filter(|it| !must_wait && cx.now >= self.paused_until && is_needed(cx, it));
         if self.copies.spread(cx, reserve.as_ref()).is_some() {
             self.paused_until = cx.now + AFTER_FAILURE;
             self.copies = SnapshotCopies::default();
         }
     }
 
-    /// Hosts send a starting leader no heartbeats, so a long copy would seem stalled, and ever more hosts would be asked.
-    pub fn assume_progress(&self, cx: &mut Context) {
-        for host in self.copies.awaited() {
-            cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.activity.touch(Flow::Fetch, cx.now));
-        }
+    pub fn copies(&self) -> &SnapshotCopies {
+        &self.copies
+    }
+
+    /// Has the orders given anew that stand still. A host ignores a starting leader's order while a rival has its promise,
+    /// and sends its answer to whoever has that promise by then.
+    pub fn give_up_stalled(&mut self, cx: &mut Context) {
+        self.copies.give_up_stalled(cx);
     }
 
     /// Whether a copy has been ordered, and has not been answered.
@@ -86,15 +88,25 @@ impl ReserveCopies {
 
 /// Whether the job depends on this reserve, and every slice of it can be fetched.
 fn is_needed(cx: &Context, reserve: &Manifest) -> bool {
-    let is_here = |hosts: &Replicas| {
-        hosts.iter().flat_map(|host| cx.fleet.on_disk_of(*host)).any(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
-    };
-    let stays = |hosts: &Replicas| {
-        let mut peers = hosts.iter().flat_map(|host| cx.fleet.on_disk_of(*host));
-        peers.any(|peer| cx.fleet.is_heard(cx.now, peer.info().id) && peer.goodbye.is_none())
-    };
-    cx.sink() == Sink::Disk
-        && reserve.replicas.iter().all(is_here)
-        && !Leader::has_state(cx)
-        && !copies::needed_replicas(&cx.record.commit).all(stays)
+    cx.sink() == Sink::Disk && reserve.replicas.iter().all(|hosts| is_here(cx, hosts)) && will_lack_a_piece(cx)
+}
+
+/// Whether some part of the job's snapshot, or of the log after it, is on no host that is heard.
+pub fn lacks_a_piece(cx: &Context) -> bool {
+    !copies::needed_replicas(&cx.record.commit).all(|hosts| is_here(cx, hosts))
+}
+
+/// The same once the hosts that have said goodbye are gone.
+pub fn will_lack_a_piece(cx: &Context) -> bool {
+    !copies::needed_replicas(&cx.record.commit).all(|hosts| stays(cx, hosts))
+}
+
+fn is_here(cx: &Context, hosts: &Replicas) -> bool {
+    hosts.iter().flat_map(|host| cx.fleet.on_disk_of(*host)).any(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
+}
+
+/// Whether one of these disks has a host that is heard, and has not said goodbye.
+pub fn stays(cx: &Context, hosts: &Replicas) -> bool {
+    let mut peers = hosts.iter().flat_map(|host| cx.fleet.on_disk_of(*host));
+    peers.any(|peer| cx.fleet.is_heard(cx.now, peer.info().id) && peer.goodbye.is_none())
 }

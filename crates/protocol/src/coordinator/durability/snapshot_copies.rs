@@ -108,6 +108,11 @@ impl SnapshotCopies {
         ))
     }
 
+    /// The snapshot, with the copies that it had at first, if a further copy is waited for.
+    pub fn awaited_snapshot(&self) -> Option<&Manifest> {
+        self.0.as_ref().filter(|it| it.copies.awaited().next().is_some()).map(|it| &*it.snapshot)
+    }
+
     /// The hosts whose copies are waited for.
     pub fn awaited(&self) -> BTreeSet<HostId> {
         self.0.iter().flat_map(|spreading| spreading.copies.awaited()).collect()
@@ -116,6 +121,11 @@ impl SnapshotCopies {
     /// An order or its answer may have been lost with the host's old link.
     pub fn handle_reconnected(&mut self, host: HostId) {
         self.0.iter_mut().for_each(|spreading| spreading.copies.forget_orders(host));
+    }
+
+    /// See [`DiskCopies::give_up_stalled`].
+    pub fn give_up_stalled(&mut self, cx: &mut Context) {
+        self.0.iter_mut().for_each(|spreading| spreading.copies.give_up_stalled(cx));
     }
 
     pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, id: CopyId, error: Option<CopyError>) {

@@ -29,7 +29,7 @@ use self::history::Sightings;
 use self::plan::Plan;
 use self::search::Search;
 use self::snapshot_choice::ObjectListing;
-use super::durability::ReserveCopies;
+use super::durability::{LastSources, ReserveCopies};
 use super::store_calls::Answered;
 use super::store_scan::StoreScan;
 use super::{Context, StoreAnswer, StoreRequest};
@@ -133,6 +133,7 @@ pub struct Recovery {
     /// See [`Inquiry::sought_hashes`].
     sought_hashes: BTreeSet<AttemptId>,
     sought_descents: BTreeSet<Descent>,
+    last_sources: LastSources,
 }
 
 impl Recovery {
@@ -173,6 +174,7 @@ impl Recovery {
             reserve_copies: ReserveCopies::default(),
             sought_hashes: BTreeSet::new(),
             sought_descents: BTreeSet::new(),
+            last_sources: LastSources::default(),
         };
         if cx.record.job.is_some() {
             recovery.sightings.add(&cx.record.commit, None, "the ledger");
@@ -242,6 +244,7 @@ impl Recovery {
         if let Some(peer) = cx.fleet.get_mut(host) {
             peer.beat.synced_snapshot = inventory.synced_snapshot;
         }
+        Self::note_copying(cx, host, &inventory);
         self.answers.insert(host, inventory);
         self.note_given_up_pieces(cx);
     }
@@ -401,7 +404,8 @@ impl Recovery {
             let has_promised = |host: &HostId| {
                 self.answers.get(host).is_some_and(|it| self.is_promised(it) && it.promise == Promise::Synced)
             };
-            self.ask(cx, cx.fleet.ids().filter(|host| !has_promised(host)).collect());
+            let copiers = self.reserve_copies.copies().awaited();
+            self.ask(cx, cx.fleet.ids().filter(|host| !has_promised(host) || copiers.contains(host)).collect());
         }
         match self.plan(cx) {
             Err(holdup) => {

@@ -14,7 +14,7 @@ use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::GONE;
 use crate::hash_archive::Descent;
-use crate::message::{CopyError, CopyId, ReserveStatus, ToHost};
+use crate::message::{CopyError, CopyId, Inventory, ReserveStatus, ToHost};
 use crate::piece::Replicas;
 use crate::record::Record;
 use crate::reserve::Reserve;
@@ -76,15 +76,25 @@ impl Recovery {
 
     /// Gives the ledger's reserve its copies, if the hosts that have had the time to dial again lack a piece.
     pub(super) fn copy_reserve(&mut self, cx: &mut Context) {
-        if cx.since(self.began) >= REDIAL {
-            self.reserve_copies.assume_progress(cx);
+        if cx.record.reserve.is_some() && cx.since(self.began) >= REDIAL {
+            cx.fleet.expect_only_pings();
+            self.reserve_copies.give_up_stalled(cx);
             self.reserve_copies.advance(cx, false);
+            self.last_sources.report_copies(cx, self.reserve_copies.copies());
         }
     }
 
-    /// A failed write doesn't mark the disk as failing, since no heartbeat could take that back before the term begins.
+    /// Takes from a host's answer what the copying of the reserve would otherwise learn from its heartbeats.
+    pub(super) fn note_copying(cx: &mut Context, host: HostId, answer: &Inventory) {
+        let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.record.reserve.is_some()) else { return };
+        peer.activity.observe(cx.now, answer.moved);
+        peer.beat.disk_failing = answer.disk_failing;
+        // That is from an earlier term, and nothing would take it back.
+        peer.beat.unreached.clear();
+    }
+
     pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, id: CopyId, error: Option<CopyError>) {
-        self.reserve_copies.handle_copied(cx, host, id, error.map(|error| CopyError::Fetch(error.to_string())));
+        self.reserve_copies.handle_copied(cx, host, id, error);
     }
 
     /// The reserves that the hosts have saved on the history of `commit`, whether or not a ledger names them.

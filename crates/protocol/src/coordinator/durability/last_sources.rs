@@ -1,0 +1,89 @@
+//! Departing hosts that are kept beyond [`LINGER`](crate::notice::LINGER), since they may have the last copy of the state.
+//!
+//! This applies without a store, while no member has the state. Such a host is told twice a second that it is needed, and
+//! whether bytes move. It limits its stay itself: see `host/source_stay.rs`.
+//!
+//! | the host has | it is kept |
+//! | --- | --- |
+//! | slices of the reserve, or of a new snapshot | while other hosts have orders to copy that |
+//! | the only copy of the reserve, and a piece is lost | also between a copy that has failed and the next order |
+//! | the only copy of a piece that the job needs | while a learner makes progress, and for [`COPY_STANDSTILL`] more unless its host leaves too, since it may be paused or between two tries |
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::disk_copies::last_copied;
+use super::reserve_copies::{stays, will_lack_a_piece};
+use super::snapshot_copies::SnapshotCopies;
+use crate::clock::ms;
+use crate::coordinator::{Action, Context, PING_EVERY};
+use crate::message::ToHost;
+use crate::notice::COPY_STANDSTILL;
+use crate::piece::Replicas;
+use crate::saved::Manifest;
+use crate::{HostId, Time};
+
+/// A copy counts as moving for this long after its last byte. That is longer than the time between two reports of a host.
+const MOVING: Duration = ms(2_000);
+
+#[derive(Clone, Debug, Default)]
+pub struct LastSources {
+    /// When the sources of a copy were last told of it.
+    copy_reported: Option<Time>,
+    learner_reported: Option<LearnerReport>,
+}
+
+/// When the sources of a learner were last told of it, and its host.
+#[derive(Clone, Copy, Debug)]
+struct LearnerReport {
+    at: Time,
+    host: HostId,
+}
+
+impl LastSources {
+    /// Tells the hosts that have a snapshot how its `copies` go, if any is under way.
+    pub fn report_copies(&mut self, cx: &mut Context, copies: &SnapshotCopies) {
+        let is_due = self.copy_reported.is_none_or(|at| cx.since(at) >= PING_EVERY);
+        let Some(snapshot) = copies.awaited_snapshot().filter(|_| is_due) else { return };
+        self.copy_reported = Some(cx.now);
+        let mut copiers = copies.awaited().into_iter().filter_map(|host| cx.fleet.get(host));
+        let is_moving = copiers.any(|peer| cx.since(last_copied(peer)) < MOVING);
+        let sources = snapshot.replicas.iter().flatten().flat_map(|host| cx.fleet.on_disk_of(*host));
+        let sources = BTreeSet::from_iter(sources.map(|peer| peer.info().id));
+        cx.out.push_back(Action::Send(Vec::from_iter(sources), ToHost::BeingCopied { is_moving }));
+    }
+
+    /// The first two rows of the table.
+    pub fn is_copied_from(&self, cx: &Context, host: HostId, copies: &SnapshotCopies) -> bool {
+        let has_slices = |it: &Manifest| it.replicas.iter().flatten().any(|other| other.disk == host.disk);
+        let has_only_reserve = || {
+            let mut parts = cx.record.reserve.iter().flat_map(|reserve| &reserve.snapshot.replicas);
+            parts.any(|hosts| has_last_copy(cx, host, hosts)) && will_lack_a_piece(cx)
+        };
+        let was_under_way = self.copy_reported.is_some_and(|at| cx.since(at) < COPY_STANDSTILL);
+        copies.awaited_snapshot().is_some_and(has_slices) || (was_under_way && has_only_reserve())
+    }
+
+    /// The last row. Returns those of the `departing` hosts that are kept.
+    pub fn keep_for_learners(&mut self, cx: &mut Context, departing: impl Iterator<Item = HostId>) -> Vec<HostId> {
+        let learner = cx.fleet.heard(cx.now).find(|peer| peer.beat.lease.is_some() && peer.goodbye.is_none());
+        let learner = learner.map(|peer| peer.info().id);
+        let may_resume = |it: LearnerReport| cx.since(it.at) < COPY_STANDSTILL && !cx.fleet.has_departed(it.host.disk);
+        if learner.is_none() && !self.learner_reported.is_some_and(may_resume) {
+            return Vec::new();
+        }
+        let is_needed = |host: &HostId| cx.record.commit.needed_replicas().any(|hosts| has_last_copy(cx, *host, hosts));
+        let needed = Vec::from_iter(departing.filter(is_needed));
+        let is_due = !needed.is_empty() && self.learner_reported.is_none_or(|it| cx.since(it.at) >= PING_EVERY);
+        if let Some(host) = learner.filter(|_| is_due) {
+            self.learner_reported = Some(LearnerReport { at: cx.now, host });
+            cx.out.push_back(Action::Send(needed.clone(), ToHost::BeingCopied { is_moving: true }));
+        }
+        needed
+    }
+}
+
+/// Whether a departing host is among these replica hosts, and none of the others stays.
+fn has_last_copy(cx: &Context, host: HostId, hosts: &Replicas) -> bool {
+    hosts.iter().any(|other| other.disk == host.disk) && !stays(cx, hosts)
+}
