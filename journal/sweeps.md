@@ -492,7 +492,7 @@ Each has a script that fails without its correction.
 | 119179182 | `d5c2965` | `StoreDamage,SecondLedger,ChangeStore` | The job rightly asks for another `--store`. By reading, the simulator forgets too soon that the process has changed its own. |
 | 119312327 | `45728ef`+ | `SwapDisk,StoreDamage,Drift,PauseMachine` | The first snapshot, of 9.7 GB, is not saved within 20 s. Not traced. |
 | 119360705 | `45728ef`+ | `PausedRestore,StoreDamage,DiskLoss,StoreDown,DiskFull` | The ledger is restored to before a loss, on a branch with later record numbers. The loss then looks as if it had been decided elsewhere, and the job reports two histories. |
-| 119594663 | `6abd1de`+ | `SecondLedger,StoreBack,AcceptLoss,NewFleet,PauseMachine,Mistake` | A loss keeps an agreed step that a rival has committed. Its only host no longer has the results, and the job waits without naming a command. [It still fails on `a5b0a7f4`](bugs/kept-steps-that-a-rival-has-committed.md). |
+| 119594663 | `6abd1de`+ | `SecondLedger,StoreBack,AcceptLoss,NewFleet,PauseMachine,Mistake` | A loss keeps an agreed step that a rival has committed. Its only host no longer has the results, and the job waits without naming a command. It still failed on `a5b0a7f4`, and [has been fixed since](bugs/kept-steps-that-a-rival-has-committed.md). |
 | 119570882 | `6abd1de`+ | `RemountedStore,DiskLoss,PausedRestore,UnreadableObject,PauseWorker,Abandon` | A repair waits for workers that don't copy the state. Not traced. |
 | 121109765 | `25bbad0`+ | | The same, after the only member had applied a rival's step that was then given up. |
 | 119646090 | `6abd1de`+ | `NewFleet,WrongStore,LedgerBack,StrayRun,ThinLine` | The job has finished on one side of an excused fork, and the oracle waits for the other. |

@@ -221,6 +221,8 @@ pub enum ToLeader {
     HashedAll(AttemptId),
     /// The hashes that a [`ToHost::ArchivePage`] lacked, if there are any.
     ArchivedHashes(Vec<ResultHash>),
+    /// The host was told to save this agreed step, and does not have its results.
+    LacksResults(AttemptId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -176,6 +176,7 @@ impl Leader {
             }
             ToLeader::PartSaved { .. }
             | ToLeader::Copied { .. }
+            | ToLeader::LacksResults(_)
             | ToLeader::Flush
             | ToLeader::Witnessed(_)
             | ToLeader::StoreChecked { .. } => {

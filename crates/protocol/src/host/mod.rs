@@ -315,7 +315,10 @@ impl Host {
                     self.tend_workers();
                 }
             }
-            ToHost::Save(order) => segments::save(&mut self.cx, &order),
+            ToHost::Save(order) => {
+                segments::report_lacking(&mut self.cx, &self.supply, &order.segment);
+                segments::save(&mut self.cx, &order);
+            }
             ToHost::Copy(order) => self.copying.handle_order(&mut self.cx, order),
             ToHost::CheckStore { fence, probe } => self.cx.out.push_back(Action::CheckStore { fence, probe }),
             ToHost::Plan { attempt, id, plan } => {

@@ -1,10 +1,24 @@
 //! A host's part in saving the log: it writes the parts of a segment that the leader gives it, from its memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::supply::Supply;
 use super::{Context, Source, Write, WriteId};
 use crate::message::{SaveOrder, Sink, ToLeader};
+use crate::saved::Segment;
 use crate::transfer::Failure;
+
+/// Tells the leader of the segment's agreed steps whose results are not here. A host may have dropped them since it told a
+/// starting leader that it has them, if it followed a rival meanwhile.
+pub fn report_lacking(cx: &mut Context, supply: &Supply, segment: &Segment) {
+    let held = BTreeSet::from_iter(supply.held(cx.committed.step));
+    for step in &segment.steps {
+        let is_pending = cx.record.pending.iter().any(|pending| pending.attempt == step.attempt);
+        if is_pending && !held.contains(&step.attempt) {
+            cx.send(ToLeader::LacksResults(step.attempt));
+        }
+    }
+}
 
 pub fn save(cx: &mut Context, order: &SaveOrder) {
     let SaveOrder { segment, writes } = order;

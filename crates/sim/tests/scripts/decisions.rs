@@ -257,9 +257,8 @@ fn members_that_followed_the_history_that_is_given_up_are_removed() {
     });
 }
 
-/// An open bug: journal/bugs/kept-steps-that-a-rival-has-committed.md.
+/// See journal/bugs/kept-steps-that-a-rival-has-committed.md.
 #[test]
-#[should_panic(expected = "the host doesn't have what it takes")]
 fn a_job_goes_on_or_names_a_command_after_a_loss_has_kept_steps_that_a_rival_committed() {
     let setup = Setup { hosts: 1, finish: Finish::Advance, compute: ms(40), disk_delay: ms(100), ..Setup::default() };
     Setup { steady: true, ..setup }.play(|job| {

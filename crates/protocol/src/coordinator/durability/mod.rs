@@ -220,6 +220,7 @@ impl Durability {
                 self.reserve_copies.handle_copied(cx, host, id, error.clone());
                 self.snapshot_copies.handle_copied(cx, host, id, error);
             }
+            ToLeader::LacksResults(attempt) => self.segments.remove_holder(host, attempt),
             ToLeader::Flush => {
                 self.segments.awaited_step = self.segments.awaited_step.max(cx.record.agreed);
                 self.segments.advance(cx);

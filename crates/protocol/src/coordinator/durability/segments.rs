@@ -18,7 +18,7 @@ use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, SaveOrder, Sink,
 use crate::piece::{PieceKind, Replicas};
 use crate::saved::{AgreedStep, MOST_PARTS, Segment};
 use crate::transfer::{Failure, Flow, PutWatch, Puts, is_straggler};
-use crate::{HostId, Step, Time};
+use crate::{AttemptId, HostId, Step, Time};
 
 /// Smaller parts would cost more requests than their parallel writing gains, and larger ones take too long to repeat.
 const PART_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(64 << 20);
@@ -105,6 +105,14 @@ impl SegmentWriter {
                 writing.holders.insert(host);
             }
         }
+    }
+
+    /// The host does not have this step's results after all. A segment that counts on it for them is begun again.
+    pub fn remove_holder(&mut self, host: HostId, attempt: AttemptId) {
+        let Some(uncommitted) = self.steps.iter_mut().find(|it| it.step.attempt == attempt) else { return };
+        uncommitted.holders.remove(&host);
+        let has_step = |writing: &Writing| writing.segment.steps.iter().any(|step| step.attempt == attempt);
+        self.writing.take_if(|writing| writing.holders.contains(&host) && has_step(writing));
     }
 
     /// Forgets the step of an attempt that has been aborted. Earlier steps of its segment are saved again.
