@@ -10,7 +10,9 @@ use super::archive_copies::ArchiveCopies;
 use super::changed_state::{self, ChangedState};
 use super::culprits::{Consequences, Culprits};
 use super::decisions;
-use super::durability::{Durability, Protection, Snapshots, depends_on_disks, lacks_a_piece, lone_disk};
+use super::durability::{
+    Durability, Protection, Snapshots, depends_on_disks, is_handover_due, lacks_a_piece, lone_disk,
+};
 use super::early_leavers::{self, EarlyLeavers};
 use super::finish;
 use super::fleet::Peer;
@@ -287,6 +289,7 @@ impl Leader {
             } else if cx.fleet.awake(cx.now).any(|(_, roster)| !roster.flushing.is_empty()) {
                 self.snapshots.order_from_spares(cx);
             }
+            self.snapshots.hand_over(cx);
             let members = cx.record.membership.len();
             let is_awaited = (members > 0 && self.census.resting == members) || awaits_last_snapshot(cx);
             let is_dispensable = is_awaited && self.durability.is_snapshot_dispensable(cx);
@@ -369,6 +372,7 @@ impl Leader {
         let is_committing = is_committing || finish::is_deserted_without_members(cx);
         let is_committing = is_committing || cx.record.unsaved_end(&cx.committed).is_some();
         let is_committing = is_committing || self.changed_state.is_unsaved(cx);
+        let is_committing = is_committing || is_handover_due(cx);
         let writers = self.durability.writers();
         // A learner also finds nothing if it has not yet been told of a host that is no member.
         let can_learn = depends_on_disks(cx) && !(is_in_vain && lacks_a_piece(cx));

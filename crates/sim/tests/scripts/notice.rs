@@ -1,8 +1,9 @@
 //! A preemption notice is obeyed while nothing can be saved.
 
 use instep_protocol::local::Finish;
+use instep_protocol::message::ToHost;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{Node, Request, Route, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, Node, Request, Route, Script, Setup, ms, secs};
 
 #[test]
 fn workers_in_commit_obey_their_notice_when_the_disks_fill_after_the_step_is_agreed() {
@@ -167,6 +168,77 @@ fn the_last_host_stays_while_its_replacement_downloads_the_state_and_no_longer()
             job.end_all_faults();
             job.start_all();
             job.expect_within(secs(60), "the job goes on", |job| job.committed() > step + 3);
+            job.settle();
+        });
+    }
+}
+
+/// Three members, and hosts that are connected but whose workers fetch nothing. Returns the hold on those fetches.
+fn start_hosts_without_the_state(job: &mut Script, new_hosts: usize) -> Hold {
+    job.run_steps(10);
+    let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 3.. }));
+    (3..3 + new_hosts).for_each(|host| job.start_host(host));
+    fetches
+}
+
+/// See journal/bugs/last-members-leave-with-every-copy.md.
+#[test]
+fn members_that_all_have_notice_hand_their_snapshot_to_hosts_that_stay() {
+    for (new_hosts, copies, finish) in [
+        (3, 3, Finish::Commit),
+        (3, 3, Finish::Advance),
+        (1, 3, Finish::Commit),
+        (3, 2, Finish::Advance),
+        (2, 1, Finish::Commit),
+    ] {
+        for (connected_for, does_leader_restart) in [(ms(200), false), (secs(3), false), (secs(3), true)] {
+            let setup = Setup { late_hosts: new_hosts, copies, finish, state_bytes: 64 << 20, ..Setup::default() };
+            Setup { steady: true, timings: 2, ..setup }.play(|job| {
+                let fetches = start_hosts_without_the_state(job, new_hosts);
+                job.run_for(connected_for);
+                (0..3).for_each(|host| job.give_notice(host));
+                job.run_until("the members have left", |job| job.ledger().membership.is_empty());
+                let writes = job.hold(|request| matches!(request, Request::WriteCopy { .. }));
+                let step = job.committed();
+                job.run_for(ms(500));
+                if does_leader_restart {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                }
+                job.release(writes);
+                for host in 0..3 {
+                    job.expect_within(secs(10), "the host has left", |job| !job.is_running(host));
+                }
+                (0..3).for_each(|host| job.lose_disk(host));
+                job.release(fetches);
+                job.expect_within(secs(60), "the job goes on", |job| job.committed() > step + 3);
+                job.settle();
+            });
+        }
+    }
+}
+
+#[test]
+fn a_handover_keeps_no_host_for_long_if_its_successors_leave_or_cannot_copy() {
+    for fault in ["notice", "kill", "full disk", "hung disk"] {
+        Setup { late_hosts: 1, steady: true, timings: 2, ..Setup::default() }.play(|job| {
+            let fetches = start_hosts_without_the_state(job, 1);
+            job.run_for(secs(3));
+            let orders = job.hold(|request| matches!(request, Request::ToHost { message: ToHost::Copy(_), .. }));
+            (0..3).for_each(|host| job.give_notice(host));
+            job.run_until("the members have left", |job| job.ledger().membership.is_empty());
+            job.run_for(ms(500));
+            match fault {
+                "notice" => job.give_notice(3),
+                "kill" => job.kill_host(3),
+                "full disk" => drop(job.fill_disk(3)),
+                _ => drop(job.stall_disk(3)),
+            }
+            job.release(orders);
+            for host in 0..3 {
+                job.expect_within(secs(55), "the host has left", |job| !job.is_running(host));
+            }
+            job.release(fetches);
             job.settle();
         });
     }

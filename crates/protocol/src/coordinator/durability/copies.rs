@@ -97,7 +97,7 @@ pub fn counts(cx: &Context, host: HostId) -> bool {
 }
 
 /// The rule: whether a part that is on the hosts `synced` has enough copies.
-fn are_enough<'a>(copies: u32, synced: &[HostId], mut replica_hosts: impl Iterator<Item = &'a Peer>) -> bool {
+pub fn are_enough<'a>(copies: u32, synced: &[HostId], mut replica_hosts: impl Iterator<Item = &'a Peer>) -> bool {
     let has_copy = |peer: &Peer| synced.contains(&peer.info().id);
     !synced.is_empty() && (synced.len() >= copies as usize || replica_hosts.all(has_copy))
 }

@@ -40,6 +40,8 @@ pub struct DiskCopies {
     times: CopyTimes,
     /// Where placing begins, so that the work is spread.
     start: u64,
+    /// Hosts that have said goodbye are sources, but their copies don't count, and they are given none.
+    is_handover: bool,
 }
 
 /// The replica hosts that may be given a copy now. Those that have the bytes in memory come first in each ring.
@@ -55,7 +57,16 @@ impl DiskCopies {
     pub fn new(now: Time, parts: impl Iterator<Item = (u32, Replicas)>, start: u64) -> Self {
         let copy = |host| PartCopy { host, source: Source::Memory, ordered: now, synced: Some(now) };
         let parts = parts.map(|(part, hosts)| (part, hosts.into_iter().map(copy).collect())).collect();
-        Self { parts, failed: BTreeMap::new(), times: CopyTimes::default(), start }
+        Self { parts, failed: BTreeMap::new(), times: CopyTimes::default(), start, is_handover: false }
+    }
+
+    /// Makes these the copies of a handover, or ordinary ones.
+    pub fn with_handover(self, is_handover: bool) -> Self {
+        Self { is_handover, ..self }
+    }
+
+    fn is_only_a_source(&self, cx: &Context, host: HostId) -> bool {
+        self.is_handover && cx.fleet.get(host).is_none_or(|peer| peer.goodbye.is_some())
     }
 
     /// The hosts that have synced each part, as far as they are heard.
@@ -64,7 +75,13 @@ impl DiskCopies {
     }
 
     pub fn is_complete(&self, cx: &Context) -> bool {
-        self.replicas(cx).all(|(_, synced)| copies::has_enough(cx, &synced))
+        let is_handed_over = |synced: &Replicas| {
+            let stays = |host: &HostId| !self.is_only_a_source(cx, *host);
+            let staying: Replicas = synced.iter().copied().filter(stays).collect();
+            let successors = copies::replica_hosts(cx).filter(|peer| stays(&peer.info().id));
+            copies::are_enough(cx.config.copies, &staying, successors)
+        };
+        self.replicas(cx).all(|(_, it)| copies::has_enough(cx, &it) && (!self.is_handover || is_handed_over(&it)))
     }
 
     /// Whether some part has been synced by no host that passes the test.
@@ -124,7 +141,8 @@ impl DiskCopies {
         for (&part, copies) in &mut parts {
             copies.retain(|copy| copy.synced.is_some() || may_still_sync(cx, copy.host));
             let late = self.shun_late(cx, copies);
-            let taken: Replicas = copies.iter().map(|it| it.host).filter(|it| copies::counts(cx, *it)).collect();
+            let counts = |host: &HostId| copies::counts(cx, *host) && !self.is_only_a_source(cx, *host);
+            let taken: Replicas = copies.iter().map(|it| it.host).filter(counts).collect();
             let is_in_vain = |copy: &&PartCopy| {
                 copy.synced.is_none() && cx.fleet.get(copy.host).is_some_and(|peer| is_excused(cx, peer))
             };
@@ -173,8 +191,9 @@ impl DiskCopies {
             peers.extend(holders.iter().filter(|host| may_still_sync(cx, **host)).filter_map(|it| cx.fleet.get(*it)));
         }
         let is_rested = |peer: &&Peer| self.failed.get(&peer.info().id).is_none_or(|at| cx.since(*at) >= AFTER_FAILURE);
-        peers.retain(is_rested);
-        let excused = Vec::from_iter(copies::hosts_to_ask(cx).filter(|peer| is_excused(cx, peer)).filter(is_rested));
+        let may_be_asked = |peer: &&Peer| is_rested(peer) && !self.is_only_a_source(cx, peer.info().id);
+        peers.retain(may_be_asked);
+        let excused = Vec::from_iter(copies::hosts_to_ask(cx).filter(|peer| is_excused(cx, peer)).filter(may_be_asked));
         let ring = |peers: &[&Peer]| {
             let (first, others): (Vec<_>, Vec<_>) =
                 peers.iter().map(|peer| peer.info()).partition(|host| holders.contains(&host.id));

@@ -41,7 +41,7 @@ use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;
 pub use self::segments::SegmentWriter;
 use self::snapshot_copies::SnapshotCopies;
-pub use self::snapshots::Snapshots;
+pub use self::snapshots::{Snapshots, is_handover_due};
 use self::store_change::PendingChange;
 use self::window::Window;
 use super::explain::{some_of, why_unprotected};

@@ -146,7 +146,8 @@ impl SnapshotCopies {
 impl Spreading {
     fn begin(cx: &Context, manifest: &Arc<Manifest>) -> Self {
         let parts = (0..).zip(manifest.replicas.iter().cloned());
-        let copies = DiskCopies::new(cx.now, parts, manifest.id);
+        let is_handover = cx.record.membership.is_empty() && cx.record.commit.snapshot_id() == Some(manifest.id);
+        let copies = DiskCopies::new(cx.now, parts, manifest.id).with_handover(is_handover);
         Self { snapshot: manifest.clone(), copies, began: cx.now, failures: BTreeMap::new(), damage: None }
     }
 

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::recopying::is_handover_due;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
 use super::copies::Protection;
@@ -235,6 +236,15 @@ impl Snapshots {
             self.recopying = recopying::remains(cx);
         }
         self.order(cx, if self.must_find_drift { Comparison::Whole } else { Comparison::of(cx) });
+    }
+
+    /// Begins a [handover](recopying) if one is due, and ends one for which no host is left.
+    pub fn hand_over(&mut self, cx: &Context) {
+        if self.may_order(cx) && is_handover_due(cx) {
+            self.recopying = cx.record.commit.snapshot.as_deref().cloned().map(Arc::new);
+        } else if cx.record.membership.is_empty() && !recopying::has_successor(cx) {
+            self.recopying = None;
+        }
     }
 
     /// Orders a snapshot from workers outside the membership, if the members are gone and the disks that are left lack a piece.
