@@ -21,6 +21,7 @@ The five scripts after the second cover a change of leader, a copy that never ad
 [docs/verification.md](../../docs/verification.md) has the runs on real processes.
 
 **A first attempt** also reported the copies of a job's first snapshot, and a report outlasted the return of members. A host that was then cut off stayed for up to 40 s without need. It also gave a paused learner only 10 s.
+A second waited 40 s even after the learner had got the state, which broke D56 in the check of the promises. That wait is now 10 s.
 
 **Cost.** Such a host can take up to ten minutes to stop. It stays for up to 40 s after the last byte if the copy is stuck, or if no leader has begun its term. The protocol has a new message, `BeingCopied`, and two more fields in `Inventory`, so its version is 4.
 

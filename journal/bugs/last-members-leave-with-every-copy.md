@@ -1,6 +1,6 @@
 # The last members left with every copy, although their replacements' hosts were connected
 
-**Status:** fixed, if the members have saved a snapshot of their last step.
+**Status:** partly fixed. It is fixed if the members have saved a snapshot of their last step.
 
 **How it showed.** An independent tester of the core found it on `81625775`, on real processes. Three hosts of a job without a store got their notice together. Three new hosts had been connected for 10 s, and their programs were still starting.
 The old hosts exited with 0 after 0.4 s, their disks went with their machines, and **all 373 committed steps were lost.** That broke B3 and B19, in three runs of three.
@@ -11,8 +11,9 @@ The old hosts exited with 0 after 0.4 s, their disks went with their machines, a
 (`is_handover_due` in `coordinator/durability/snapshots/recopying.rs`). In such a handover the leaving hosts are sources, but their copies don't count. They are kept for 10 s, and [for as long as the copy advances](last-host-leaves-during-a-copy.md).
 
 **Tests.** `members_that_all_have_notice_hand_their_snapshot_to_hosts_that_stay` in `crates/sim/tests/scripts/notice.rs` fails without the fix. The script after it shows that a successor which leaves or can't copy keeps no host for long.
+The tester's scenario was run again once, and the job went on from its last step on the new hosts.
 
 **Cost.** The last hosts stay for one copy of the snapshot, where they used to go at once.
 
 **What is left.** Only a snapshot is handed over, and no log. If the members leave without a snapshot of their last step, as they do when a step can't be saved in time, their hosts stay only for a learner that is already fetching.
-There was no time to try a fix.
+That also holds if their workers die at the notice. There was no time to try a fix. `hosts_whose_workers_die_at_their_notice_hand_the_log_to_hosts_that_stay` is expected to fail.

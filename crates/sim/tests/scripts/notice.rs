@@ -162,8 +162,7 @@ fn the_last_host_stays_while_its_replacement_downloads_the_state_and_no_longer()
             // It may download two snapshots, of 64 s each.
             let has_state = |job: &Script| job.applied_on(2).iter().any(|applied| applied.0 >= step);
             job.expect_within(secs(200), "the replacement has the state", has_state);
-            // Its disk still has the only copy of the committed pieces, and it waits 40 s for a further fetch.
-            job.expect_within(secs(45), "the host has left", |job| !job.is_running(0));
+            job.expect_within(secs(15), "the host has left", |job| !job.is_running(0));
             job.lose_disk(0);
             job.end_all_faults();
             job.start_all();
@@ -242,4 +241,25 @@ fn a_handover_keeps_no_host_for_long_if_its_successors_leave_or_cannot_copy() {
             job.settle();
         });
     }
+}
+
+/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+#[test]
+#[should_panic(expected = "in vain until the job goes on")]
+fn hosts_whose_workers_die_at_their_notice_hand_the_log_to_hosts_that_stay() {
+    Setup { late_hosts: 3, steady: true, timings: 1, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+        let fetches = start_hosts_without_the_state(job, 3);
+        job.run_for(secs(15));
+        for host in 0..3 {
+            job.give_notice(host);
+            job.kill_worker(host, 0);
+        }
+        let step = job.committed();
+        for host in 0..3 {
+            job.run_until("the host has left", |job| !job.is_running(host));
+            job.lose_disk(host);
+        }
+        job.release(fetches);
+        job.expect_within(secs(60), "the job goes on", |job| job.committed() > step + 3);
+    });
 }

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | slices of the reserve, or of a new snapshot | while other hosts have orders to copy that |
 //! | the only copy of the reserve, and a piece is lost | also between a copy that has failed and the next order |
-//! | the only copy of a piece that the job needs | while a learner makes progress, and for [`COPY_STANDSTILL`] more unless its host leaves too, since it may be paused or between two tries |
+//! | the only copy of a piece that the job needs | while a learner makes progress, and a while longer: see [`LearnerReport::keeps_sources`] |
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,6 +21,7 @@ use crate::message::ToHost;
 use crate::notice::COPY_STANDSTILL;
 use crate::piece::Replicas;
 use crate::saved::Manifest;
+use crate::transfer::STALL;
 use crate::{HostId, Time};
 
 /// A copy counts as moving for this long after its last byte. That is longer than the time between two reports of a host.
@@ -38,6 +39,15 @@ pub struct LastSources {
 struct LearnerReport {
     at: Time,
     host: HostId,
+}
+
+impl LearnerReport {
+    /// A learner without a lease may be paused, or between two tries. One that has the state only needs a moment to save it.
+    fn keeps_sources(self, cx: &Context) -> bool {
+        let has_state = cx.fleet.get(self.host).is_some_and(|peer| peer.beat.applied >= Some(cx.record.commit.step));
+        let patience = if has_state { STALL } else { COPY_STANDSTILL };
+        cx.since(self.at) < patience && !cx.fleet.has_departed(self.host.disk)
+    }
 }
 
 impl LastSources {
@@ -68,8 +78,7 @@ impl LastSources {
     pub fn keep_for_learners(&mut self, cx: &mut Context, departing: impl Iterator<Item = HostId>) -> Vec<HostId> {
         let learner = cx.fleet.heard(cx.now).find(|peer| peer.beat.lease.is_some() && peer.goodbye.is_none());
         let learner = learner.map(|peer| peer.info().id);
-        let may_resume = |it: LearnerReport| cx.since(it.at) < COPY_STANDSTILL && !cx.fleet.has_departed(it.host.disk);
-        if learner.is_none() && !self.learner_reported.is_some_and(may_resume) {
+        if learner.is_none() && !self.learner_reported.is_some_and(|it| it.keeps_sources(cx)) {
             return Vec::new();
         }
         let is_needed = |host: &HostId| cx.record.commit.needed_replicas().any(|hosts| has_last_copy(cx, *host, hosts));
