@@ -9,6 +9,7 @@ Both succeeded, and the job kept its old maximum, in 8 runs of 8.
 
 **Fix.** A command carries only the limits that it names (`NewLimits` in `demand.rs`), and the other is filled in when the proposal is made. Of two commands that contradict each other, one is refused.
 
-**Test.** `test_two_resizes_in_one_step_each_change_their_own_limit` in `tests/test_operations.py`.
+**Test.** `a_resize_that_is_asked_for_again_leaves_the_other_limit_alone` in `admission.rs` fails without the fix. On real processes the bug depends on which command asks last,
+so the old code can pass `test_two_resizes_in_one_step_each_change_their_own_limit` in `tests/test_operations.py`.
 
 **Cost.** A message between the command and the leader has changed.

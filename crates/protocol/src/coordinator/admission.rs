@@ -431,6 +431,24 @@ mod tests {
     }
 
     #[test]
+    fn a_resize_that_is_asked_for_again_leaves_the_other_limit_alone() {
+        let (mut cx, mut admission) = (Coordinator::new(Config::default()).cx, Admission::default());
+        cx.record.limits = Limits { min_workers: 1, max_workers: 50 };
+        let mut carry_out = |command| {
+            let answer = admission.handle_command(&mut cx, command);
+            let proposal = admission.between_commits(&cx, &Liveness::default(), false).unwrap();
+            cx.record.apply(&cx.record.entry(Body::Propose(proposal))).unwrap();
+            answer
+        };
+        let first = carry_out(Command::Resize { min_workers: Some(2), max_workers: None });
+        let Answer::Pending(first) = first else { panic!("the first command was answered with {first:?}") };
+        carry_out(Command::Resize { min_workers: None, max_workers: Some(3) });
+        carry_out(Command::Insist(first.clone()));
+        assert_eq!(cx.record.limits, Limits { min_workers: 2, max_workers: 3 });
+        assert!(first.is_met(&cx.record));
+    }
+
+    #[test]
     fn a_stuck_member_is_removed_only_if_the_job_can_go_on_without_it() {
         let limits = Limits { min_workers: 2, max_workers: 2 };
         assert_eq!(epochs(limits, 2, &[1], 600), [(1, vec![1, 2])]);
