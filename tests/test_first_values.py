@@ -1,12 +1,13 @@
 """After a load, `apply` may not go on with a first value that it stores copies of. Similar programs are sound."""
 
 import functools
+import os
 
 import numpy as np
 import pytest
 
 import instep
-from harness import log
+from harness import first_to, log
 from test_shared_containers import Attributes, summary
 
 
@@ -28,6 +29,19 @@ def array_beside_an_object():
     own, state = np.zeros(2), Attributes()
     state.entry = own
     return state, lambda step: setattr(state, "entry", np.add(own, step, out=own).copy())
+
+
+def layer():
+    import torch
+
+    torch.manual_seed(0)
+    return torch.nn.Linear(2, 2).requires_grad_(False)
+
+
+def weight_of_a_module():
+    model = layer()
+    state = {"entry": model.state_dict()["weight"]}
+    return state, lambda step: state.update(entry=model.weight.add_(step).clone())
 
 
 def list_that_grows():
@@ -118,6 +132,7 @@ def resume(cluster, case):
         one_element_of_a_large_array,
         tensor_from_a_cache,
         array_beside_an_object,
+        weight_of_a_module,
         list_that_grows,
         dict_that_a_function_changes,
         pytest.param(multiple_of_a_first_value, marks=pytest.mark.xfail(reason="it may be only a work buffer")),
@@ -148,3 +163,32 @@ def test_a_sound_program_is_resumed(cluster, case):
     for step in range(1, 8):
         apply(step)
     assert [event.state for event in cluster.events("left", until=7)] == [summary(state)]
+
+
+def train_a_module_that_is_loaded_from_the_state(until, dies_at):
+    model = layer()
+    state = {"model": model.state_dict()}
+
+    def apply(update):
+        model.load_state_dict(state["model"])
+        model.weight.add_(update.step)
+        state["model"] = {name: each.clone() for name, each in model.state_dict().items()}
+
+    with instep.join(state, apply, batch=1, timeout=30) as job:
+        for step in job.steps(until):
+            if step.number == dies_at and first_to("die"):
+                os._exit(1)
+            model.load_state_dict(state["model"])
+            step.commit()
+    log("left", until=until, weight=state["model"]["weight"].tolist())
+
+
+def test_a_module_whose_tensors_were_the_first_values_may_be_loaded_from_the_state(cluster):
+    for until in 3, 7:
+        args = {"until": until, "dies_at": 6}
+        host = cluster.host(train_a_module_that_is_loaded_from_the_state, 1, args, dir=cluster.dir / "job", restarts=1)
+        cluster.finish(host)
+    weight = layer().weight
+    for step in range(1, 8):
+        weight.add_(step)
+    assert [event.weight for event in cluster.events("left", until=7)] == [weight.tolist()]

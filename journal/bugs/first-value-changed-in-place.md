@@ -14,6 +14,9 @@ That step's results were computed from the right state, and no later step is com
 **Test.** `tests/test_first_values.py`, whose five refused programs end with wrong values without the fix. So does `item_that_is_changed_in_place_and_copied` in `tests/test_ties_and_logging.py`, which first showed the bug.
 Six similar programs that are sound must still be resumed.
 
+**Tensors of a module.** The first fix missed a state that began as `model.state_dict()`, since a load frees those tensors while their memory stays the model's. A tensor is now followed by its memory, and `weight_of_a_module` fails without that.
+A sound program may load the state into that model in its loop and in `apply`. The loop does not run in a replay, so such memory raises no error there, and the hashes decide. If only `apply` loads the model, it is a work buffer as below.
+
 **Cost.** After a load, about 32 elements of each watched array are compared in each step, and the whole array is read once at the load. The saved state and the hashes are unchanged, and the PyTorch adapter is not affected.
 
 **Left,** each with an expected failure in that file:

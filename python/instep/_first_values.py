@@ -6,6 +6,7 @@ not from the job's. A few elements are compared in each step. All are read at th
 
 import contextlib
 import math
+import sys
 import weakref
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
@@ -26,6 +27,23 @@ class _AtLoad:
     positions: Array
     sample: object
     contents: object
+
+
+class _TensorReference:
+    """A weak reference that outlasts the tensor if its memory does, as with those of a module's `state_dict`."""
+
+    def __init__(self, tensor: Any) -> None:
+        self.tensor = weakref.ref(tensor)
+        self._storage = weakref.ref(tensor.untyped_storage())
+        self._size = tensor.untyped_storage().nbytes()
+        self._dtype = tensor.dtype
+        self._view = tensor.storage_offset(), tensor.shape, tensor.stride()
+
+    def __call__(self) -> Any:
+        tensor, storage = self.tensor(), self._storage()
+        if tensor is not None or storage is None or storage.nbytes() != self._size:
+            return tensor
+        return sys.modules["torch"].empty(0, dtype=self._dtype, device=storage.device).set_(storage, *self._view)
 
 
 class FirstValues:
@@ -59,7 +77,7 @@ class FirstValues:
         self._references = {path: it for path, it in self._references.items() if it() is not entries.get(path)}
 
     @contextlib.contextmanager
-    def watching(self) -> Iterator[None]:
+    def watching(self, is_replayed: bool) -> Iterator[None]:
         """Raises `UsageError` after an `apply` that has changed a watched object and stored a copy in its entry."""
         # What the loop has changed is a buffer of the loop's.
         values = {path: value for path in self._watched if (value := self._references[path]()) is not None}
@@ -76,6 +94,11 @@ class FirstValues:
                 if not may_be_copied or _contents(value) == at_load.contents:
                     continue
             del self._watched[path]
+            # A sound `apply` may load the state into a module, and so may the loop, which does not run in a replay.
+            # The hashes decide there.
+            reference = self._references[path]
+            if is_replayed and isinstance(reference, _TensorReference) and reference.tensor() is None:
+                continue
             if _is_copy(entry, value, at_load.positions) and not _is_stored(value, state):
                 raise changed_state(
                     f'`apply` has changed the first value of "{"/".join(path)}" in place and stored a copy of it, but '
@@ -94,6 +117,8 @@ def _entries(state: Any, paths: set[Path]) -> dict[Path, Any]:
 
 
 def _reference(value: Any) -> Callable[[], Any]:
+    if is_torch(value):
+        return _TensorReference(value)
     return weakref.ref(value) if _is_array(value) else lambda: value
 
 

@@ -110,7 +110,12 @@ class Replica:
         self.applied = update.step - 1
         if update.replayed:
             self._handlers = installed_handlers()
-        with self._context.entered(), self._ties.watching(self._origins), self._origins.watching(self.current):
+        with (
+            self._context.entered(),
+            self._ties.watching(self._origins),
+            self._ties.first_values.watching(update.replayed),
+            self._origins.watching(self.current),
+        ):
             self._apply(update)
         self.applied = update.step
 

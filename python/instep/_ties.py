@@ -105,8 +105,7 @@ class Ties:
         contents = {address: _contents(earlier[address]) for address in shared}
         same = _same_in_the_job(record.groups(), before) if self._owners else {}
         self._left_alone = [each for each in self._left_alone if each.is_still_there()]
-        with self.first_values.watching():
-            yield
+        yield
         state = self._current()
         self._check_left_alone(state)
         containers, shared = _containers(state)
