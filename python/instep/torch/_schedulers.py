@@ -14,7 +14,9 @@ from ._attributes import contents
 from ._guard import leaves
 
 _MARK = 0x1257E9_5C4ED
-"""A value of `last_epoch` that no state holds by chance."""
+"""A value of a counter that no state holds by chance."""
+_COUNTERS = "last_epoch", "num_bad_epochs", "cooldown_counter", "best", "T_cur", "T_i"
+"""Where PyTorch's schedulers keep their progress."""
 
 
 def step_scheduler(scheduler: LRScheduler) -> None:
@@ -46,7 +48,7 @@ def _cycles(scheduler: Any) -> list[Any]:
 def held_but_left_out(
     optimizers: Sequence[torch.optim.Optimizer], holders: Sequence[object], parts: Mapping[str, Stateful]
 ) -> list[LRScheduler]:
-    """PyTorch's schedulers inside a warm-up wrapper or an optimizer whose own state doesn't include theirs."""
+    """PyTorch's schedulers inside a warm-up wrapper or an optimizer whose own state doesn't include all of theirs."""
     held = {id(value): value for holder in holders for _, value in contents("", holder)}
     return [
         each
@@ -55,7 +57,7 @@ def held_but_left_out(
         and type(each).__module__.startswith("torch.optim.")
         and each.optimizer in optimizers
         and not isinstance(each, ChainedScheduler | SequentialLR)
-        and not _shows_in(parts, each)
+        and not all(_shows_in(parts, each, name) for name in _COUNTERS if name == "last_epoch" or hasattr(each, name))
     ]
 
 
@@ -122,13 +124,14 @@ def objects_since(optimizers: Sequence[torch.optim.Optimizer], classes: set[type
         gc.freeze()
 
 
-def _shows_in(parts: Mapping[str, Stateful], scheduler: Any) -> bool:
-    """Whether a part saves the scheduler without holding it, as through a global variable."""
-    if not hasattr(scheduler, "last_epoch"):
+def _shows_in(parts: Mapping[str, Stateful], scheduler: Any, counter: str = "last_epoch") -> bool:
+    """Whether a part saves that counter of the scheduler, perhaps without holding it, as through a global variable."""
+    if not hasattr(scheduler, counter):
         return False
-    last_epoch, scheduler.last_epoch = scheduler.last_epoch, _MARK
+    value = getattr(scheduler, counter)
+    setattr(scheduler, counter, _MARK)
     try:
         trees = [part.state_dict() for part in parts.values()]
-        return any(isinstance(leaf, int) and leaf == _MARK for _, leaf in leaves("", trees))
+        return any(isinstance(leaf, int | float) and leaf == _MARK for _, leaf in leaves("", trees))
     finally:
-        scheduler.last_epoch = last_epoch
+        setattr(scheduler, counter, value)

@@ -1,0 +1,84 @@
+"""Programs as libraries and their users write them. Each must end as in plain PyTorch, or be refused."""
+
+import os
+
+import torch
+from torch import nn
+
+import instep.torch
+from harness import first_to, log
+
+STOP, KILL, END = 3, 6, 9
+
+
+class Program:
+    def __init__(self):
+        torch.manual_seed(0)
+        self.model = nn.Linear(4, 4)
+        self.optimizer = torch.optim.SGD(self.model.parameters(), 0.5)
+        self.extra = {}
+
+    def compute(self, step):
+        self.model(torch.randn(4, generator=torch.Generator().manual_seed(step))).sin().sum().backward()
+
+    def on_apply(self, step):
+        pass
+
+    def join(self, **options):
+        options |= {"extra_state": self.extra, "on_apply": lambda update: self.on_apply(update.step)}
+        return instep.torch.join(self.model, self.optimizer, batch=1, timeout=60, **options)
+
+    def result(self):
+        return {name: tensor.tolist() for name, tensor in self.model.state_dict().items()}
+
+    def plain_result(self):
+        for step in range(1, END + 1):
+            self.compute(step)
+            self.optimizer.step()
+            self.on_apply(step)
+            self.model.zero_grad()
+        return self.result()
+
+
+def train(name, until):
+    program = globals()[name]()
+    with program.join() as job:
+        for step in job.steps(until):
+            if step.number == KILL and first_to("die"):
+                os._exit(1)
+            program.compute(step.number)
+            step.commit()
+    log("ended", until=until, result=program.result())
+
+
+def check_resumed_and_replayed(cluster, kind):
+    for until in STOP, END:
+        args = {"name": kind.__name__, "until": until}
+        cluster.finish(cluster.host(train, 1, args, dir=cluster.dir / "job", restarts=1))
+    assert [event.result for event in cluster.events("ended", until=END)] == [kind().plain_result()]
+
+
+class WrappingAPlateau(Program):
+    """Its state has only what that of timm's `PlateauLRScheduler` has."""
+
+    def __init__(self):
+        super().__init__()
+        self.extra = {"plateau": PartlySaved(torch.optim.lr_scheduler.ReduceLROnPlateau(self.optimizer, patience=3))}
+
+    def on_apply(self, step):
+        self.extra["plateau"].inner.step(1.0)
+
+
+class PartlySaved:
+    def __init__(self, inner):
+        self.inner = inner
+
+    def state_dict(self):
+        return {"best": self.inner.best, "last_epoch": self.inner.last_epoch}
+
+    def load_state_dict(self, state):
+        vars(self.inner).update(state)
+
+
+def test_a_scheduler_is_saved_if_its_wrapper_saves_only_a_part_of_it(cluster):
+    check_resumed_and_replayed(cluster, WrappingAPlateau)
