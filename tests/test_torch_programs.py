@@ -82,3 +82,36 @@ class PartlySaved:
 
 def test_a_scheduler_is_saved_if_its_wrapper_saves_only_a_part_of_it(cluster):
     check_resumed_and_replayed(cluster, WrappingAPlateau)
+
+
+class Caching(torch.optim.Optimizer):
+    """Its own load resets what its steps have worked out, in each of the ways that libraries do."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+        self.masks, self.scales, self.first_norm, self.is_ready = {}, [], None, False
+
+    def load_state_dict(self, state):
+        super().load_state_dict(state)
+        self.masks.clear()
+        self.scales, self.first_norm, self.is_ready = [], None, False
+        self.was_loaded = True
+
+    @torch.no_grad()
+    def step(self):
+        parameters = self.param_groups[0]["params"]
+        if not self.is_ready:
+            self.masks.update({each: each > 0 for each in parameters})
+            self.scales, self.first_norm, self.is_ready = [0.1, 0.2], parameters[0].norm(), True
+        for parameter, scale in zip(parameters, self.scales, strict=True):
+            parameter.sub_(scale * self.first_norm * self.masks[parameter] * parameter.grad)
+
+
+class ClearingCachesInALoad(Program):
+    def __init__(self):
+        super().__init__()
+        self.optimizer = Caching(self.model.parameters())
+
+
+def test_an_optimizers_own_load_may_reset_its_attributes(cluster):
+    check_resumed_and_replayed(cluster, ClearingCachesInALoad)

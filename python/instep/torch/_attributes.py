@@ -5,8 +5,10 @@ worker that had loaded a snapshot could never reach the others' state, nor repla
 """
 
 import contextlib
+import copy
 import logging
 import types
+from collections import deque
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -21,6 +23,7 @@ from ._values import Unsavable, Values, _refilled, instance_dict, is_own_generat
 _PYTORCHS_OWN = ("defaults", "param_groups", "_optimizer_", "_opt_called", "_zero_grad_profile_name")
 _NOT_SEARCHED = torch.optim.Optimizer | torch.nn.Module | torch.Tensor | type | types.ModuleType | logging.Logger
 _SEARCH_DEPTH = 4
+_RESIZABLE = dict, list, set, deque
 
 
 class Attributes:
@@ -76,6 +79,24 @@ class Attributes:
                 self._refilled[id(value)] = value, _refilled(old, copied(value))
         attributes |= {name: _with_refilled(value, self._refilled) for name, value in loaded.items()}
 
+    @contextlib.contextmanager
+    def kept_as_loaded(self) -> Iterator[None]:
+        """Undoes what the optimizer's own load resets, such as a cache, which the job's state has.
+
+        That load may also link an attribute to what it has loaded, so one that looks the same afterwards is left alone.
+        """
+        attributes, values = vars(self._optimizer), Values(parameters_of(self._optimizer))
+        names = {*self._read(values), *filter(self.helpers.saves, attributes)}
+        before = dict(attributes)
+        items = {name: copy.copy(before[name]) for name in names if isinstance(before[name], _RESIZABLE)}
+        yield
+        for name in self._read(values).keys() - before.keys():
+            del attributes[name]
+        for name in names:
+            old = items.get(name, before[name])
+            if name not in attributes or _is_reset(old, attributes[name]):
+                attributes[name] = _refilled(before[name], old) if name in items else old
+
     def take_refilled(self) -> Loaded:
         """The attributes that the last load has refilled."""
         refilled, self._refilled = self._refilled, {}
@@ -110,6 +131,14 @@ def contents(path: str, value: object, depth: int = _SEARCH_DEPTH) -> Iterator[t
     for position, (key, item) in enumerate(items.items()):
         # Other keys, such as a parameter or its `id`, have no name that is the same in every process.
         yield from contents(f"{path}/{key if isinstance(key, str) else position}", item, depth - 1)
+
+
+def _is_reset(old: Any, new: Any) -> bool:
+    if old is None or new is None:
+        return old is not new
+    if isinstance(old, _RESIZABLE) and isinstance(new, _RESIZABLE):
+        return len(old) != len(new)
+    return isinstance(old, int | float | str) and isinstance(new, int | float | str) and old != new
 
 
 def _with_refilled(value: Any, refilled: Loaded) -> Any:

@@ -161,8 +161,11 @@ class Training:
         adopt_layouts(self.model, state["model"], with_buffers=False)
         self.model.load_state_dict(state["model"])
         self.buffers.adopt(is_load=True)
-        for name, optimizer in self._innermost.items():
-            load_optimizer(optimizer, state[name], refilled, self._last_pass(optimizer))
+        with contextlib.ExitStack() as stack:
+            for custom in self._custom:
+                stack.enter_context(custom.kept_as_loaded())
+            for name, optimizer in self._innermost.items():
+                load_optimizer(optimizer, state[name], refilled, self._last_pass(optimizer))
         # They were those of a step that is not this state's last, and that the job may have given up.
         self.grad_norm, self.skipped = None, False
         self.guard.remember()
