@@ -115,3 +115,26 @@ class ClearingCachesInALoad(Program):
 
 def test_an_optimizers_own_load_may_reset_its_attributes(cluster):
     check_resumed_and_replayed(cluster, ClearingCachesInALoad)
+
+
+class WarmingUp(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {"count": 0})
+        self._optimizer_steps = 0
+
+    @torch.no_grad()
+    def step(self):
+        self._optimizer_steps += 1
+        self.defaults["count"] += 1
+        for parameter in self.param_groups[0]["params"]:
+            parameter.sub_(0.01 * (self._optimizer_steps + self.defaults["count"]) * parameter.grad)
+
+
+class CountingUnderPyTorchsNames(Program):
+    def __init__(self):
+        super().__init__()
+        self.optimizer = WarmingUp(self.model.parameters())
+
+
+def test_a_counter_is_saved_if_it_is_in_the_defaults_or_named_like_pytorchs_hooks(cluster):
+    check_resumed_and_replayed(cluster, CountingUnderPyTorchsNames)

@@ -20,7 +20,10 @@ from ._helpers import Helpers
 from ._optimizers import Loaded, inner_optimizers, parameters_of
 from ._values import Unsavable, Values, _refilled, instance_dict, is_own_generator, load_generator, save_generator
 
-_PYTORCHS_OWN = ("defaults", "param_groups", "_optimizer_", "_opt_called", "_zero_grad_profile_name")
+_HOOKS = [
+    f"_optimizer_{call}_{when}_hooks" for call in ("step", "state_dict", "load_state_dict") for when in ("pre", "post")
+]
+_PYTORCHS_OWN = ("defaults", "param_groups", "_opt_called", "_zero_grad_profile_name", *_HOOKS)
 _NOT_SEARCHED = torch.optim.Optimizer | torch.nn.Module | torch.Tensor | type | types.ModuleType | logging.Logger
 _SEARCH_DEPTH = 4
 _RESIZABLE = dict, list, set, deque
@@ -113,7 +116,7 @@ class Attributes:
         saved = [getattr(each, "state", None) for each in self._inner or [self._optimizer]]
         for name, value in sorted(vars(self._optimizer).items()):
             is_saved = isinstance(value, dict) and any(value is each for each in saved)
-            if not is_saved and not name.startswith(_PYTORCHS_OWN) and not self.helpers.saves(name):
+            if not is_saved and name not in _PYTORCHS_OWN and not self.helpers.saves(name):
                 yield name, value
 
     def _read(self, values: Values) -> dict[str, Any]:

@@ -73,7 +73,7 @@ class Helpers:
     def __init__(
         self, optimizer: torch.optim.Optimizer, model: torch.nn.Module, parts: Iterable[object], skipped: Sequence[str]
     ) -> None:
-        """`parts` are saved elsewhere, as are the optimizer's attributes that begin with one of `skipped`."""
+        """`parts` are saved elsewhere, as are the optimizer's attributes with the names in `skipped`."""
         self._optimizer = optimizer
         self._model = model
         self._skipped = tuple(skipped)
@@ -110,6 +110,10 @@ class Helpers:
         self._named: set[str] = set()
         """The holders that only the step's code leads to."""
         self._search_places(reach, set(times))
+        if isinstance(vars(optimizer).get("defaults"), dict):
+            # PyTorch doesn't save them, and its load adds one. So only those that a step changes are state.
+            defaults = Entries(optimizer, "defaults", Values(parameters_of(optimizer)), ())
+            self._add_holder(f"{_ROOT}.defaults[]", defaults, is_outsider=True)
         self._at_join = {slot: self._copy(value, slot) for slot, value in self._unsaved()}
         """For a load that goes back to before an attribute's first change."""
         self._tensors_at_join = set(
@@ -245,7 +249,7 @@ class Helpers:
         attributes = sorted(attributes_of(self._holders[path]).items())
         if path != _ROOT:
             return dict(attributes)
-        return {name: value for name, value in attributes if not name.startswith(self._skipped)}
+        return {name: value for name, value in attributes if name not in self._skipped}
 
     def _unsaved(self) -> Iterator[tuple[_Slot, Any]]:
         for path in self._holders:
