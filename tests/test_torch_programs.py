@@ -2,6 +2,7 @@
 
 import os
 
+import pytest
 import torch
 from torch import nn
 
@@ -138,3 +139,31 @@ class CountingUnderPyTorchsNames(Program):
 
 def test_a_counter_is_saved_if_it_is_in_the_defaults_or_named_like_pytorchs_hooks(cluster):
     check_resumed_and_replayed(cluster, CountingUnderPyTorchsNames)
+
+
+class FadingIn(Program):
+    def __init__(self, first, is_in_a_hook):
+        super().__init__()
+        self.model.register_buffer("alpha", torch.tensor(first))
+        if is_in_a_hook:
+            self.optimizer.register_step_post_hook(self.fade_in)
+        else:
+            self.on_apply = self.fade_in
+
+    def fade_in(self, *_):
+        self.model.alpha = self.model.alpha.double() + 0.0625
+
+
+def run(program, **options):
+    with program.join(**options) as job:
+        for step in job.steps(END):
+            program.compute(step.number)
+            step.commit()
+    return program.result()
+
+
+@pytest.mark.parametrize("is_in_a_hook", [False, True])
+def test_a_buffer_of_integers_is_not_given_fractions_in_silence(is_in_a_hook):
+    with pytest.raises(instep.UsageError, match="alpha was given values"):
+        run(FadingIn(0, is_in_a_hook))
+    assert run(FadingIn(0.0, is_in_a_hook)) == FadingIn(0.0, is_in_a_hook).plain_result()

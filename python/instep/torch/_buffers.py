@@ -65,8 +65,16 @@ class Buffers:
         for name in list(self._carried):
             if is_load or _differ(self._live(name), self._shadows[name]):
                 del self._carried[name]
-        for name, shadow in self._shadows.items():
-            shadow.copy_(self._live(name).detach())
+        for name in self._shadows:
+            self._keep(name)
+
+    def _keep(self, name: str) -> None:
+        """A tensor that has replaced the buffer may be rounded to its type, but not cut down to whole numbers."""
+        live, shadow = self._live(name).detach(), self._shadows[name]
+        is_whole = not (shadow.is_floating_point() or shadow.is_complex())
+        if is_whole and live.dtype != shadow.dtype and not torch.equal(live.to(shadow.dtype).to(live.dtype), live):
+            raise changed_state(f"the buffer {name} was given values that {shadow.dtype} can't hold\n{_FINAL_SHAPE}")
+        shadow.copy_(live)
 
     def keep_changes(self) -> None:
         """Makes whatever has changed since `reset` part of the state.
@@ -80,7 +88,7 @@ class Buffers:
             if is_carried:
                 self._carried[name] = live.detach().clone()
             else:
-                shadow.copy_(live.detach())
+                self._keep(name)
             if is_carried or live is not self._own[name]:
                 self._write({name: shadow})
 
