@@ -5,6 +5,7 @@ import os
 import pytest
 import torch
 from torch import nn
+from torch.nn.utils import prune
 
 import instep.torch
 from harness import first_to, log
@@ -167,3 +168,17 @@ def test_a_buffer_of_integers_is_not_given_fractions_in_silence(is_in_a_hook):
     with pytest.raises(instep.UsageError, match="alpha was given values"):
         run(FadingIn(0, is_in_a_hook))
     assert run(FadingIn(0.0, is_in_a_hook)) == FadingIn(0.0, is_in_a_hook).plain_result()
+
+
+class PruningGradually(Program):
+    def __init__(self):
+        super().__init__()
+        prune.identity(self.model, "weight")
+
+    def on_apply(self, step):
+        if step in (2, 4, 5, 8):
+            prune.l1_unstructured(self.model, "weight", 0.2)
+
+
+def test_steps_that_prune_can_be_replayed(cluster):
+    check_resumed_and_replayed(cluster, PruningGradually)

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 import torch
 from torch.amp.grad_scaler import GradScaler
+from torch.nn.utils.prune import BasePruningMethod
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from .._errors import StateMismatch, UnsupportedType, UsageError
@@ -72,6 +73,7 @@ class Training:
         self.skipped = False
         self.model = model
         self._names = _names_in(model)
+        self._pruned = [module for module in model.modules() if _pruning_hooks(module)]
         self._instep_owners = [model, *optimizers]
         self._instep_has_guard = True
         self.optimizers = optimizers
@@ -184,6 +186,10 @@ class Training:
             scaler = self._unscale_and_clip()
             # As in plain PyTorch, the optimizers, their hooks and the schedulers see the step's buffers.
             self.buffers.apply(update, is_skipped=self.skipped)
+            # Pruning ranks the masked weight that the last forward pass has left, and a replay runs none.
+            for module in self._pruned:
+                for hook in _pruning_hooks(module):
+                    hook(module, ())
             if not self.skipped:
                 self._optimize()
             if scaler is not None:
@@ -321,6 +327,10 @@ def _names_in(model: torch.nn.Module) -> set[str]:
         for name, tensor in (*module._parameters.items(), *module._buffers.items())
         if tensor is not None and name not in module._non_persistent_buffers_set
     }
+
+
+def _pruning_hooks(module: torch.nn.Module) -> list[Callable[..., object]]:
+    return [hook for hook in module._forward_pre_hooks.values() if isinstance(hook, BasePruningMethod)]
 
 
 def _by_name(kind: str, parts: Sequence[T]) -> dict[str, T]:
