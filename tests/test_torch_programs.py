@@ -182,3 +182,39 @@ class PruningGradually(Program):
 
 def test_steps_that_prune_can_be_replayed(cluster):
     check_resumed_and_replayed(cluster, PruningGradually)
+
+
+class ClippingBetweenPasses(Program):
+    def __init__(self, limit, first_step):
+        super().__init__()
+        self.limit, self.first_step = limit, first_step
+
+    def compute(self, step):
+        super().compute(step)
+        if step >= self.first_step:
+            nn.utils.clip_grad_norm_(self.model.parameters(), self.limit)
+        super().compute(END + step)
+
+
+@pytest.mark.parametrize("first_step", [1, 4])
+def test_clipping_between_two_passes_is_an_error_once_it_changes_a_value(first_step):
+    with pytest.raises(instep.UsageError, match="was changed after backward"):
+        run(ClippingBetweenPasses(0.1, first_step))
+    for limit, local_edits in (1e9, False), (0.1, True):
+        result = run(ClippingBetweenPasses(limit, first_step), local_edits=local_edits)
+        assert result == ClippingBetweenPasses(limit, first_step).plain_result()
+
+
+class ClippingAssignedGradients(Program):
+    def compute(self, step):
+        parameters = list(self.model.parameters())
+        gradients = torch.autograd.grad(self.model(torch.ones(4)).sin().sum(), parameters)
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            parameter.grad = gradient
+        nn.utils.clip_grad_norm_(parameters, 0.1)
+
+
+@pytest.mark.xfail(reason="journal/bugs/clipping-that-is-not-seen.md")
+def test_so_is_clipping_gradients_that_the_loop_has_assigned():
+    with pytest.raises(instep.UsageError):
+        run(ClippingAssignedGradients())

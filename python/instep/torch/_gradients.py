@@ -37,6 +37,9 @@ class _Gradient:
     last_seen: tuple[torch.Tensor, int] | None = None
     checksum: torch.Tensor | None = None
     """Taken at each hook that may be the last. A write through `.data` changes no version."""
+    is_changed_between_passes: bool = False
+    is_unjudged: bool = False
+    """It was edited between two passes, and there was no checksum to judge the edit by."""
 
     def edited(self) -> bool:
         """Whether anything but backward has written to the gradient since the last hook."""
@@ -103,8 +106,7 @@ class Gradients:
         parameter: Any = gradient.parameter
         was_thawed, parameter.requires_grad = parameter.requires_grad, True
         self._hooks.append(parameter.register_post_accumulate_grad_hook(partial(self._on_gradient, gradient)))
-        if self._checks_passes:
-            self._hooks.append(parameter.register_hook(lambda _: self._note_if_cleared(gradient)))
+        self._hooks.append(parameter.register_hook(lambda _: self._before_pass(gradient)))
         parameter.requires_grad = was_thawed
 
     def begin(self, step: Step) -> None:
@@ -122,6 +124,7 @@ class Gradients:
             gradient.parameter.grad = None
             gradient.firings, gradient.sent = 0, False
             gradient.last_seen = gradient.checksum = None
+            gradient.is_changed_between_passes = gradient.is_unjudged = False
 
     def has_any(self) -> bool:
         """Whether the loop has left a gradient other than zeros in any parameter."""
@@ -170,12 +173,10 @@ class Gradients:
             if gradient.is_cleared():
                 self._passes.note_cleared(gradient.index)
             elif not (self._local_edits or gradient.checksum is None or gradient.is_only_divided(divisors)):
-                raise UsageError(
-                    f"the gradient of {gradient.name.removeprefix(GRADIENT)} was changed after backward(), "
-                    "when it is still this worker's own and not the average\n"
-                    "hint: to clip the average, pass clip_grad_norm= to join(). Change it in other ways in a hook of "
-                    "optimizer.register_step_pre_hook(). To change each worker's own, pass local_edits=True"
-                )
+                raise _edit_error(gradient)
+        for gradient in self._all:
+            if gradient.is_changed_between_passes:
+                raise _edit_error(gradient)
         if self._checks_passes:
             self._passes.check(self._thawed())
 
@@ -197,10 +198,20 @@ class Gradients:
                 "hint: take zero_grad() out of the loop; every step begins and ends without gradients"
             )
 
-    def _note_if_cleared(self, gradient: _Gradient) -> None:
-        """Called before a pass adds to the gradient."""
-        if gradient.firings and gradient.is_cleared():
-            self._passes.note_cleared(gradient.index)
+    def _before_pass(self, gradient: _Gradient) -> None:
+        """Called before a pass adds to the gradient, which hides what the loop has done to it since the last."""
+        if self._step is None or not gradient.firings or not gradient.edited():
+            return
+        if gradient.is_cleared():
+            if self._checks_passes:
+                self._passes.note_cleared(gradient.index)
+        elif not self._local_edits:
+            # From now on it gets a checksum in every pass.
+            gradient.unpredictable = True
+            if gradient.checksum is None:
+                gradient.is_unjudged = True
+            elif not gradient.is_only_divided({len(self._step.samples), *range(2, gradient.firings + 1)}):
+                gradient.is_changed_between_passes = True
 
     def _on_gradient(self, gradient: _Gradient, parameter: torch.Tensor) -> None:
         step = self._step
@@ -229,7 +240,7 @@ class Gradients:
             any_stale |= unusual and gradient.sent
             # The next attempt will have a checksum to judge the edit by.
             is_unjudged = gradient.index in edited and gradient.checksum is None and not self._local_edits
-            any_stale |= is_unjudged and not gradient.is_cleared()
+            any_stale |= gradient.is_unjudged or (is_unjudged and not gradient.is_cleared())
         return any_stale
 
     def _send(self, step: Step, gradient: _Gradient) -> None:
@@ -239,6 +250,15 @@ class Gradients:
         if tensor is None or not _counts(step, tensor):
             tensor = torch.zeros(parameter.shape, dtype=dtype)
         step.submit(gradient.name, tensor.detach().to_dense().to(dtype), "sample_mean")
+
+
+def _edit_error(gradient: _Gradient) -> UsageError:
+    return UsageError(
+        f"the gradient of {gradient.name.removeprefix(GRADIENT)} was changed after backward(), "
+        "when it is still this worker's own and not the average\n"
+        "hint: to clip the average, pass clip_grad_norm= to join(). Change it in other ways in a hook of "
+        "optimizer.register_step_pre_hook(). To change each worker's own, pass local_edits=True"
+    )
 
 
 def _checksum(gradient: torch.Tensor) -> torch.Tensor:

@@ -1,0 +1,17 @@
+# A loop clipped each worker's own gradient without the promised error
+
+**Status:** fixed for an edit between two backward passes. It is open for gradients that the loop assigns.
+
+**How it showed.** An independent tester of the clients found it. A loop called `clip_grad_norm_` between two backward passes of a step, or on gradients that it had assigned from `torch.autograd.grad`.
+With two workers the model differed from that of one process, and docs/pytorch.md promises an error.
+
+**Cause.** Only an edit after a gradient's last pass was looked for. An assigned gradient has had no pass.
+
+**Fix.** A hook also looks for an edit before each later pass, by the same rules: clearing and dividing are allowed, and so is anything with `local_edits=True`.
+
+**Test.** `test_clipping_between_two_passes_is_an_error_once_it_changes_a_value` in `tests/test_torch_programs.py` fails without the fix.
+
+**Cost.** One more hook runs for each parameter in each pass. A gradient that has been edited between passes is sent last from then on, and the step is done again once if the edits begin late.
+
+**Left.** `test_so_is_clipping_gradients_that_the_loop_has_assigned` is expected to fail. The adapter first sees such a gradient in `advance`, so it has no earlier values to compare.
+Its version counter has moved, but so has that of a gradient which the loop sums in place. There was no time to try a wrapper of `clip_grad_norm_`.
