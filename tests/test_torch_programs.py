@@ -218,3 +218,29 @@ class ClippingAssignedGradients(Program):
 def test_so_is_clipping_gradients_that_the_loop_has_assigned():
     with pytest.raises(instep.UsageError):
         run(ClippingAssignedGradients())
+
+
+class FreezingInAStep(Program):
+    def compute(self, step):
+        if step == 2:
+            self.model.bias.requires_grad_(False)
+        super().compute(step)
+
+
+def train_the_remaining_epochs(epochs):
+    program = FreezingInAStep()
+    with program.join() as job:
+        for epoch in range(job.applied // STOP, epochs):
+            if epoch == 1:
+                program.model.bias.requires_grad_(True)
+            for step in job.steps((epoch + 1) * STOP):
+                program.compute(step.number)
+                step.commit()
+    log("ended", is_thawed=program.model.bias.requires_grad)
+
+
+@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
+def test_a_program_that_skips_finished_epochs_may_thaw_before_its_first_loop(cluster):
+    for epochs in 1, 2:
+        cluster.finish(cluster.host(train_the_remaining_epochs, 1, {"epochs": epochs}, dir=cluster.dir / "job"))
+    assert [event.is_thawed for event in cluster.events("ended")] == [False, True]
