@@ -29,7 +29,7 @@ A tensor that the loop worked out from a saved average, by correcting its bias, 
 So a saved copy of the first weights hides no slow average. Both have tests.
 A third review saw the tests of late averages fail without their fix, and found that the frequent searches [crashed other threads](search-crashes-another-thread.md).
 A fourth found that the search for arrays hid averages in tensors that had been refused before. Any long string or list of losses in `extra_state` passed for the saved average, and a NumPy copy in every step used up the searches.
-Now those count by their size only for an array, and arrays have searches of their own. Both have tests. It also found that `resize` fails on a watched array, which has an expected failure. That is a loud error, and the old bug was silent, so the search stays.
+Now those count by their size only for an array, and arrays have searches of their own. Both have tests. It also found that `resize` fails on a watched array, which has an expected failure. That is a loud error, and the old bug was silent, so the search stays. NumPy refuses to resize any array with a weak reference, and there was no time to try watching arrays without one.
 A fifth found the price of that: an average in tensors that `extra_state` saves as text, or as a list of rounded numbers, was refused although it was saved.
 `torch/_numerals.py` now looks for the sampled elements there, to the digits written, and for the first bytes in hexadecimal or Base64. `test_a_tensor_that_is_saved_as_text_is_not_refused` and the test after it fail without that.
 Text that is compressed, or rounded by more than a hundredth of the largest element, is still refused.
