@@ -1,5 +1,6 @@
 """Programs as libraries and their users write them. Each must end as in plain PyTorch, or be refused."""
 
+import copy
 import os
 
 import pytest
@@ -244,3 +245,24 @@ def test_a_program_that_skips_finished_epochs_may_thaw_before_its_first_loop(clu
     for epochs in 1, 2:
         cluster.finish(cluster.host(train_the_remaining_epochs, 1, {"epochs": epochs}, dir=cluster.dir / "job"))
     assert [event.is_thawed for event in cluster.events("ended")] == [False, True]
+
+
+class LookingAhead(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+        self.slow = copy.deepcopy(self.param_groups[0]["params"])
+
+    @torch.no_grad()
+    def step(self):
+        for parameter, slow in zip(self.param_groups[0]["params"], self.slow, strict=True):
+            parameter.copy_(slow.lerp_(parameter - parameter.grad, 0.5))
+
+
+class KeepingCopiedParameters(Program):
+    def __init__(self):
+        super().__init__()
+        self.optimizer = LookingAhead(self.model.parameters())
+
+
+def test_an_optimizers_deep_copies_of_the_parameters_are_saved(cluster):
+    check_resumed_and_replayed(cluster, KeepingCopiedParameters)

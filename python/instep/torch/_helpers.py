@@ -309,11 +309,14 @@ class Helpers:
             pairs = value.items() if isinstance(value, dict) else ((None, item) for item in value)
             has_arrays = False
             for position, (key, item) in enumerate(pairs):
+                if type(key) is torch.nn.Parameter:
+                    self._note(f"{path}.keys()[{position}]", key)
                 self._search(f"{path}.keys()[{position}]", key)
                 has_arrays |= self._search(f"{path}[{key if isinstance(key, str) else position!r}]", item)
             return has_arrays
         is_array = isinstance(value, torch.Tensor | np.ndarray) and not isinstance(value, torch.nn.Parameter)
-        if is_array or is_own_generator(value):
+        # The model's parameters are known already, so this is a copy.
+        if is_array or type(value) is torch.nn.Parameter or is_own_generator(value):
             return True
         # An iterator stays unknown, so that a step which advances it is refused.
         if not _is_iterator(value):

@@ -138,6 +138,8 @@ class Objects(Values):
         return super().encode(value)
 
     def encode_other(self, value: Any) -> Any:
+        if type(value) is torch.nn.Parameter:
+            return {_KIND: "parameter", "data": value.detach(), "requires_grad": value.requires_grad}
         if isinstance(value, torch.device):
             # Each worker may have another accelerator.
             devices = [parameter.device for parameter in self._parameters]
@@ -190,6 +192,10 @@ class Objects(Values):
         match saved.get(_KIND) if isinstance(saved, dict) else None:
             case "known":
                 return self.find(saved["path"])
+            case "parameter":
+                is_refilled = type(old) is torch.nn.Parameter and old.is_set_to(saved["data"])
+                parameter = old if is_refilled else torch.nn.Parameter(saved["data"], requires_grad=False)
+                return parameter.requires_grad_(saved["requires_grad"])
             case "device":
                 return torch.device("cpu") if saved["of"] is None else self._parameters[saved["of"]].device
             case "named":
