@@ -266,3 +266,42 @@ class KeepingCopiedParameters(Program):
 
 def test_an_optimizers_deep_copies_of_the_parameters_are_saved(cluster):
     check_resumed_and_replayed(cluster, KeepingCopiedParameters)
+
+
+class ThawingGradually(Program):
+    def __init__(self):
+        super().__init__()
+        self.model = nn.Sequential(*(nn.Linear(4, 4) for _ in range(4)))
+        self.model[:3].requires_grad_(False)
+        self.optimizer = torch.optim.SGD(self.model.parameters(), 0.5)
+
+    def compute(self, step):
+        if step == 5:
+            self.thaw()
+        super().compute(step)
+
+    def thaw(self):
+        next(each for each in reversed(self.model) if not each.weight.requires_grad).requires_grad_(True)
+
+
+class ThawingOnlyOnce(ThawingGradually):
+    has_thawed = False
+
+    def thaw(self):
+        if not self.has_thawed:
+            super().thaw()
+        self.has_thawed = True
+
+
+@pytest.mark.parametrize("kind", [ThawingGradually, ThawingOnlyOnce])
+def test_a_step_that_is_done_again_thaws_no_further_layer(kind):
+    program, attempts = kind(), []
+    with program.join() as job:
+        for step in job.steps(END):
+            program.compute(step.number)
+            attempts.append(step.number)
+            if step.number == 5 and attempts.count(5) == 1:
+                # The step is refused, and the loop learns of it only in `commit`, as when another member is lost.
+                step._step.abort()
+            step.commit()
+    assert program.result() == kind().plain_result()

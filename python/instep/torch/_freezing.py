@@ -40,6 +40,10 @@ class Freezing:
         self._expected = self._live()
         self._late: dict[str, _Change] = {}
         """The changes that the last attempt made after it had computed the gradients."""
+        self._left_by_attempt: dict[int, dict[str, bool]] = {}
+        """The flags with which the last attempt has ended, under its step, if it changed any."""
+        self._step_to_reset: int | None = None
+        """Each attempt at this step begins with the job's flags."""
 
     def state_dict(self) -> dict[str, Any]:
         return {name: tuple(change) for name, change in sorted(self._changes.items())}
@@ -58,6 +62,23 @@ class Freezing:
         """A step that is done again must compute the same gradients, so late changes are put off until its end."""
         self._late = {name: change for name, change in self._late.items() if change.step == step}
         self._follow(self._late)
+        if step == self._step_to_reset:
+            self._late = {}
+            self._follow(self._parameters)
+
+    def end_attempt(self, step: int) -> bool:
+        """Returns whether the attempt must be done again, since it may have built on the flags of a refused one.
+
+        Those are not put back at once, because a loop may remember that it has made its change, and not repeat it.
+        """
+        flags = self._live() | {name: change.requires_grad for name, change in self._late.items()}
+        earlier = self._left_by_attempt.get(step, flags)
+        has_changed = any(flag != self._wanted(name) for name, flag in flags.items())
+        self._left_by_attempt = {step: flags} if has_changed else {}
+        if earlier == flags or step == self._step_to_reset:
+            return False
+        self._step_to_reset = step
+        return True
 
     def to_submit(self, step: int, used: Array) -> Array:
         """Two rows with an entry for each parameter: whether this step freezes it, and whether it thaws it.

@@ -146,6 +146,7 @@ class Gradients:
         edited = {gradient.index for gradient in self._all if gradient.edited()}
         self._check(edited, len(step.samples))
         self._redoing = self._learn(len(step.samples), edited)
+        self._redoing |= self._freezing.end_attempt(step.number)
         if self._redoing:
             step.abort()
         used = np.zeros(len(self._all), np.int32)
