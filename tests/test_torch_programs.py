@@ -305,3 +305,37 @@ def test_a_step_that_is_done_again_thaws_no_further_layer(kind):
                 step._step.abort()
             step.commit()
     assert program.result() == kind().plain_result()
+
+
+def train_epochs_from_where_the_job_is(flags, until):
+    """`flags` has the bias's `requires_grad` by the epoch before which it is set, or by "join"."""
+    program = Program()
+    with program.join() as job:
+        if "join" in flags:
+            program.model.bias.requires_grad_(flags["join"])
+        for epoch in range(job.applied // 2, until // 2):
+            if str(epoch) in flags:
+                program.model.bias.requires_grad_(flags[str(epoch)])
+            for step in job.steps(2 * epoch + 2):
+                program.compute(step.number)
+                step.commit()
+    log("ended", is_thawed=program.model.bias.requires_grad)
+
+
+@pytest.mark.parametrize(
+    ("flags", "is_thawed"),
+    [
+        ({"join": False, "1": True}, True),
+        ({"1": False, "2": True}, True),
+        pytest.param(
+            {"0": False, "1": True, "2": False},
+            False,
+            marks=pytest.mark.xfail(reason="journal/bugs/joiner-freezes-again.md", raises=AssertionError),
+        ),
+    ],
+)
+def test_a_resumed_program_has_the_last_change_between_loops(cluster, flags, is_thawed):
+    for until in 4, 6:
+        args = {"flags": flags, "until": until}
+        cluster.finish(cluster.host(train_epochs_from_where_the_job_is, 1, args, dir=cluster.dir / "job"))
+    assert cluster.events("ended")[-1].is_thawed == is_thawed

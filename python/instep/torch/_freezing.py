@@ -34,7 +34,7 @@ class Freezing:
         self._parameters = parameters
         self._initial = self._live()
         self._changes: dict[str, _Change] = {}
-        """The job's, each with its step, or with 0 if it was made outside the loops."""
+        """The job's, each with its step, or with the result of `_date_outside`."""
         self._outside: dict[str, _Change] = {}
         """This worker's changes outside the loops, each with the step at which the loop before it had ended."""
         self._expected = self._live()
@@ -102,8 +102,18 @@ class Freezing:
         """Makes the changes that the members have submitted."""
         for name, frozen, thawed in zip(self._parameters, *rows, strict=True):
             if made := max(frozen, thawed):
-                self._changes[name] = _Change(bool(thawed == made), step if made == _MADE_IN_STEP else 0)
+                date = step if made == _MADE_IN_STEP else self._date_outside(name, step)
+                self._changes[name] = _Change(bool(thawed == made), date)
                 self._follow([name])
+
+    def _date_outside(self, name: str, step: int) -> int:
+        """Dates a change that was made outside the loops, and that `step` has submitted.
+
+        One that reverses an earlier such change must win over a joiner's own, since the joiner may run only the earlier
+        line. Any other counts as made at the start, so that a program resumed between two loops can reverse it.
+        """
+        earlier = self._changes.get(name)
+        return step - 1 if earlier is not None and earlier.step == 0 else 0
 
     @contextlib.contextmanager
     def watching(self, step: int) -> Iterator[None]:
