@@ -1,5 +1,6 @@
 """Programs as libraries and their users write them. Each must end as in plain PyTorch, or be refused."""
 
+import collections
 import copy
 import os
 
@@ -339,3 +340,32 @@ def test_a_resumed_program_has_the_last_change_between_loops(cluster, flags, is_
         args = {"flags": flags, "until": until}
         cluster.finish(cluster.host(train_epochs_from_where_the_job_is, 1, args, dir=cluster.dir / "job"))
     assert cluster.events("ended")[-1].is_thawed == is_thawed
+
+
+class MakingASchedulerLate(Program):
+    def on_apply(self, step):
+        if step == 2:
+            self.scheduler = torch.optim.lr_scheduler.ExponentialLR(self.optimizer, 0.5)
+        if step > 2:
+            self.scheduler.step()
+
+
+@pytest.mark.xfail(reason="journal/bugs/scheduler-made-after-join.md")
+def test_a_scheduler_that_is_made_after_join_is_refused():
+    with pytest.raises(instep.UsageError):
+        run(MakingASchedulerLate())
+
+
+def fill_a_queue(until):
+    state = {"queue": collections.OrderedDict()}
+    with instep.join(state, lambda update: state["queue"].update({update.step: 0}), batch=1, timeout=60) as job:
+        for step in job.steps(until):
+            step.commit()
+    log("ended", keys=list(state["queue"]))
+
+
+@pytest.mark.xfail(reason="journal/bugs/order-of-an-ordered-dict.md", raises=AssertionError)
+def test_an_ordered_dict_keeps_its_order(cluster):
+    for until in 11, 12:
+        cluster.finish(cluster.host(fill_a_queue, 1, {"until": until}, dir=cluster.dir / "job"))
+    assert cluster.events("ended")[-1].keys == list(range(1, 13))
