@@ -62,6 +62,9 @@ def train(name: str) -> None:
             early = submit.call_count
             if me == TIED:
                 first_to(f"tied-{step.number}-{len(step.membership.members)}")
+            if surprise:
+                # A member that begins the step only after the abort sees no refusal.
+                await_flag(f"tied-{step.number}-3")
             if me == VICTIM and in_company >= 10:
                 await_flag(f"tied-{step.number}-3")
                 log("dying", step=step.number)
