@@ -487,6 +487,9 @@ impl Record {
                 self.open(proposal.as_ref(), None);
             }
             Body::Commit(update) => {
+                if let Some(new) = &update.snapshot {
+                    self.keep_released_hashes(new.manifest.step);
+                }
                 self.commit = Arc::new(self.commit.updated(update));
                 self.pending.retain(|pending| pending.step > self.commit.step);
                 self.opened.retain(|(step, _)| *step > self.commit.step);
@@ -573,12 +576,22 @@ impl Record {
     fn steps_left_behind(&self, next: &AgreedStep, loses_listener: bool) -> u64 {
         // A new leader doesn't know who was listening. Each term has a range of indices of its own.
         let is_first_of_term = next.attempt.index >> 32 != self.last_agreed.index >> 32;
-        if is_first_of_term || loses_listener {
-            return (2 + SPARE_MISSED_WITHIN_MS / u64::from(self.typical_ms.max(1))).min(MOST_HASHES_FOR_A_SPARE);
-        }
         // A removed member may or may not have applied its last step.
-        let has_removed = self.farewells.back().is_some_and(|(_, last)| *last == self.last_agreed);
+        let has_removed = self.has_just_removed_a_host();
+        // A spare that is cut off may be admitted before it is missed. It is then removed before any step is agreed.
+        let may_be_spare = has_removed && self.history.iter().rev().nth(1).is_some_and(|note| note.step == next.step);
+        if is_first_of_term || loses_listener || may_be_spare {
+            return self.steps_until_a_spare_is_missed();
+        }
         if has_removed { 2 } else { u64::from(self.has_lost_listener) }
+    }
+
+    fn has_just_removed_a_host(&self) -> bool {
+        self.farewells.back().is_some_and(|(_, last)| *last == self.last_agreed)
+    }
+
+    fn steps_until_a_spare_is_missed(&self) -> u64 {
+        (2 + SPARE_MISSED_WITHIN_MS / u64::from(self.typical_ms.max(1))).min(MOST_HASHES_FOR_A_SPARE)
     }
 
     fn keep_farewell_hashes(&mut self, next: &AgreedStep, listeners: &[HostInfo]) {
@@ -586,14 +599,27 @@ impl Record {
         let loses_listener = self.listeners.iter().any(|host| !staying.contains(&host.id));
         let count = if self.commit.store.is_none() { self.steps_left_behind(next, loses_listener) } else { 0 };
         self.has_lost_listener = loses_listener;
+        let last = (count > 0 && self.agreed > Step(0))
+            .then_some(ResultHash { attempt: self.last_agreed, hash: next.state_hash });
+        self.keep_hashes(count, self.agreed, last);
+    }
+
+    /// A new snapshot releases the steps before it, and their hashes. A spare that has yet to be missed may need one of them.
+    fn keep_released_hashes(&mut self, snapshot: Step) {
+        let may_have_spare = !self.listeners.is_empty() || !self.newcomers.is_empty() || self.has_just_removed_a_host();
+        if self.commit.store.is_none() && may_have_spare {
+            self.keep_hashes(self.steps_until_a_spare_is_missed(), snapshot, None);
+        }
+    }
+
+    /// Keeps the hashes of those of the `count` newest results that are older than step `before`, and then `last`.
+    fn keep_hashes(&mut self, count: u64, before: Step, last: Option<ResultHash>) {
         let newest_kept = self.farewell_hashes.back().map(|it| it.attempt.index);
-        let earlier = (self.agreed.next().0.saturating_sub(count)..self.agreed.0).map(Step).filter_map(|step| {
+        let earlier = (self.agreed.next().0.saturating_sub(count)..before.0).map(Step).filter_map(|step| {
             let of_snapshot = self.commit.snapshot.as_ref().filter(|it| it.step == step).map(|it| it.attempt);
             let attempt = self.step(step).map(|it| it.attempt).or(of_snapshot)?;
             Some(ResultHash { attempt, hash: self.hash_after(step)? })
         });
-        let last = (count > 0 && self.agreed > Step(0))
-            .then_some(ResultHash { attempt: self.last_agreed, hash: next.state_hash });
         let new = Vec::from_iter(earlier.chain(last).filter(|it| Some(it.attempt.index) > newest_kept));
         self.farewell_hashes.extend(new);
         self.farewell_hashes.drain(..self.farewell_hashes.len().saturating_sub(FAREWELLS));

@@ -408,9 +408,7 @@ fn so_does_a_spare_that_nothing_has_reached_although_it_was_heard() {
     });
 }
 
-/// An open bug: journal/bugs/spare-whose-hash-was-not-kept.md.
 #[test]
-#[should_panic(expected = "is lost")]
 fn so_it_does_if_it_takes_a_lost_members_place_before_it_is_missed() {
     let setup = Setup { spares: 1, compute: ms(100), state_bytes: 1 << 20, timings: 8, ..six_hosts(Finish::Commit) };
     setup.play(|job| {
