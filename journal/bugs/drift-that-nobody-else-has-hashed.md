@@ -22,7 +22,7 @@ Other ways out were considered:
 
 | rule | why it does not serve |
 | --- | --- |
-| Wait for the absent hosts or for `instep recover`. | Scenarios 42 and 43 have no operator, and their hosts never return. Every sound job would stop after such a wave, to guard against a fault in that very step. |
+| Wait for the absent hosts or for `instep recover`. | This was built and run once. Both cases of scenario 42 in which five of six hosts are lost then stood still, with a sound survivor and a new host. Scenario 43 passed. The rule trades this wrong model for a wait without end in every such job that has no operator, which breaks B8 and D28. |
 | Apply the step a second time. | `apply` overwrites the state before the step, and the missing piece is what would rebuild it. Nobody knows beforehand which member will be left, so all would have to copy the whole state in every step, which doubles its memory. This was not built. |
 | Let members apply the step one after another. | Some member is the first, and it may be the one that is left. |
 | Go on, and compare when the hosts return. | By then steps were confirmed on the wrong state. |
