@@ -3,10 +3,13 @@
 import shutil
 import time
 
+import numpy as np
 import pytest
+from safetensors.numpy import load_file
 
+import instep
 from chronicle import kill, restart
-from harness import wait_until
+from harness import INSTEP, await_flag, wait_until
 from scenario import (
     advance,
     assert_goes_on,
@@ -85,6 +88,44 @@ def test_hosts_with_empty_disks_copy_the_store_before_it_is_left(cluster):
     kill(*idle)
     assert_goes_on(cluster, hosts=[start_host(cluster, dir=idle[0].dir)])
     assert "no store" in cluster.operate("store", "--none")
+
+
+def count_to_five(awaits_flag=False):
+    if awaits_flag:
+        await_flag("join")
+    state = {"w": np.zeros(1)}
+    with instep.join(state, lambda update: state.update(w=state["w"] + update["w"]), batch=1) as job:
+        for step in job.steps(until=5):
+            step.submit("w", np.ones(1))
+            step.advance()
+
+
+def assert_exports_five(cluster, *source) -> None:
+    result = cluster.command("export", *source, "--out", cluster.dir / "state")
+    assert result.returncode == 0, result.stderr
+    assert load_file(cluster.dir / "state")["w"] == 5
+
+
+def begin_change(cluster, url: str | None, *target):
+    """Returns once the command has said that it waits."""
+    command = cluster.spawn("operator", [INSTEP, "store", url or "--none", *map(str, target)])
+    wait_until(lambda: "waiting for" in command.output(), "the command to wait")
+    return command
+
+
+def test_the_command_succeeds_although_a_finished_job_on_one_machine_exits_before_it_asks_again(cluster):
+    (new,) = stores(cluster, "new")
+    first = cluster.host(count_to_five)
+    cluster.finish(first)
+    command = begin_change(cluster, new, "--dir", first.dir, *cluster.connection_flags)
+    second = cluster.host(count_to_five, args={"awaits_flag": True}, dir=first.dir)
+    wait_until(lambda: "running members" in command.output(), "the job to move")
+    command.pause()
+    cluster.flag("join")
+    cluster.finish(second)
+    command.resume()
+    cluster.finish(command, timeout=30)
+    assert_exports_five(cluster, "--store", new)
 
 
 def test_a_store_that_was_left_sends_a_coordinator_to_the_new_one(cluster):

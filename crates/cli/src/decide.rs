@@ -8,6 +8,7 @@ use anyhow::{bail, ensure};
 use instep_agent::{Options, Source, random};
 use instep_coordinator::Client;
 use instep_net::Security;
+use instep_protocol::commit::store_name;
 use instep_protocol::message::{Answer, Command, Decision, DecisionKind};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -120,9 +121,23 @@ fn start_unless_running(dir: &Path, store: Option<String>, security: Security) -
     Ok(())
 }
 
+/// The report of `instep store`, if the job on this machine has carried it out and exited.
+fn completed_move(target: &Target, decision: &Decision) -> Option<String> {
+    let DecisionKind::Store(url) = &decision.kind else { return None };
+    let report = match url.as_deref().map(store_name) {
+        Some(name) => format!("The job has the store {name}. From now on, run it with that --store."),
+        None => "The job has no store. From now on, run it without --store.".into(),
+    };
+    // Only a leader can say what a loss has given up.
+    let is_plain = !decision.is_dry_run && !decision.accept_data_loss;
+    (is_plain && target.has_exited() && target.has_snapshot_in(url.as_deref())).then_some(report)
+}
+
 /// Repeats one decision, through changes of leader, until it is carried out or refused.
 fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Result<ExitCode> {
     let client = Client::new(target.security()?);
+    // A URL with the store's own name may be of another server, and only a leader can tell.
+    let is_move = matches!(&decision.kind, DecisionKind::Store(url) if !target.has_snapshot_in(url.as_deref()));
     crate::block_on(async {
         let began = Instant::now();
         let deadline = began + Duration::from_secs(timeout.into());
@@ -155,6 +170,11 @@ fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Resu
                     continue;
                 }
                 Ok(_) => bail!("the leader's answer makes no sense"),
+                // A finished job on one machine exits as soon as it has moved, and takes its leader along.
+                Err(_) if is_move && let Some(outcome) = completed_move(target, &decision) => {
+                    println!("{outcome}");
+                    return Ok(ExitCode::SUCCESS);
+                }
                 Err(error) => format!("a leader ({})", why_no_leader(error)?),
             };
             if began.elapsed() > QUIET_AT_FIRST && shown.as_ref() != Some(&reason) {

@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use anyhow::{anyhow, bail};
 use instep_coordinator::{Client, Error, Figures, timeline};
 use instep_net::{Security, SecurityArgs};
 use instep_protocol::Step;
+use instep_protocol::commit::{CommitRecord, store_name};
 use instep_protocol::message::{Answer, Command};
 use instep_protocol::trace::KEPT;
 use instep_storage::Disk;
@@ -78,9 +80,26 @@ impl Target {
 
     /// Whether the job on this machine has exited, with a snapshot of its last step on its disk.
     fn has_ended_with_snapshot(&self) -> bool {
-        let Some(dir) = self.dir.as_ref().filter(|_| self.coordinators().is_err()) else { return false };
-        let record = Disk::open_read_only(&dir.join("pieces")).ok().and_then(|disk| disk.record());
-        record.is_some_and(|record| record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == record.step))
+        let is_saved = |record: Arc<CommitRecord>| record.snapshot.as_ref().is_some_and(|it| it.step == record.step);
+        self.has_exited() && self.last_record().is_some_and(is_saved)
+    }
+
+    /// Whether the job is one on this machine, and is not running.
+    pub fn has_exited(&self) -> bool {
+        self.dir.is_some() && self.coordinators().is_err()
+    }
+
+    /// Whether the job on this machine has this store, or none, and a snapshot that it has saved there.
+    pub fn has_snapshot_in(&self, store: Option<&str>) -> bool {
+        self.last_record().is_some_and(|record| {
+            record.store == store.map(store_name)
+                && record.snapshot.as_ref().is_some_and(|it| it.owner.generation == record.id.generation)
+        })
+    }
+
+    /// The commit record on the disk of the job on this machine.
+    fn last_record(&self) -> Option<Arc<CommitRecord>> {
+        Disk::open_read_only(&self.dir.as_ref()?.join("pieces")).ok()?.record()
     }
 }
 
