@@ -66,8 +66,11 @@ impl Decisions {
 pub fn due_forecast(cx: &Context, leader: &Leader) -> Option<Forecast> {
     let dry_run = cx.decisions.current().filter(|it| it.is_dry_run)?;
     // A store that works is copied, and never given up.
-    let is_safe =
-        if dry_run.may_give_up_store() { cx.own_store_trouble().is_none() } else { leader.has_all_it_needs(cx) };
+    let is_safe = if dry_run.may_give_up_store() {
+        cx.own_store_trouble().is_none() && is_store_checked_for(cx, dry_run)
+    } else {
+        leader.has_all_it_needs(cx)
+    };
     let state = cx.committed.state();
     is_safe.then(|| Forecast { job: cx.record.commit.job, loss: Loss { had: state, kept: state, ..Loss::default() } })
 }
@@ -87,6 +90,11 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
 /// The operator may destroy the old place as soon as `instep store` returns.
 fn is_new_place_filled(cx: &Context) -> bool {
     cx.record.commit.snapshot.is_none() || Protection::of(cx).allows_commit(cx)
+}
+
+/// The store may have been lost just before the command was given, so an earlier listing shows nothing.
+fn is_store_checked_for(cx: &Context, decision: &Decision) -> bool {
+    cx.record.commit.store.is_none() || cx.store_health.listed_during == Some(decision.id)
 }
 
 fn options_of(url: &str) -> Option<&str> {
@@ -157,8 +165,10 @@ impl Coordinator {
                 };
                 let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
                 let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
-                awaited = NEW_SNAPSHOT;
-                (is_new_place_filled(cx) && !is_changing && !is_store_failing).then_some(Answer::Done(done))
+                let is_checked = is_store_checked_for(cx, &decision);
+                awaited = if is_checked { NEW_SNAPSHOT } else { "a listing of the store" };
+                (is_new_place_filled(cx) && is_checked && !is_changing && !is_store_failing)
+                    .then_some(Answer::Done(done))
             }
             (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(nothing_is_lost(cx))),
             _ => None,

@@ -448,3 +448,38 @@ fn a_finished_job_that_is_run_again_can_leave_its_store() {
         assert!(snapshot.replicas.iter().all(|copies| copies.len() >= 2), "a slice has one copy");
     });
 }
+
+/// The scrub's last listing is from before the loss, and the operator may let every host go once the command has returned.
+#[test]
+fn a_command_with_the_stores_own_url_waits_for_a_snapshot_although_the_store_was_emptied_only_just_before() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let (store, confirmed) = (job.store_id(), job.committed());
+        job.empty_store();
+        assert!(matches!(job.decide(change_to(Some(store)), true), Answer::Done(_)));
+        assert!(job.snapshot() >= Some(confirmed), "the command has returned without a new snapshot");
+        replace_hosts(job);
+        job.expect_within(secs(30), "the job goes on from the store", |job| job.committed() > confirmed + 5);
+    });
+}
+
+#[test]
+fn neither_that_command_nor_its_dry_run_vouches_for_a_store_that_has_just_gone_down() {
+    for is_dry_run in [false, true] {
+        Setup { store: true, ..Setup::default() }.play(|job| {
+            job.run_steps(5);
+            let store = job.store_id();
+            job.stop_store();
+            if is_dry_run {
+                let new = job.new_store();
+                let answer = job.ask_what_changing_store_loses(Some(new.url()));
+                assert!(!format!("{answer:?}").contains("can be reached"), "{answer:?}");
+            } else {
+                job.begin_decision(change_to(Some(store)), true);
+                job.expect_throughout(secs(8), "the command waits", |job| {
+                    !matches!(job.answer(), Some(Answer::Done(_)))
+                });
+            }
+        });
+    }
+}

@@ -25,6 +25,8 @@ const FENCE_ERRORS: (u32, Duration) = (3, ms(8_000));
 pub struct StoreHealth {
     /// The store has been listed in this term.
     pub is_listed: bool,
+    /// The id of the operator's decision that was under way when the last complete listing began.
+    pub listed_during: Option<u64>,
     /// Lost, damaged or unreadable.
     pub damaged: BTreeSet<ObjectName>,
     pub suspect: Option<Suspect>,
@@ -42,6 +44,8 @@ pub struct Scrub {
     fence: Arc<CommitRecord>,
     /// The record that was committed when the listing in progress began.
     listing: Option<Arc<CommitRecord>>,
+    /// The id of the operator's decision that was under way then.
+    listing_during: Option<u64>,
     next_listing: Time,
     reads: ScrubReads,
     /// When the fence was last read, and how many of its errors have counted since.
@@ -56,6 +60,7 @@ impl Scrub {
         Self {
             fence: cx.record.commit.clone(),
             listing: None,
+            listing_during: None,
             next_listing: cx.now,
             reads: ScrubReads::default(),
             fence_read: cx.now,
@@ -84,6 +89,7 @@ impl Scrub {
         let read_fence = StoreRequest::GetRecord(self.fence.id.sequence);
         if self.listing.is_none() && cx.now >= self.next_listing && !cx.store_calls.is_pending(|it| *it == read_fence) {
             self.listing = Some(cx.committed.clone());
+            self.listing_during = cx.decisions.current().map(|decision| decision.id);
             cx.call_store(&url, StoreRequest::ListObjects);
             // Only once, so that a fence that gives errors does not hold up the next listing.
             cx.call_store_once(&url, read_fence);
@@ -137,6 +143,7 @@ impl Scrub {
         let Some(before) = self.listing.take() else { return };
         self.next_listing = cx.now + LIST_EVERY;
         cx.store_health.is_listed = true;
+        cx.store_health.listed_during = self.listing_during;
         // The listing may lack objects that were committed, or deleted, while it ran.
         let is_listed = |piece: &Location| {
             let end = piece.offset.saturating_add(PIECE_HEADER_BYTES).saturating_add(piece.len);
