@@ -9,7 +9,7 @@ from safetensors.numpy import load_file
 
 import instep
 from chronicle import kill, restart
-from harness import INSTEP, await_flag, wait_until
+from harness import INSTEP, await_flag, log, wait_until
 from scenario import (
     advance,
     assert_goes_on,
@@ -194,3 +194,39 @@ def test_a_store_of_another_job_is_refused_and_left_as_it_is(cluster, flags):
     assert_goes_on(cluster)
     assert cluster.status()["store"] == ours
     assert files_in(cluster.dir / "theirs") == held
+
+
+def test_a_finished_job_that_is_run_again_replaces_a_snapshot_that_its_store_has_lost(cluster):
+    (store,) = stores(cluster, "store")
+    first = cluster.host(count_to_five, store=store)
+    cluster.finish(first)
+    delete_objects(cluster)
+    cluster.finish(cluster.host(count_to_five, store=store, dir=first.dir))
+    assert_exports_five(cluster, "--store", store)
+
+
+def count_to_five_and_evaluate():
+    state = {"w": np.zeros(1)}
+    with instep.join(state, lambda update: state.update(w=state["w"] + update["w"]), batch=1) as job:
+        for step in job.steps(until=5):
+            step.submit("w", np.ones(1))
+            step.advance()
+        log("evaluating")
+        await_flag("leave")
+
+
+@pytest.mark.xfail(reason="journal/bugs/last-snapshot-lost-by-the-store.md", strict=True)
+def test_a_snapshot_that_the_store_loses_while_the_program_evaluates_is_replaced(cluster):
+    (store,) = stores(cluster, "store")
+    host = cluster.host(count_to_five_and_evaluate, store=store)
+    cluster.wait_events("evaluating")
+    delete_objects(cluster)
+    wait_until(lambda: "a new snapshot will replace them" in host.output(), "the leader to notice the loss")
+    cluster.flag("leave")
+    cluster.finish(host)
+    assert_exports_five(cluster, "--store", store)
+
+
+def delete_objects(cluster) -> None:
+    for path in (cluster.dir / "store" / "data").iterdir():
+        path.unlink()

@@ -6,6 +6,8 @@
 use std::time::Duration;
 
 use super::Context;
+use super::durability::Snapshots;
+use super::leader::awaits_last_snapshot;
 use crate::Time;
 use crate::clock::ms;
 use crate::message::ToHost;
@@ -24,8 +26,7 @@ impl LastSnapshot {
     /// `is_awaited`: workers whose loops have ended stay for it. `is_dispensable`: it lacks a copy that no host can
     /// make now, and the disks that are here have every committed step without it.
     pub fn handle_tick(&mut self, cx: &mut Context, is_awaited: bool, is_dispensable: bool) {
-        // The workers don't know that the store has a snapshot which was copied there, or which outlasted a loss.
-        if is_awaited && cx.store_health.is_sound() && cx.committed.may_store_lack_snapshot_of(cx.record.agreed) {
+        if is_awaited && is_snapshot_needless(cx) {
             cx.send_to_all(ToHost::SkipSnapshot(cx.record.agreed));
         }
         let is_saved = cx.committed.snapshot.as_ref().is_none_or(|snapshot| snapshot.step == cx.record.agreed);
@@ -51,4 +52,12 @@ impl LastSnapshot {
     pub fn is_waived(&self) -> bool {
         self.is_waived
     }
+}
+
+/// Whether workers stay for a snapshot that they need not save. They don't know that the store has one which was copied
+/// there, or which has outlasted a loss, or that it still has the one of an earlier run.
+fn is_snapshot_needless(cx: &Context) -> bool {
+    let is_saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
+    let is_asked = awaits_last_snapshot(cx) || cx.committed.may_store_lack_snapshot_of(cx.record.agreed);
+    cx.committed.store.is_some() && cx.store_health.is_listed && is_saved && is_asked && !Snapshots::lacks_newest(cx)
 }

@@ -782,7 +782,7 @@ fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Proposal {
 }
 
 /// Whether a worker has reached the end of its loop outside the membership, and stays for a snapshot of its state.
-fn awaits_last_snapshot(cx: &Context) -> bool {
+pub(super) fn awaits_last_snapshot(cx: &Context) -> bool {
     cx.fleet.awake(cx.now).any(|(_, roster)| {
         let has_ended = |serial| roster.resting.contains(&(serial, Rest::Ended));
         roster.flushing.iter().any(|&(serial, step)| step == cx.record.agreed && has_ended(serial))

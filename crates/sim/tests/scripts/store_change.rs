@@ -483,3 +483,23 @@ fn neither_that_command_nor_its_dry_run_vouches_for_a_store_that_has_just_gone_d
         });
     }
 }
+
+#[test]
+fn a_finished_job_that_is_run_again_replaces_a_snapshot_that_its_store_has_lost() {
+    for restarts_coordinator in [false, true] {
+        Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+            run_until_the_hosts_have_left(job);
+            let lost = job.ledger().commit.snapshot_id();
+            job.damage_store(|store| store.objects.clear());
+            job.run_for(secs(3));
+            if restarts_coordinator {
+                job.kill_coordinator(0);
+            }
+            job.start_all();
+            job.expect_within(secs(20), "the hosts leave", |job| (0..3).all(|host| !job.is_running(host)));
+            assert_ne!(job.ledger().commit.snapshot_id(), lost);
+            replace_hosts(job);
+            job.expect_within(secs(10), "new hosts leave", |job| (0..3).all(|host| !job.is_running(host)));
+        });
+    }
+}

@@ -18,12 +18,21 @@ impl Worker {
         let has_ended =
             self.rest == Some(Rest::Ended) && !self.released && !self.going && self.reached == cx.record.agreed;
         let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached)
-            || cx.committed.may_store_lack_snapshot_of(self.reached);
+            || cx.committed.may_store_lack_snapshot_of(self.reached)
+            || self.awaits_listing(cx);
         has_ended
             && is_unsaved
             && !self.skips_snapshot
             && self.is_sound()
             && (!cx.record.can_step() || self.checks.has_replayed())
+    }
+
+    /// Whether it has come after the newest step of a job with a store, which may have lost the snapshot since.
+    /// The leader tells only workers outside the membership that the store still has it.
+    fn awaits_listing(&self, cx: &Context) -> bool {
+        let has_members = cx.record.membership.crew(cx.id()).is_some();
+        let is_job_idle = self.agreed_at_start >= Some(cx.record.agreed);
+        cx.committed.store.is_some() && cx.committed.snapshot.is_some() && is_job_idle && !has_members
     }
 
     /// Whether its loop has ended short of the newest step of a job that has taken none since the worker came. Nobody else

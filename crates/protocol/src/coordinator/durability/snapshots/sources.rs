@@ -158,11 +158,19 @@ pub fn is_gone(cx: &Context, host: HostId) -> bool {
     }
 }
 
-/// Whether the job has a snapshot, but none of its newest step, or only one that a new store lacks.
+/// Whether the job has a snapshot, but none of its newest step, or only one that its store lacks.
+///
+/// One that the store has lost counts only without members. After their loops, their state may no longer be the job's.
 pub fn lacks_newest(cx: &Context) -> bool {
     let (commit, newest) = (&cx.record.commit, cx.record.agreed);
     commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < newest)
         || (commit.may_store_lack_snapshot_of(newest) && !cx.store_health.damaged.is_empty())
+        || (!cx.store_health.damaged.is_empty() && !hears_a_member(cx))
+}
+
+/// Whether some member's host is heard. The members of a run that has ended may never have been removed.
+fn hears_a_member(cx: &Context) -> bool {
+    cx.record.membership.crews.iter().any(|crew| cx.fleet.is_heard(cx.now, crew.host.id))
 }
 
 fn hashers(cx: &Context, step: Step, comparison: Comparison) -> BTreeMap<WorkerId, Duty> {
