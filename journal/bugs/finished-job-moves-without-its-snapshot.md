@@ -17,3 +17,7 @@ workers that are still members, a copied snapshot and a lost store. `a_finished_
 
 **Attempts** for `--none`. The same rule was run for a job without a store. The first host that came saved the snapshot by itself, and the command then reported success with one copy where `--copies` was 2.
 All workers left, so nothing made a second copy, and an operator who deleted the store would have depended on one disk. The wait is safer, so that rule was taken out.
+
+A second attempt also kept the workers until the move was made, and had the snapshot wait for `--copies` hosts. The expected failure then passed, and so did about 200 scripts with kills, restarts and interrupted commands.
+But a job that has fewer hosts than `--copies` then never ended: its workers waited for a host that did not exist, failed at their `timeout`, and were started again. The simulator found that in 2 of 19,200 seeds, so this was taken out too.
+There was no time to try a wait that ends by itself.
