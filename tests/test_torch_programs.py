@@ -369,3 +369,18 @@ def test_an_ordered_dict_keeps_its_order(cluster):
     for until in 11, 12:
         cluster.finish(cluster.host(fill_a_queue, 1, {"until": until}, dir=cluster.dir / "job"))
     assert cluster.events("ended")[-1].keys == list(range(1, 13))
+
+
+class HandingABufferOn(Program):
+    def __init__(self):
+        super().__init__()
+        self.model.register_buffer("current", torch.zeros(()))
+        self.model.register_buffer("previous", torch.zeros(()))
+        self.optimizer.register_step_post_hook(self.hand_on)
+
+    def hand_on(self, *_):
+        self.model.previous, self.model.current = self.model.current, self.model.current + 1
+
+
+def test_a_hook_may_give_one_buffer_the_tensor_of_another():
+    assert run(HandingABufferOn()) == HandingABufferOn().plain_result()

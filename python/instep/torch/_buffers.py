@@ -82,6 +82,7 @@ class Buffers:
         Merely reading a spectrally normalised weight moves its singular vectors, and one worker alone may do that for a
         report. They are therefore carried over to its next step, as after an evaluation.
         """
+        outdated = {}
         for name, shadow in self._shadows.items():
             live = self._live(name)
             is_carried = name in self._singular_vectors and _differ(live, shadow)
@@ -90,7 +91,9 @@ class Buffers:
             else:
                 self._keep(name)
             if is_carried or live is not self._own[name]:
-                self._write({name: shadow})
+                outdated[name] = shadow
+        # All are read first, since one buffer may have been given another's tensor.
+        self._write(outdated)
 
     def reset(self) -> None:
         self._write(self._shadows)
