@@ -384,3 +384,16 @@ class HandingABufferOn(Program):
 
 def test_a_hook_may_give_one_buffer_the_tensor_of_another():
     assert run(HandingABufferOn()) == HandingABufferOn().plain_result()
+
+
+def test_a_hook_may_not_give_the_optimizer_more_parameters():
+    program = Program()
+    optimizer = torch.optim.SGD([program.model.weight], 0.5)
+    optimizer.register_step_post_hook(lambda *_: optimizer.add_param_group({"params": [program.model.bias]}))
+    with (
+        pytest.raises(instep.UsageError, match="which parameters an optimizer has"),
+        instep.torch.join(program.model, optimizer, batch=1) as job,
+    ):
+        for step in job.steps(1):
+            program.compute(step.number)
+            step.commit()

@@ -36,7 +36,8 @@ from ._wire import GRADIENT, USED, gradient_type, tensor_like
 T = TypeVar("T")
 
 _OTHER_PARAMETERS = (
-    "on_apply has changed which parameters an optimizer has, but only those that it had at join() get gradients\n"
+    "on_apply has changed which parameters an optimizer has, but only those that it had at join() get gradients. "
+    "A hook or a scheduler may also have done so\n"
     "hint: give it all of them from the start, and freeze or thaw them with requires_grad_() in on_apply="
 )
 _OTHER_STRUCTURE = (
@@ -206,8 +207,8 @@ class Training:
                     raise UsageError(_OTHER_STRUCTURE.format(name=min(odd)))
                 self.buffers.adopt(is_load=False)
                 self.buffers.reset()
-                if self._read_stepped() != self.stepped:
-                    raise UsageError(_OTHER_PARAMETERS)
+            if self._read_stepped() != self.stepped:
+                raise UsageError(_OTHER_PARAMETERS)
             for parameter in self.parameters.values():
                 parameter.grad = None
         self.guard.remember()
