@@ -397,3 +397,20 @@ def test_a_hook_may_not_give_the_optimizer_more_parameters():
         for step in job.steps(1):
             program.compute(step.number)
             step.commit()
+
+
+class AveragingAPart(Program):
+    def __init__(self):
+        super().__init__()
+        self.model = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4), nn.Linear(4, 3))
+        self.optimizer = torch.optim.AdamW(self.model.parameters(), 0.01)
+        self.average = self.model[0].weight.detach().clone()
+
+    def on_apply(self, step):
+        self.average.lerp_(self.model[0].weight.detach(), 0.1)
+
+
+@pytest.mark.xfail(reason="journal/bugs/average-outside-the-state.md")
+def test_an_unsaved_average_of_a_part_of_the_model_is_refused():
+    with pytest.raises(instep.UsageError):
+        run(AveragingAPart())
