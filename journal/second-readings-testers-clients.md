@@ -1,0 +1,30 @@
+# Second readings: the fixes to the Python package
+
+An independent tester of the clients, who wrote none of these changes, read two replaced tests and tried to break the fixes from `a5b0a7f4` to `e972eb37`.
+The rule is that of [second-readings.md](second-readings.md): the old test must have been wrong, and the new one must be as strict.
+
+## The tests
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `bb62bb1c` | A first value that `apply` changes in place and copies is an error after a load | Accepted. The old test demanded a refill, but docs/api.md already said that such an array is replaced and must be looked up. The new one runs the same program, and is as strict about wrong models. It no longer demands that the job finish, so the program is refused and not mended. It passes, and fails with the package of `a5b0a7f4`. It does not start the job a third time. The tester did so by hand, and the error came again before any step was computed. |
+| `7f509a9f` | The hasty worker aborts only once the tied one has begun the step | Accepted. A member that begins a step after its abort is refused nothing, so the old form demanded more than is promised. The wait makes the order under test certain, and no assertion or limit has changed. The test passed in one run. |
+
+## The fixes
+
+Each program ran under `instep run`, and most were compared with one plain process. "The old package" is that of `a5b0a7f4`, with the new runtime.
+Where a row doesn't say otherwise there was one worker, so its hashes were compared only with those of its own log.
+
+| commit | attacked with | result |
+| --- | --- | --- |
+| `d7b4cdc5` | Two workers, a layer that is frozen in every other epoch or thawed in stages, and kills of one or both | **A regression.** If the program skips its finished epochs, the restart of one worker at the third change gives a wrong model, in three runs of three. [The entry](bugs/joiner-freezes-again.md) said that all workers had to restart. The old package is right in both cases. |
+| `d9441817` | Two workers and a kill in the step that changes the flags: gradual, toggled, late, drawn by the step's number, remembered, and a GAN's | Those six are right. **A regression** in a seventh, in two runs of two: a loop that remembers its thaw loses it for good if it also changes another flag differently in each attempt. The old package keeps it. |
+| `4d9e789f` | Eleven loops with several backward passes, among them sparse gradients, gradients that share memory, reentrant checkpoints, `create_graph` and clipping that changes nothing | Ten are right, the sparse one to 1.4e-6. **A loud regression:** a running mean, which multiplies the gradient by `i / (i + 1)` between passes, now needs `local_edits=True`, as docs/upgrading.md says of any edit. |
+| `b82020e6` | Seven pruned models, with a stop and a kill: global, structured, made permanent and pruned again, an LSTM, and weight norm | All are right. |
+| `deabe05a`, `8d6e1de0`, `4a1347f0`, `02952f48` | Fourteen optimizers and three warm-up wrappers written for this, with a restart | All are right. |
+| The same | Jobs that the old package had saved, of those programs and of libraries' optimizers, schedulers and averages | Most are resumed rightly, and none wrongly. Three are refused, of the three kinds that docs/upgrading.md lists. One of those, with an attribute `_optimizer_steps`, gets a bare `AttributeError`. |
+| `d034fd3e`, `7c1ae07e` | The program of the replaced test, and three ways to keep the best weights in `extra_state` | The first is refused at each restart, and the others are right. |
+| `c789d137`, `007aec4a` | Two workers, a kill and a scripted model that replaces a buffer, with the sampler's steps taken by `islice`, by `next`, and by a loop that breaks and goes on | All are right. The buffer was compared too. |
+| `11b34c45` | Two teachers that average an integer buffer | One is right. The other is refused, as it was by the old package. |
+
+**Only read:** `f2aa7480`, `fefe025b`, `d32552a0`, `ca5998e0`, `56008554`, `8360e214`, `8fc0e91d` and `84b9b963`. The later runs above had them in place, but none was aimed at them.
