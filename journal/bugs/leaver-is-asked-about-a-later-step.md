@@ -14,3 +14,6 @@ Its host keeps it because it may have the last copy of the state, and `update_st
 **Test.** `a_worker_that_has_left_its_loop_is_released_although_it_is_asked_to_check_a_later_step` in `crates/sim/tests/scripts/notice.rs` fails without the fix. So did the seed, which `crates/sim/tests/seeds.rs` still runs.
 
 **Cost.** None.
+
+**Review.** An independent tester of the core evicted one host of five on real processes and killed the other four as it left, eight times, four of them with the leader. The evicted host exited with 0 each time, and no committed step was lost.
+It was not checked whether those runs met the old bug.

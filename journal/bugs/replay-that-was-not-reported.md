@@ -21,3 +21,6 @@ A host that gives up the unchecked result of a step which ended the members' loo
 The simulator's oracle counted those two causes as one, and was changed to excuse one load for each.
 
 **An attempt that failed.** Making those workers replay after any dispute reloaded sound ones for nothing, when a survivor's host ended its trial read after the survivor was lost. They now replay only if two hashes have differed.
+
+**Review.** An independent tester of the core read the fix and [the change to the oracle](../second-readings-testers-core.md), and found no fault in the fix. On real processes, workers that restarted after a drifted survivor was killed
+ended with the right state. A spare whose replay goes wrong was run only in the simulator, with 60 timings.

@@ -12,8 +12,11 @@ The [hash archive](reserve-whose-hash-was-dropped.md) doesn't show that, since i
 (`Descent` in `hash_archive.rs`). Until that is shown, its host keeps it and reports it apart from other reserves.
 
 **Tests.** In `crates/sim/tests/scripts/removed_member.rs`, these fail without the fix: `a_reserve_outlasts_any_number_of_takeovers`, `a_running_leader_names_a_reserve_of_a_forgotten_term_unless_it_has_drifted`
-and `a_reserve_of_a_forgotten_term_counts_only_with_the_fences_since`. A unit test in `hash_archive.rs` covers a step that a forgotten fence has given up. None of this has been run on real processes.
+and `a_reserve_of_a_forgotten_term_counts_only_with_the_fences_since`. A unit test in `hash_archive.rs` covers a step that a forgotten fence has given up.
 
 **Cost.** Without a store, each takeover after the first 64 adds 64 bytes to each host's file. The inquiry of a starting leader and its answer have three more fields.
 
 **Limit.** The chain is broken if no disk that is left has some fence, or if the job had a store for more than 64 terms in between.
+
+**Review.** An independent tester of the core ran this once on real processes, and found no fault. A host left with a reserve of step 12, and the leader was killed 135 times. Then only that host and a host that had joined
+after the last takeover kept their disks. `instep recover` went on from step 12. In a run in which the host had drifted, it saved no reserve, so the refusal of one was not tried.

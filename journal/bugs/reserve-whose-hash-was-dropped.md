@@ -28,3 +28,6 @@ The leader then completes one host's copy after another, so some hosts have only
 - `instep recover` took an uncompared reserve as a last resort. With a drift, the drifted state became the job's.
 - The manifest kept all of the hashes. That adds 0.4 MB a day to the ledger, and to the record that every host syncs for each step.
 - Each host kept only the hashes that it had seen itself. On a spot fleet, the surviving host has usually come after the hash was dropped.
+
+**Review.** An independent tester of the core restarted a real host whose file was deleted, cut short, random, padded with 64 MiB of zeros, a directory, a named pipe, a dangling link or on a full file system.
+Each time the host had a receipt within a second, and the file became whole again once it could be written. The job also went on after its ledger was deleted. It found no fault. A write that hangs was not tried.

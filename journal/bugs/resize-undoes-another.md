@@ -13,3 +13,6 @@ Both succeeded, and the job kept its old maximum, in 8 runs of 8.
 so the old code can pass `test_two_resizes_in_one_step_each_change_their_own_limit` in `tests/test_operations.py`.
 
 **Cost.** A message between the command and the leader has changed.
+
+**Review.** An independent tester of the core gave 44 rounds of three overlapping commands with random limits, some of which contradicted each other, and killed the leader in 8 of the rounds.
+The limits were always those of some order of the commands that had succeeded, and each failure was a refusal of limits that did not fit. It found no fault.

@@ -23,3 +23,6 @@ If a piece that has come back can't be read, the survivor is believed only after
 - The survivor was believed again at once, because hosts still reported the downloads that had failed before. Those reports no longer count then.
 - A sound job lost all steps if the survivor's disk went during the wait, since the snapshot's proof ended with the open attempt. It now outlasts the survivor.
 - So it did if the leader was lost too, since the ledger knew only the first copy of the reserve. It now names the second.
+
+**Review.** An independent tester of the core tried this on real processes, on `7f509a9f`, also with a notice, a kill or a pause of the survivor and with a takeover. It found one gap there. A former member whose disk had no piece of the snapshot or the log
+was taken for a new host, and ended the wait at once. If it returned first, the drifted state became the job's, although all hosts were back within 4 s. That happened in 4 runs of 4, and in none of 4 in which a host with a piece returned first.
