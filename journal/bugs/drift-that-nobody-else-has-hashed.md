@@ -65,6 +65,6 @@ It also [read two changed tests](../second-readings-believed.md). Six jobs on re
 A third review found [three ways in which a new leader missed a contest](contest-missed-by-a-new-leader.md).
 
 **Review of the fix for a host that leaves.** An independent tester of the core ran 110 random jobs of two to six hosts on real processes, on `7f509a9f`. One host applied a step, with or without a drift, and the others were killed or paused.
-Before or while they returned, the survivor got a notice, or was killed, paused or evicted, or the leader was killed. No job lost a step or stood still, and no survivor was believed because its host left. Five jobs had a wrong state somewhere.
-Two met [a gap in a later fix](survivor-believed-although-the-hosts-return.md), and in one the second host came more than 5 s after the first. In two, [an evicted survivor](evicted-host-stays.md) ended with its own wrong state.
+Before or while they returned, the survivor got a notice, or was killed, paused or evicted, or the leader was killed. No job lost a step or stood still. Five jobs had a wrong state somewhere.
+One or two met [a gap in a later fix](survivor-believed-although-the-hosts-return.md), and in one the second host came more than 5 s after the first. In two, [an evicted survivor](evicted-host-stays.md) ended with its own wrong state.
 The tester also [read the changed tests](../second-readings-testers-core.md).
