@@ -17,3 +17,6 @@ Another host then saves the step. If none has it, the existing rule begins a new
 In 1,000 seeds of the full sweep and 1,500 with the faults above, no host sent the new report, and none failed. The fix has not been tried on real processes.
 
 **Cost.** One more message, `LacksResults`, in version 4 of the protocol.
+
+**Review.** An independent tester read the fix, and found no way for a mistaken report to lose a step. Four jobs on real processes ran through 192 faults on `d8fc1151`, and lost no step and never stood still.
+They had no rival leader on another ledger, so they show only that the fix does no harm in other cases.

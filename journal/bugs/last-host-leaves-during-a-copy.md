@@ -26,3 +26,6 @@ A second waited 40 s even after the learner had got the state, which broke D56 i
 **Cost.** Such a host can take up to ten minutes to stop. It stays for up to 40 s after the last byte if the copy is stuck, or if no leader has begun its term. The protocol has a new message, `BeingCopied`, and two more fields in `Inventory`, so its version is 4.
 
 **What no fix can cover.** If the provider takes the machine and its disk before the copy is complete, the steps are lost.
+
+**Review.** An independent tester tried this on `d8fc1151`, on real processes, with a state of 20 MB on a line of 8 Mbit/s. The leaving hosts stayed for a learner, also through its pause of 15 s, and no step was lost.
+With no other host there, and after `instep stop` or a job's end, hosts still left within a second. The wait of 40 s [did not cover a handover](last-members-leave-with-every-copy.md). Copies of a reserve were only read, and not run.

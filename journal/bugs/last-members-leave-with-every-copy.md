@@ -17,3 +17,7 @@ The tester's scenario was run again once, and the job went on from its last step
 
 **What is left.** Only a snapshot is handed over, and no log. If the members leave without a snapshot of their last step, as they do when a step can't be saved in time, their hosts stay only for a learner that is already fetching.
 That also holds if their workers die at the notice. There was no time to try a fix. `hosts_whose_workers_die_at_their_notice_hand_the_log_to_hosts_that_stay` is expected to fail.
+
+**Review.** An independent tester tried this on `d8fc1151`, on real processes. It held with one to six leaving hosts, staggered notices, one to three copies, a copy of 21 s, a paused leader and a takeover.
+But on that commit **every step was lost** if, during the copy, the only successor was paused or restarted for 1 s, or cut from its sources for 15 s, or if the sources were paused for 2 s. Each happened twice.
+The leader forgot a silent host's orders, and then dismissed the sources. A successor that was paused for 15 s from just before the notice had the same effect with a small state.

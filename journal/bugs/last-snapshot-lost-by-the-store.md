@@ -18,3 +18,6 @@ In the latter, `test_a_snapshot_that_the_store_loses_while_the_program_evaluates
 **Cost.** The workers of such a run wait for one message from the leader. If the snapshot is lost and no host can write to the store, they fail at their `timeout`.
 
 **Limit.** A running leader lists the store every 2 s, so a run that ends sooner than that after the loss repairs nothing.
+
+**Review.** An independent tester tried this on `d8fc1151`, on real processes. A second run replaced a deleted snapshot under the old leader and a new one, after a stop, with a shorter loop, with an empty host, and below `--min-workers`.
+With a sound store, or one that was down, such a run took about a second. But on that commit a snapshot that was **damaged** was not replaced, in two runs of two, since a job without members read no objects.

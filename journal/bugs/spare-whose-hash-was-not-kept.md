@@ -15,3 +15,6 @@ An independent review found two such cases in 96 scripts, as it attacked the rul
 
 **Cost.** The ledger's state has one more flag. Each lost spare and each takeover adds up to twice as many hashes, so older ones are [left to the archive](reserve-whose-hash-was-dropped.md) sooner.
 Each such snapshot adds up to 128 hashes, and one at most if a step takes more than 4 s.
+
+**Review.** An independent tester tried the third case on `d8fc1151`, on real processes. It held if the member was lost at once, or 0.45 s or more after the cut. But with 0.2 or 0.3 s, `instep recover` **gave up every step** in five runs of five.
+The spare was then more than two steps behind. The member's removal had kept two hashes, and `keep_hashes` added none that was older than those.

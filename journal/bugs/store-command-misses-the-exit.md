@@ -12,3 +12,6 @@ It does not do so with `--accept-data-loss`, since only a leader can say what wa
 **Test.** `test_the_command_succeeds_although_a_finished_job_on_one_machine_exits_before_it_asks_again` in `tests/test_store_change.py` fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent tester moved a finished job on one machine three times on `d8fc1151`, between directories and S3, and deleted each old store as soon as the job had exited. Each command succeeded, and each new store could be exported.
+In each the leader answered in time, so the new path was only read.

@@ -12,3 +12,6 @@ Its dry run said that the data could be reached. When the hosts then went, every
 **Tests.** In `crates/sim/tests/scripts/store_change.rs`, `a_command_with_the_stores_own_url_waits_for_a_snapshot_although_the_store_was_emptied_only_just_before` and the next fail without the fix.
 
 **Cost.** Such a command takes up to 2 s longer, and the time of one or two listings.
+
+**Review.** An independent tester tried this on `d8fc1151`, on real processes, with a fleet and on one machine. The store was removed 0, 0.05 and 1 s before the command, and all hosts' disks right after it. No step was lost in those six tries.
+With a sound store, the command and its dry run took about 2 s.

@@ -975,6 +975,24 @@ fn hosts_that_have_never_followed_a_leader_keep_its_copies_through_a_restart() {
     }
 }
 
+/// The source is lost first, so the copy must have been made while the other job's disk was in the way.
+#[test]
+fn a_host_with_a_foreign_disk_does_not_hold_up_a_starting_leaders_copy() {
+    six_hosts(Finish::Commit).play(|job| {
+        let step = leave_an_old_reserve_to_a_starting_leader(job);
+        job.insert_foreign_disk(1);
+        (1..4).for_each(|host| job.start_host(host));
+        job.run_for(secs(30));
+        job.end_all_faults();
+        job.lose_disk(0);
+        job.run_for(secs(10));
+        job.lose_disk(1);
+        job.black_out();
+        job.start_all();
+        expect_the_job_to_go_on_from(job, step);
+    });
+}
+
 #[test]
 fn a_starting_leader_replaces_lost_copies_of_the_reserve() {
     six_hosts(Finish::Commit).play(|job| {
