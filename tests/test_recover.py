@@ -1,5 +1,6 @@
 """`instep recover` says what would be lost, and gives it up only with `--accept-data-loss`, once."""
 
+import json
 import subprocess
 
 import pytest
@@ -95,6 +96,17 @@ def test_one_machine_is_recovered_by_its_directory(cluster, machine):
         host.start()
     assert_goes_on(cluster)
     assert min(offer.step for offer in events_of(cluster, "offered", [host])) == kept + 1
+
+
+def test_a_dry_run_on_a_directory_leaves_a_resize_alone(cluster):
+    host = start_alone(cluster, args=RARE_SNAPSHOTS, max_workers=3)
+    assert_goes_on(cluster)
+    assert cluster.command("resize", "--dir", host.dir, "--max-workers", 2).returncode == 0
+    kill(host)
+    assert cluster.command("recover", "--dir", host.dir).returncode == 0
+    host.start()
+    assert_goes_on(cluster)
+    assert json.loads(cluster.command("status", "--dir", host.dir, "--json").stdout)["max_workers"] == 2
 
 
 def test_a_dry_run_binds_the_command_although_the_ledger_is_lost(cluster):

@@ -88,18 +88,25 @@ impl JobArgs {
         Ok(Self { store, ..Self::from_arg_matches(&no_flags)? })
     }
 
-    fn shell(&self, address: String, ledger: Ledger, embedded: bool, security: &Security) -> anyhow::Result<Shell> {
+    /// `purpose` is `None` for a coordinator that is a process of its own.
+    fn shell(
+        &self,
+        address: String,
+        ledger: Ledger,
+        purpose: Option<Purpose>,
+        security: &Security,
+    ) -> anyhow::Result<Shell> {
         let limits = Limits { min_workers: self.min_workers, max_workers: self.max_workers.unwrap_or(u32::MAX) };
         ensure!(limits.min_workers <= limits.max_workers, "--min-workers is more than --max-workers");
         let config = Config {
             address: address.clone(),
-            limits,
+            limits: (purpose != Some(Purpose::Recover)).then_some(limits),
             copies: self.copies,
             patience: self.patience,
             store: self.store.clone(),
             takeover_wait: self.takeover_wait,
             shared_ledger: ledger.is_shared(),
-            embedded,
+            embedded: purpose == Some(Purpose::Run),
             seed: instep_agent::random(),
         };
         // A wrong URL is reported at once. The store is created only with the job.
@@ -136,7 +143,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         } else {
             Ledger::etcd(&args.etcd).await?
         };
-        let shell = args.job.shell(format!("{host}:{}", bound.port()), ledger, false, &security)?;
+        let shell = args.job.shell(format!("{host}:{}", bound.port()), ledger, None, &security)?;
         tracing::info!("listening on {bound}");
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
@@ -164,7 +171,7 @@ pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -
     let ledger = Ledger::embedded(&dir.join("ledger"))?;
     let listener = runtime.block_on(Listener::bind("127.0.0.1:0", security))?;
     let address = listener.local_addr().to_string();
-    let shell = runtime.block_on(async { job.shell(address.clone(), ledger, purpose == Purpose::Run, security) })?;
+    let shell = runtime.block_on(async { job.shell(address.clone(), ledger, Some(purpose), security) })?;
     // Only a convenience, which a full disk must not make fatal.
     let published = crate::local_job::publish(dir, &address).ok();
     std::thread::Builder::new().name("instep-leader".into()).spawn(move || {

@@ -74,7 +74,7 @@ impl Control {
         let scenario = &world.scenario;
         let machine = Coordinator::new(Config {
             address: format!("c{seat}:1"),
-            limits: if is_stray { Default::default() } else { scenario.limits },
+            limits: Some(if is_stray { Default::default() } else { scenario.limits }),
             copies: scenario.copies,
             store: store.map(StoreId::url),
             takeover_wait: scenario.takeover_wait,

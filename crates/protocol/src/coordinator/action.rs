@@ -16,7 +16,8 @@ use crate::transfer::Failure;
 pub struct Config {
     /// How hosts and operators reach this coordinator.
     pub address: String,
-    pub limits: Limits,
+    /// The limits on its command line. `None` if it only carries out an operator's decision, and leaves them as they are.
+    pub limits: Option<Limits>,
     pub copies: u32,
     /// The least time to wait for a silent or late member.
     pub patience: Option<Duration>,

@@ -115,7 +115,7 @@ impl Coordinator {
         let vacant = !config.shared_ledger || record.leader.is_empty() || is_ours;
         let is_silent = self.cx.since(watch.moved) >= patience && watch.quiet_reads >= TAKEOVER.1;
         if vacant || is_silent || (is_better_placed && !is_misconfigured) {
-            let (leader, limits) = (config.address.clone(), config.limits);
+            let (leader, limits) = (config.address.clone(), config.limits.unwrap_or(record.configured));
             let nonce = *self.own_claim.insert(self.cx.random());
             let claim = Body::Term { leader, nonce, limits };
             self.role = Role::Claiming;
