@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use super::durability::{Protection, retention};
 use super::{Context, Coordinator, Leader, Restart, Role};
-use crate::Time;
 use crate::clock::ms;
-use crate::commit::store_name;
+use crate::commit::{CommitRecord, store_name};
 use crate::loss::{Forecast, Loss};
 use crate::message::{Answer, Decision, DecisionKind};
+use crate::{Generation, Time};
 
 /// The client repeats its command several times a second.
 const LAPSE: Duration = ms(3_000);
@@ -106,6 +106,26 @@ fn nothing_is_lost(cx: &Context) -> String {
     format!("Nothing is lost: the job is at step {step}, and its members have the state.{deleted}")
 }
 
+fn report_of_whole_job(cx: &Context, decision: &Decision) -> String {
+    let Some(earlier) = describe_earlier_loss(decision, &cx.record.commit) else { return nothing_is_lost(cx) };
+    let (step, deleted) = (cx.committed.step, retention::describe_accepted_loss(cx));
+    format!("The job is at step {step}, and its members have the state.{deleted}{earlier}")
+}
+
+/// A line for the report of a leader that finds nothing to give up, if the leader before it may have carried the command out.
+/// No record names a command, but the command knows that a loss was announced, and the record that one was accepted.
+pub fn describe_earlier_loss(decision: &Decision, commit: &CommitRecord) -> Option<String> {
+    let loss = &decision.bound.as_ref().filter(|bound| bound.job == commit.job && !bound.loss.is_nothing())?.loss;
+    // Creating the job begins the first generation.
+    if commit.last_loss <= Generation::default().next() {
+        return None;
+    }
+    let steps = loss.kept.map_or("Any committed steps".into(), |kept| format!("Committed steps after {kept}"));
+    Some(format!(
+        "\nAn earlier leader has accepted a loss, perhaps for this command. {steps} may have been given up then."
+    ))
+}
+
 impl Coordinator {
     pub(super) fn handle_decision(&mut self, decision: Decision) -> Answer {
         let cx = &mut self.cx;
@@ -165,12 +185,13 @@ impl Coordinator {
                 };
                 let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
                 let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
+                let done = done + &describe_earlier_loss(&decision, committed).unwrap_or_default();
                 let is_checked = is_store_checked_for(cx, &decision);
                 awaited = if is_checked { NEW_SNAPSHOT } else { "a listing of the store" };
                 (is_new_place_filled(cx) && is_checked && !is_changing && !is_store_failing)
                     .then_some(Answer::Done(done))
             }
-            (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(nothing_is_lost(cx))),
+            (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(report_of_whole_job(cx, &decision))),
             _ => None,
         };
         // The report of a decision that recovery has carried out is better than any of those.

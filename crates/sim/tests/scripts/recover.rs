@@ -25,6 +25,28 @@ fn object_of(job: &Script, step: u64) -> ObjectName {
     job.ledger().commit.needed().find(|location| location.key.step.0 == step).unwrap().object
 }
 
+#[test]
+fn a_command_whose_leader_restarts_just_after_the_loss_does_not_say_that_nothing_is_lost() {
+    for has_hosts in [false, true] {
+        with_a_long_log().play(|job| {
+            lose_every_host(job);
+            lose_step(job, 5);
+            let generation = job.ledger().commit.id.generation;
+            job.begin_decision(DecisionKind::Recover, true);
+            job.run_until("the loss is carried out", |job| job.ledger().commit.id.generation > generation);
+            job.kill_coordinator(0);
+            if has_hosts {
+                job.start_all();
+            } else {
+                job.start_coordinator(0);
+            }
+            let answer = job.await_decision();
+            let Answer::Done(report) = &answer else { panic!("{answer:?}") };
+            assert!(report.contains("given up") && !report.contains("Nothing is lost"), "{report}");
+        });
+    }
+}
+
 fn lose_step(job: &mut Script, step: u64) {
     let object = object_of(job, step);
     job.damage_store(|store| drop(store.objects.remove(&object)));

@@ -17,6 +17,7 @@ use super::search::Search;
 use crate::Step;
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
+use crate::coordinator::decisions::describe_earlier_loss;
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Decision, Holdup};
 use crate::record::{Contest, Record};
@@ -110,7 +111,8 @@ impl Recovery {
             cx.decisions.announce(id, describe(false), forecast);
             return wait("the operator's command, to say how much it may give up");
         }
-        let report = describe(true);
+        let earlier = describe_earlier_loss(decision, chosen).filter(|_| bound.is_some_and(|it| it.loss != loss));
+        let report = describe(true) + &earlier.unwrap_or_default();
         let mut record = salvaged.record;
         if loss.kept < record.state() {
             record.truncate(loss.kept);
