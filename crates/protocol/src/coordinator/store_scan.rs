@@ -7,10 +7,10 @@ use std::time::Duration;
 use super::store_calls::Answered;
 use super::{Context, StoreAnswer, StoreRequest};
 use crate::clock::ms;
-use crate::commit::CommitRecord;
+use crate::commit::{CommitRecord, store_name};
 use crate::piece::{ObjectName, Owner};
 use crate::saved::Segment;
-use crate::{Step, Time};
+use crate::{JobId, Step, Time};
 
 const REPEAT_EVERY: Duration = ms(500);
 
@@ -60,8 +60,8 @@ pub struct StoreScan {
     /// When the highest number was first seen.
     highest_since: Option<Time>,
     result: Option<Listing>,
-    /// The newest data object, if the store had no commit record when it was prepared.
-    leftover: Option<ObjectName>,
+    /// The newest data object of each job, if the store had no commit record when it was prepared.
+    leftovers: BTreeMap<JobId, ObjectName>,
     /// For each leader, the newest step that the names of its objects show to be committed. `None` until they are listed.
     pub committed_by_name: Option<BTreeMap<Owner, Step>>,
 }
@@ -77,7 +77,7 @@ impl StoreScan {
             highest: None,
             highest_since: None,
             result: None,
-            leftover: None,
+            leftovers: BTreeMap::new(),
             committed_by_name: None,
         };
         if prepare {
@@ -94,7 +94,16 @@ impl StoreScan {
     }
 
     pub fn leftover(&self) -> Option<ObjectName> {
-        self.leftover
+        self.leftovers.values().copied().max_by_key(|object| object.step)
+    }
+
+    /// Why `job` may not move here, if the store has another job's data and no record. Its own is from an interrupted move.
+    pub fn describe_foreign_data(&self, job: JobId) -> Option<String> {
+        let other = self.leftovers.keys().find(|other| **other != job)?;
+        Some(format!(
+            "the store {} holds data of job {other}, so nothing was moved\nhint: choose an empty place",
+            store_name(&self.url)
+        ))
     }
 
     pub fn why_unsuitable(&self) -> Option<&str> {
@@ -141,7 +150,9 @@ impl StoreScan {
                 self.progress = Progress::Unsuitable(why);
             }
             (Progress::Preparing, StoreRequest::Prepare, StoreAnswer::Objects(objects)) => {
-                self.leftover = objects.into_keys().max_by_key(|object| object.step);
+                let mut objects: Vec<ObjectName> = objects.into_keys().collect();
+                objects.sort_by_key(|object| object.step);
+                self.leftovers = objects.into_iter().map(|object| (object.owner.job, object)).collect();
                 self.list(cx);
             }
             (Progress::Preparing, StoreRequest::Prepare, _) => self.list(cx),

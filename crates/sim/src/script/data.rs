@@ -127,6 +127,11 @@ impl Script {
         self.cluster.world.storage.add_store()
     }
 
+    /// Changes what a store holds that is not the job's. The oracle is not told.
+    pub fn edit_other_store(&mut self, store: StoreId, edit: impl FnOnce(&mut StoreContents)) {
+        edit(&mut self.cluster.world.storage.store_mut(store).contents);
+    }
+
     /// Requests to the store fail or wait.
     pub fn stop_store(&mut self) -> Ongoing {
         let store = self.store_id();

@@ -44,6 +44,7 @@ mod snapshots;
 mod status_samples;
 mod store_change;
 mod store_damage;
+mod store_targets;
 mod stragglers;
 mod stuck_disk;
 mod takeovers;

@@ -6,7 +6,7 @@
 //!
 //! | from | to | the closing record waits until |
 //! | --- | --- | --- |
-//! | a store | a store | the leader has copied every object that the newest record needs |
+//! | a store | a store | the leader has copied every object that the newest record needs, and has then found no other job in the new store |
 //! | a store | none | the hosts have copied those objects to their disks, with as many copies as a job without a store needs |
 //! | none | a store | nothing more: the disks keep what they have |
 //!
@@ -18,9 +18,9 @@ use std::time::Duration;
 use super::store_copy::{DiskCopier, ObjectCopier};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, StoreChange, store_name};
-use crate::coordinator::Context;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::store_scan::StoreScan;
+use crate::coordinator::{Context, StoreRequest};
 use crate::message::{Answer, Decision, DecisionKind};
 
 /// How long agreed steps get to be committed in the old place. The operator may be leaving it because they can't be.
@@ -30,7 +30,11 @@ const DRAINING: Duration = ms(5_000);
 enum Stage {
     /// The new store is tested, and must hold no other job. Steps go on.
     Testing(StoreScan),
-    CopyingToStore(ObjectCopier),
+    CopyingToStore {
+        copier: ObjectCopier,
+        /// A second test, begun once the store has our objects. Of two jobs that copy at once, one at least sees the other.
+        retest: Option<StoreScan>,
+    },
     CopyingToDisks(DiskCopier),
     NothingToCopy,
     /// The closing record is on its way, and the change can't be called off any more.
@@ -71,7 +75,10 @@ impl PendingChange {
     pub fn describe(&self, cx: &Context) -> String {
         match &self.stage {
             Stage::Testing(_) => "the new store, to be tested".into(),
-            Stage::CopyingToStore(copier) => copier.describe(cx),
+            Stage::CopyingToStore { copier, .. } if copier.is_complete(cx) => {
+                "the new store, to be tested again".into()
+            }
+            Stage::CopyingToStore { copier, .. } => copier.describe(cx),
             Stage::CopyingToDisks(copier) => copier.describe(cx),
             Stage::NothingToCopy | Stage::Closing => "the closing record, to change the store".into(),
         }
@@ -81,7 +88,10 @@ impl PendingChange {
     pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
         match &mut self.stage {
             Stage::Testing(scan) => scan.handle(cx, answered),
-            Stage::CopyingToStore(copier) => copier.handle_store(cx, answered),
+            Stage::CopyingToStore { copier, .. } if matches!(answered.request, StoreRequest::CopyObject { .. }) => {
+                copier.handle_store(cx, answered);
+            }
+            Stage::CopyingToStore { retest: Some(scan), .. } => scan.handle(cx, answered),
             _ => {}
         }
     }
@@ -102,7 +112,8 @@ impl PendingChange {
             Stage::Testing(scan) => match (judge(cx, scan), cx.config.store.clone()) {
                 (None, _) => {}
                 (Some(Ok(())), Some(from)) => {
-                    self.stage = Stage::CopyingToStore(ObjectCopier::new(from, scan.url.clone()))
+                    self.stage =
+                        Stage::CopyingToStore { copier: ObjectCopier::new(from, scan.url.clone()), retest: None }
                 }
                 (Some(Ok(())), None) => self.stage = Stage::NothingToCopy,
                 (Some(Err(why)), _) => {
@@ -110,7 +121,17 @@ impl PendingChange {
                     return None;
                 }
             },
-            Stage::CopyingToStore(copier) => copier.advance(cx),
+            Stage::CopyingToStore { copier, retest } => {
+                if let Some(Err(why)) = retest.as_ref().and_then(|scan| judge(cx, scan)) {
+                    cx.decisions.conclude(self.decision, Answer::Refused(why));
+                    self.url.iter().for_each(|url| cx.store_calls.abandon_store(url));
+                    return None;
+                }
+                copier.advance(cx);
+                if retest.is_none() && copier.is_complete(cx) {
+                    *retest = self.url.as_deref().map(|url| StoreScan::begin(cx, url, true));
+                }
+            }
             Stage::CopyingToDisks(copier) => copier.advance(cx),
             Stage::NothingToCopy => {}
         }
@@ -121,7 +142,9 @@ impl PendingChange {
     pub fn closing_update(&self, cx: &Context, lag: Duration) -> Option<CommitUpdate> {
         let has_everything = match &self.stage {
             Stage::Testing(_) | Stage::Closing => false,
-            Stage::CopyingToStore(copier) => copier.is_complete(cx),
+            Stage::CopyingToStore { copier, retest } => {
+                copier.is_complete(cx) && retest.as_ref().is_some_and(|scan| judge(cx, scan) == Some(Ok(())))
+            }
             Stage::CopyingToDisks(copier) => copier.is_complete(cx),
             Stage::NothingToCopy => true,
         };
@@ -146,15 +169,31 @@ fn judge(cx: &Context, scan: &StoreScan) -> Option<Result<(), String>> {
     }
     let (listing, ours) = (scan.result()?, &cx.record.commit);
     let name = store_name(&scan.url);
-    // Leaving a store begins a generation, and only the closing record has it there.
-    let is_left = |it: &CommitRecord| it.id.generation < ours.id.generation || (it.is_closing && it.id < ours.id);
     Some(match listing.record.as_ref().filter(|record| record.job == ours.job) {
-        Some(record) if is_left(record) => Ok(()),
+        Some(record) if is_left(record, ours) => Ok(()),
+        Some(record) if record.id.generation < ours.id.generation => Err(format!(
+            "the store {name} has records of this job that another run of it may still need, so nothing was moved\n\
+             hint: choose an empty place"
+        )),
         Some(_) => Err(format!(
             "the store {name} has this job's present records, so nothing was moved. It is the job's store under another \
              name, or a copy of it\nhint: choose an empty place"
         )),
-        None if listing.highest.is_none() => Ok(()),
+        None if listing.highest.is_none() => scan.describe_foreign_data(ours.job).map_or(Ok(()), Err),
         None => Err(format!("the store {name} holds another job")),
     })
+}
+
+/// Whether the job has left the store whose newest record is `stored`. A lower generation alone doesn't show that, since a
+/// job that was started from a copy of a store has the same id as the original.
+///
+/// | that record | the store is left if |
+/// | --- | --- |
+/// | is a closing record | it is older than ours |
+/// | is any other | an operator has since accepted a loss, which giving up a store takes, and we have all of its steps |
+fn is_left(stored: &CommitRecord, ours: &CommitRecord) -> bool {
+    if stored.is_closing {
+        return stored.id < ours.id;
+    }
+    stored.id.generation < ours.last_loss && ours.contains(stored, stored.state())
 }

@@ -52,7 +52,14 @@ impl ObjectCopier {
     }
 
     pub fn describe(&self, cx: &Context) -> String {
-        format!("{} more object(s), to be copied to the new store", self.lacking(cx).len())
+        // Only a new snapshot replaces an object that the store lacks, and the hosts would have to write it there.
+        let way_back = if self.not_before > Time::ZERO && cx.store_access_trouble().is_some() {
+            ". The job's present store lacks some, and the hosts can't use it. If the job had no store before that one, \
+             interrupt this command, run `instep store --none`, and then run this one again"
+        } else {
+            ""
+        };
+        format!("{} more object(s), to be copied to the new store{way_back}", self.lacking(cx).len())
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
@@ -97,7 +104,13 @@ impl DiskCopier {
 
     pub fn describe(&self, cx: &Context) -> String {
         let lacking = self.copies.replicas(cx).filter(|(_, hosts)| !copies::has_enough(cx, hosts)).count();
-        format!("hosts, to copy {lacking} more object(s) from the store to their disks")
+        let way_back = if cx.store_access_trouble().is_some() {
+            ". The hosts can't use that store. If they can't read it either, interrupt this command, and first run \
+             `instep store` with the URL of a store that they can use, such as the job's previous one"
+        } else {
+            ""
+        };
+        format!("hosts, to copy {lacking} more object(s) from the store to their disks{way_back}")
     }
 
     /// Orders the copies that are missing. It begins again if another record has been committed.

@@ -20,7 +20,7 @@ use super::checks::{
 };
 use super::history::{Fork, Sighting};
 use super::{Recovery, Start, resume};
-use crate::commit::CommitRecord;
+use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::loss::Doubt;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};
@@ -92,6 +92,15 @@ impl Recovery {
                 fork.0.record
             }
         };
+        if let Some(decision) = recovering.as_ref().filter(|_| abandons_store)
+            && store.as_deref().map(store_name) != commit.store
+            && let Some(why) = listing.as_ref().and(self.scan.as_ref()).and_then(|scan| scan.describe_foreign_data(job))
+        {
+            cx.decisions.conclude(decision.id, Answer::Refused(why));
+            // The store may be emptied before the next command, and only preparing it again shows that.
+            self.is_prepared = false;
+            return Err(self.holdup.clone());
+        }
         self.chosen = Some(commit.clone());
         if !abandons_store && let Err(holdup) = self.check_store(cx, &commit, store.as_deref(), listing.as_ref()) {
             if commit.is_closing && (cx.record.job.is_none() || cx.record.commit.id < commit.id) {

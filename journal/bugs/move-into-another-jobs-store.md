@@ -1,0 +1,24 @@
+# `instep store` moved a job into a store that another job was using
+
+**Status:** fixed in three forms. A race between two moves is open if one of the jobs had no store.
+
+**How it showed.** An independent tester of the operator's tools found the first form, and suspected the others.
+
+| the target | what happened | cause | fix |
+| --- | --- | --- | --- |
+| has another job's snapshot and log, and has lost its records | The move succeeded, and locked that job out. | Only records were looked at. | Any object of another job refuses the move, also with `--accept-data-loss`. The job's own objects are from an interrupted move, and are allowed. |
+| is the target of another job's move at the same moment | Both closed their old stores, and one then waited for an operator, in 4 runs of 4. | The target was tested only before the copy. | It is tested again after the copy. Each job writes before it looks, so one at least sees the other. |
+| belongs to another run of the same job, such as the original of a copied store | The move succeeded if the moving run had a higher generation, and took that store over. | Any record of a lower generation passed for a store that the job had left. | `is_left` in `store_change.rs` needs a closing record, or else a loss accepted since and every step of that record. |
+
+**Tests.** The first five scripts in `crates/sim/tests/scripts/store_targets.rs`. One is the expected failure below, and the others fail without the fixes.
+The third form was shown in the simulator only. On real processes, the first form is now refused, and in 4 races of 4 both moves were refused and both jobs went on.
+
+**Cost.** Steps wait for a second test of the new store, which lists its objects. Two racing moves may both be refused, and that store must then be emptied.
+A store that was given up with steps that the job lacks, or that has lost its closing record, must be emptied before the job returns to it.
+
+**Open.** A job without a store writes nothing to the target before its fence, so two moves can both pass the test. One job then waits for "the right store or ledger".
+`instep store --accept-data-loss` with its old URL or `--none` took it back without a loss in 8 runs of 8. A fix needs a claim in the store under a fixed name,
+which is a change of the format, and there was no time for it. The expected failure is `a_job_without_a_store_goes_on_when_another_job_wins_the_race_for_its_first`.
+
+**Limits.** Another run's store still passes if that run has taken no step since the two parted, and the moving run has accepted a loss since. That looks exactly like
+a store that was given up. The new `is_left` is not applied by `--accept-data-loss` when the job's own store is lost, which treats the target's records as a second history.
