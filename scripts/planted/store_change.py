@@ -13,7 +13,7 @@ COMMIT = "protocol/src/commit.rs"
 STORE_CHANGE = [
     scripted(
         "closed-before-the-copy",
-        [Edit(CHANGE, "CopyingToStore(copier) => copier.is_complete(cx)", "CopyingToStore(_) => true")],
+        [Edit(CHANGE, "copier.is_complete(cx) && retest", "true || copier.is_complete(cx) && retest")],
         "a_stopped_job_moves_to_another_store_which_is_then_enough",
     ),
     scripted(
