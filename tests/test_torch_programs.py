@@ -241,7 +241,6 @@ def train_the_remaining_epochs(epochs):
     log("ended", is_thawed=program.model.bias.requires_grad)
 
 
-@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
 def test_a_program_that_skips_finished_epochs_may_thaw_before_its_first_loop(cluster):
     for epochs in 1, 2:
         cluster.finish(cluster.host(train_the_remaining_epochs, 1, {"epochs": epochs}, dir=cluster.dir / "job"))
@@ -414,3 +413,67 @@ class AveragingAPart(Program):
 def test_an_unsaved_average_of_a_part_of_the_model_is_refused():
     with pytest.raises(instep.UsageError):
         run(AveragingAPart())
+
+
+class Alternating(Program):
+    """The bias is frozen in every other epoch of two steps."""
+
+    def __init__(self, is_first_thawed):
+        super().__init__()
+        self.is_first_thawed = is_first_thawed
+
+    def begin_epoch(self, epoch):
+        self.model.bias.requires_grad_((epoch % 2 == 0) == self.is_first_thawed)
+
+
+def train_alternating(is_first_thawed, epochs, kill=None, skips=True):
+    program = Alternating(is_first_thawed)
+    with program.join() as job:
+        for epoch in range(job.applied // 2 if skips else 0, epochs):
+            program.begin_epoch(epoch)
+            for step in job.steps(2 * epoch + 2):
+                if step.number == kill and first_to("die"):
+                    os._exit(1)
+                program.compute(step.number)
+                step.commit()
+    log("ended", epochs=epochs, result=program.result())
+
+
+def plain_alternating(is_first_thawed, epochs):
+    program = Alternating(is_first_thawed)
+    for step in range(1, 2 * epochs + 1):
+        program.begin_epoch((step - 1) // 2)
+        program.compute(step)
+        program.optimizer.step()
+        program.model.zero_grad()
+    return program.result()
+
+
+@pytest.mark.parametrize(("is_first_thawed", "kill"), [(True, 7), (False, 5)])
+def test_a_worker_that_is_restarted_between_loops_has_the_flags_of_the_others(cluster, is_first_thawed, kill):
+    args = {"is_first_thawed": is_first_thawed, "epochs": 5, "kill": kill}
+    cluster.finish(cluster.host(train_alternating, 2, args, restarts=1, min_workers=2))
+    assert [event.result for event in cluster.events("ended")] == [plain_alternating(is_first_thawed, 5)] * 2
+
+
+def test_a_job_may_be_resumed_at_a_third_change_between_loops(cluster):
+    for epochs in 3, 4:
+        args = {"is_first_thawed": True, "epochs": epochs}
+        cluster.finish(cluster.host(train_alternating, 1, args, dir=cluster.dir / "job"))
+    assert cluster.events("ended")[-1].result == plain_alternating(True, 4)
+
+
+def train_until_refused(**args):
+    try:
+        train_alternating(**args)
+    except instep.UsageError as error:
+        log("refused", text=str(error))
+
+
+def test_a_change_that_may_be_the_first_one_again_is_refused_until_every_loop_is_run(cluster):
+    for epochs, skips in (2, True), (3, True), (4, False):
+        args = {"is_first_thawed": False, "epochs": epochs, "skips": skips}
+        host = cluster.host(train_until_refused, 1, args, dir=cluster.dir / "job")
+        host.wait()
+    assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]
+    assert cluster.events("ended")[-1].result == plain_alternating(False, 4)

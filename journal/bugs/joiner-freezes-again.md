@@ -1,6 +1,6 @@
 # A restarted worker froze a layer again that the job had thawed
 
-**Status:** fixed, at the price of a rarer wrong model.
+**Status:** fixed. The wrong model under "Cost" has since been [fixed or refused](thaw-between-loops-is-undone.md).
 
 **How it showed.** An independent tester of the clients found it. A program froze its trunk just after `join`, skipped its finished epochs, and thawed the trunk before epoch 1.
 A worker that was restarted after that ran the freeze but not the thaw. It submitted zeros for the trunk for the rest of the job, which diluted the gradient without an error.
@@ -11,6 +11,6 @@ A worker that was restarted after that ran the freeze but not the thaw. It submi
 
 **Test.** The first case of `test_a_resumed_program_has_the_last_change_between_loops` in `tests/test_torch_programs.py` fails without the fix. The second must keep working, which rules out dating every such change.
 
-**Cost.** A program that skips finished epochs, and freezes, thaws and freezes again between its loops, now loses the third change if all workers are restarted exactly there. The test's third case shows that, and is expected to fail.
+**Cost.** A program that skips finished epochs, and freezes, thaws and freezes again between its loops, now loses the third change if a worker is restarted exactly there. The test's third case shows that, and is expected to fail.
 The adapter sees the same in the first case and the third, so no rule suits both ([thaw](thaw-between-loops-is-undone.md)). The fix was kept, since the old bug took only one worker's restart at any time.
 The date is hashed, so a step with such a change can't be replayed across this fix.

@@ -6,6 +6,16 @@
 | in a step, before `advance` | The change is submitted with the step. |
 | outside the loops | Every worker runs that line, however late it joins. The next step submits the change as well. |
 | between two steps | They can't in time for the next step, so it is an error. |
+
+A program may skip its finished loops. A change before a process's first loop is then either the one that the program
+makes at its start, or a new one for the next loop. It counts as made at the start, unless the job is at a loop's end:
+
+| the change, if it reverses the job's last | what it counts as |
+| --- | --- |
+| It differs from the flags with which the process has joined and the job's first loop began. | new |
+| It sets the flag of `join` again, and follows a read of `job.applied`. | new |
+| A member that knows its place in the program submits it with the next step. | new |
+| There is no such member, it follows that read, and the job's last was made between loops. | an error |
 """
 
 import contextlib
@@ -20,11 +30,20 @@ from .._tensors import Array
 
 # How a step submits a change. The maximum over the workers is taken, and 0 is no change.
 _MADE_OUTSIDE, _MADE_IN_STEP = 1, 2
+_HISTORY = ""
+"""A key of the state that no parameter has."""
 
 
 class _Change(NamedTuple):
     requires_grad: bool
     step: int
+
+
+class _History(NamedTuple):
+    """Of a parameter whose flag has changed."""
+
+    first_loop_flag: bool
+    was_last_changed_outside: bool
 
 
 class Freezing:
@@ -44,19 +63,82 @@ class Freezing:
         """The flags with which the last attempt has ended, under its step, if it changed any."""
         self._step_to_reset: int | None = None
         """Each attempt at this step begins with the job's flags."""
+        self._history: dict[str, _History] = {}
+        self._is_at_loop_end: bool | None = None
+        """Whether the last step has ended a loop. `None` if an older version has logged it, which kept no history."""
+        self._until: int | None = None
+        self._has_begun = False
+        self._before_reading: dict[str, bool] | None = None
+        """The flags when the program first read `job.applied`."""
+        self._in_doubt: dict[str, _Change] = {}
+        """Changes before the first loop that may be new, each with the step after which it would have been made."""
 
     def state_dict(self) -> dict[str, Any]:
-        return {name: tuple(change) for name, change in sorted(self._changes.items())}
+        state: dict[str, Any] = {name: tuple(change) for name, change in sorted(self._changes.items())}
+        if self._history:
+            state[_HISTORY] = self._is_at_loop_end, {name: tuple(each) for name, each in self._history.items()}
+        return state
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._changes = {name: _Change(*change) for name, change in state.items()}
+        self._changes = {name: _Change(*change) for name, change in state.items() if name != _HISTORY}
+        self._is_at_loop_end, history = state.get(_HISTORY, (None, {}))
+        self._history = {name: _History(*each) for name, each in history.items()}
         self._follow(self._parameters)
 
-    def begin_loop(self, after_step: int) -> None:
+    def note_read_of_applied(self) -> None:
+        """What the program changes from now on may depend on where the job is."""
+        if self._before_reading is None:
+            self._before_reading = self._live()
+
+    def begin_loop(self, after_step: int, applied: int, until: int | None) -> None:
         """Notes what the program has changed outside the loops. A joiner gets here long after `after_step`."""
         changed = self._differing(self._expected)
         self._outside |= {name: _Change(flag, after_step) for name, flag in changed.items()}
+        self._until, self._in_doubt = until, {}
+        # A process whose first loop is a finished one has not skipped to where the job is.
+        if not self._has_begun and self._is_at_loop_end and (until is None or until > applied):
+            for name in changed.keys() & self._history.keys():
+                change = _Change(changed[name], applied)
+                if self._is_new(name, change.requires_grad):
+                    self._outside[name] = change
+                elif change.requires_grad != self._wanted(name):
+                    self._in_doubt[name] = change
+        self._has_begun = True
         self._follow(changed)
+
+    def _is_new(self, name: str, flag: bool) -> bool:
+        if flag != self._initial[name]:
+            return flag != self._history[name].first_loop_flag
+        # In the first process, setting the flag that it had at `join` would have left no trace.
+        return self._follows_reading(name, flag)
+
+    def _follows_reading(self, name: str, flag: bool) -> bool:
+        return self._before_reading is not None and self._before_reading[name] != flag
+
+    def is_in_doubt(self, step: int) -> bool:
+        """Whether this worker must see what the others submit before it may agree to the step."""
+        return any(change.step == step - 1 for change in self._in_doubt.values())
+
+    def settle_doubts(self, rows: Array) -> bool:
+        """Returns whether the attempt must be done again. `rows` is the members' maximum of `to_submit`."""
+        has_sure_member, must_redo = rows[1, -1], False
+        for index, name in enumerate(self._parameters):
+            if (change := self._in_doubt.get(name)) is None:
+                continue
+            flag = change.requires_grad
+            if rows[int(flag), index] == _MADE_OUTSIDE:
+                self._outside[name] = self._in_doubt.pop(name)
+                self._follow([name])
+                must_redo = True
+            elif not has_sure_member and self._history[name].was_last_changed_outside:
+                if self._follows_reading(name, flag):
+                    raise changed_state(
+                        f"requires_grad of {name} was set to {flag} before this process's first loop, and the job, "
+                        "which is between two loops, had reversed such a change. It may be meant for the next loop, "
+                        "or only for the first\nhint: run the loop of every epoch, since a finished one yields no "
+                        "steps. If it is meant only for the first, make the change before join()"
+                    )
+        return must_redo
 
     def begin_step(self, step: int) -> None:
         """A step that is done again must compute the same gradients, so late changes are put off until its end."""
@@ -83,12 +165,15 @@ class Freezing:
     def to_submit(self, step: int, used: Array) -> Array:
         """Two rows with an entry for each parameter: whether this step freezes it, and whether it thaws it.
 
+        A last column says whether the step ends a loop, and whether this worker is sure of its flags.
+
         Args:
             used: For each parameter, whether this worker has a gradient for it.
         """
         self._set({name: change.requires_grad for name, change in self._late.items()})
         self._expected = self._live()
-        rows = np.zeros((2, len(self._parameters)), np.int32)
+        rows = np.zeros((2, len(self._parameters) + 1), np.int32)
+        rows[:, -1] = step == self._until, not self.is_in_doubt(step)
         for index, (name, flag) in enumerate(self._expected.items()):
             if flag != self._wanted(name):
                 rows[int(flag), index] = _MADE_IN_STEP
@@ -100,11 +185,21 @@ class Freezing:
 
     def apply(self, step: int, rows: Array) -> None:
         """Makes the changes that the members have submitted."""
-        for name, frozen, thawed in zip(self._parameters, *rows, strict=True):
+        count = len(self._parameters)
+        self._is_at_loop_end = bool(rows[0, count]) if rows.shape[1] > count else None
+        for name, frozen, thawed in zip(self._parameters, *rows[:, :count], strict=True):
             if made := max(frozen, thawed):
                 date = step if made == _MADE_IN_STEP else self._date_outside(name, step)
-                self._changes[name] = _Change(bool(thawed == made), date)
+                self._record(name, _Change(bool(thawed == made), date), step, is_outside=bool(made == _MADE_OUTSIDE))
                 self._follow([name])
+
+    def _record(self, name: str, change: _Change, step: int, *, is_outside: bool) -> None:
+        if name in self._history:
+            self._history[name] = self._history[name]._replace(was_last_changed_outside=is_outside)
+        elif name not in self._changes and self._is_at_loop_end is not None:
+            is_at_start = is_outside and step == 1
+            self._history[name] = _History(change.requires_grad == is_at_start, is_outside)
+        self._changes[name] = change
 
     def _date_outside(self, name: str, step: int) -> int:
         """Dates a change that was made outside the loops, and that `step` has submitted.
@@ -122,7 +217,8 @@ class Freezing:
         self._set(jobs)
         yield
         changed = self._differing(jobs)
-        self._changes |= {name: _Change(flag, step) for name, flag in changed.items()}
+        for name, flag in changed.items():
+            self._record(name, _Change(flag, step), step, is_outside=False)
         self._set(own)
         self._follow(changed)
 

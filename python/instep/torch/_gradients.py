@@ -17,7 +17,9 @@ import torch
 from torch.utils.hooks import RemovableHandle
 
 from .._errors import UsageError
+from .._native import Handle
 from .._step import Step
+from .._tensors import Array
 from ._passes import Passes
 from ._scaling import Scaling
 from ._training import Training, check_is_real
@@ -141,8 +143,8 @@ class Gradients:
         for hook in self._hooks:
             hook.remove()
 
-    def finish(self, step: Step) -> None:
-        """Submits what the hooks have not, or aborts the attempt if they were too hasty."""
+    def finish(self, step: Step) -> Handle[Array]:
+        """Submits what the hooks have not, or aborts the attempt if they were too hasty. Returns `USED`'s handle."""
         edited = {gradient.index for gradient in self._all if gradient.edited()}
         self._check(edited, len(step.samples))
         self._redoing = self._learn(len(step.samples), edited)
@@ -157,9 +159,12 @@ class Gradients:
                 self._send(step, gradient)
             used[index] = _counts(step, parameter.grad)
         rows = [self._passes.to_submit(self._thawed())] if self._has_several_optimizers else []
-        step.submit(USED, np.vstack([used, self._freezing.to_submit(step.number, used), *rows]), "max")
+        flags = self._freezing.to_submit(step.number, used)
+        others = np.pad(np.vstack([used, *rows]), [(0, 0), (0, 1)])
+        handle = step.submit(USED, np.vstack([others[:1], flags, others[1:]]), "max")
         self._was_training = self._model.training
         self.discard()
+        return handle
 
     def _check(self, edited: set[int], samples: int) -> None:
         """Raises `UsageError` if the average of such gradients is not what the same loop would apply under DDP."""

@@ -10,8 +10,10 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from .. import _job, _step
 from .._errors import MismatchError, Refused, StateMismatch, UsageError, WrongProgram, changed_state
+from .._native import Handle
 from .._records import Membership, Receipt
 from .._replica import Stateful, Update
+from .._tensors import Array
 from ._arithmetic import ADVICE
 from ._averages import Averages
 from ._gradients import Gradients
@@ -38,6 +40,7 @@ class Step:
         self._gradients = gradients
         self._submitted = False
         self._aborted = False
+        self._used: Handle[Array] | None = None
         self.number = step.number
         # A copy, since a loop may use it up, and a worker with no samples submits zeros.
         self.samples = list(step.samples)
@@ -99,7 +102,7 @@ class Step:
             self._training.guard.check()
             self._training.buffers.check_step()
             try:
-                self._gradients.finish(self._step)
+                self._used = self._gradients.finish(self._step)
             except WrongProgram as error:
                 # The host reports the error when the worker drops out, and the program may take long to get there.
                 self._job.__exit__(WrongProgram, error, None)
@@ -107,6 +110,11 @@ class Step:
             self._training.buffers.submit(self._step)
             self._training.buffers.reset()
             self._submitted = True
+        if self._used is not None and self._training.freezing.is_in_doubt(self.number):
+            # `advance` or `commit` reports a refusal.
+            with contextlib.suppress(Refused, MismatchError):
+                if self._training.freezing.settle_doubts(self._used.wait()[1:3]):
+                    self._step.abort()
 
 
 class Job:
@@ -129,6 +137,7 @@ class Job:
     @property
     def applied(self) -> int:
         """The number of the last step in this worker's model."""
+        self._training.freezing.note_read_of_applied()
         return self._job.applied
 
     @property
@@ -160,7 +169,8 @@ class Job:
         # A loop that was left in the middle of a step has left that step's changes behind.
         if self._offered is None or self._offered._submitted:
             self._training.buffers.carry_over()
-        self._training.freezing.begin_loop(self.applied if self._loop_end is None else self._loop_end)
+        applied = self._job.applied
+        self._training.freezing.begin_loop(applied if self._loop_end is None else self._loop_end, applied, until)
         self._averages.begin_loop()
         self._loop_end = None
         self._in_loop = True

@@ -176,14 +176,14 @@ class Training:
     def apply(self, update: Update) -> None:
         self.guard.suspend()
         with self._arithmetic.as_the_job(update.step):
-            with_gradient = update[USED][0]
+            with_gradient = update[USED][0, : len(self.parameters)]
             # Averaged zeros are not the same as no gradient: AdamW would decay the weight and count the step.
             for (name, parameter), used in zip(self.parameters.items(), with_gradient, strict=True):
                 dtype = gradient_type(parameter)
                 parameter.grad = tensor_like(parameter, update[GRADIENT + name], dtype) if used else None
             self.usage.record(update.step, with_gradient)
             self.freezing.apply(update.step, update[USED][1:3])
-            self.usage.passes.record(update[USED][3:])
+            self.usage.passes.record(update[USED][3:, : len(self.parameters)])
             scaler = self._unscale_and_clip()
             # As in plain PyTorch, the optimizers, their hooks and the schedulers see the step's buffers.
             self.buffers.apply(update, is_skipped=self.skipped)

@@ -10,7 +10,8 @@ BUFFER = "torch/buffer/"
 USED = "torch/used"
 """Three flags a parameter, in rows: some worker has a gradient for it, some has frozen it, and some has thawed it.
 
-With several optimizers, the two rows of `Passes.to_submit` follow.
+With several optimizers, the two rows of `Passes.to_submit` follow. The last column is that of `Freezing.to_submit`, and
+is missing in steps that older versions have logged.
 """
 CHANGED = "torch/changed"
 """One flag a buffer: some worker's forward pass changed it."""
