@@ -477,3 +477,15 @@ def test_a_change_that_may_be_the_first_one_again_is_refused_until_every_loop_is
         host.wait()
     assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]
     assert cluster.events("ended")[-1].result == plain_alternating(False, 4)
+
+
+class KeepingARunningMean(Program):
+    def compute(self, step):
+        for done in range(3):
+            for parameter in self.model.parameters() if done else ():
+                parameter.grad.mul_(done / (done + 1))
+            (self.model(torch.full([4], step / 9 + done)).sin().sum() / (done + 1)).backward()
+
+
+def test_a_loop_may_keep_a_running_mean_of_its_micro_batches():
+    assert run(KeepingARunningMean()) == KeepingARunningMean().plain_result()

@@ -13,5 +13,8 @@ With two workers the model differed from that of one process, and docs/pytorch.m
 
 **Cost.** One more hook runs for each parameter in each pass. A gradient that has been edited between passes is sent last from then on, and the step is done again once if the edits begin late.
 
+**Review.** An independent review found that this refused a running mean over micro-batches. Its factor is now allowed, and `test_a_loop_may_keep_a_running_mean_of_its_micro_batches` fails without that.
+One over micro-batches of unequal weight still needs `local_edits=True`.
+
 **Left.** `test_so_is_clipping_gradients_that_the_loop_has_assigned` is expected to fail. The adapter first sees such a gradient in `advance`, so it has no earlier values to compare.
 Its version counter has moved, but so has that of a gradient which the loop sums in place. There was no time to try a wrapper of `clip_grad_norm_`.

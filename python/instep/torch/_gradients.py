@@ -8,6 +8,7 @@ A gradient that exists is applied, as in plain PyTorch, even if the loop has fro
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -52,7 +53,7 @@ class _Gradient:
             return True
         return self.checksum is not None and not torch.equal(_checksum(tensor), self.checksum)
 
-    def is_only_divided(self, divisors: set[int]) -> bool:
+    def is_only_divided(self, divisors: Iterable[float]) -> bool:
         """Whether an edit has left the values as they were, or has divided them by one of these numbers."""
         tensor = self.parameter.grad
         assert tensor is not None and self.checksum is not None
@@ -214,9 +215,10 @@ class Gradients:
         elif not self._local_edits:
             # From now on it gets a checksum in every pass.
             gradient.unpredictable = True
+            running_mean = (gradient.firings + 1) / gradient.firings
             if gradient.checksum is None:
                 gradient.is_unjudged = True
-            elif not gradient.is_only_divided({len(self._step.samples), *range(2, gradient.firings + 1)}):
+            elif not gradient.is_only_divided({len(self._step.samples), running_mean, *range(2, gradient.firings + 1)}):
                 gradient.is_changed_between_passes = True
 
     def _on_gradient(self, gradient: _Gradient, parameter: torch.Tensor) -> None:
