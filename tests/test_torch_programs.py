@@ -216,7 +216,6 @@ class ClippingAssignedGradients(Program):
         nn.utils.clip_grad_norm_(parameters, 0.1)
 
 
-@pytest.mark.xfail(reason="journal/bugs/clipping-that-is-not-seen.md")
 def test_so_is_clipping_gradients_that_the_loop_has_assigned():
     with pytest.raises(instep.UsageError):
         run(ClippingAssignedGradients())
@@ -489,3 +488,27 @@ class KeepingARunningMean(Program):
 
 def test_a_loop_may_keep_a_running_mean_of_its_micro_batches():
     assert run(KeepingARunningMean()) == KeepingARunningMean().plain_result()
+
+
+class MeasuringAssignedGradients(Program):
+    def compute(self, step):
+        self.model.bias.grad = torch.full([4], 1 / step)
+        nn.utils.clip_grad_norm_(self.model.parameters(), float("inf"))
+        self.model.bias.grad += 1
+
+
+def test_assigned_gradients_may_be_measured_or_with_local_edits_clipped():
+    assert run(MeasuringAssignedGradients()) == MeasuringAssignedGradients().plain_result()
+    assert run(ClippingAssignedGradients(), local_edits=True) == ClippingAssignedGradients().plain_result()
+
+
+class ClampingAssignedGradients(Program):
+    def compute(self, step):
+        self.model.bias.grad = torch.ones(4)
+        self.model.bias.grad.clamp_(max=0.1)
+
+
+@pytest.mark.xfail(reason="journal/bugs/clipping-that-is-not-seen.md")
+def test_clipping_assigned_gradients_by_hand_is_an_error():
+    with pytest.raises(instep.UsageError):
+        run(ClampingAssignedGradients())

@@ -1,6 +1,6 @@
 # A loop clipped each worker's own gradient without the promised error
 
-**Status:** fixed for an edit between two backward passes. It is open for gradients that the loop assigns.
+**Status:** fixed for an edit between two backward passes. For gradients that the loop assigns, it is fixed if PyTorch's functions clip them.
 
 **How it showed.** An independent tester of the clients found it. A loop called `clip_grad_norm_` between two backward passes of a step, or on gradients that it had assigned from `torch.autograd.grad`.
 With two workers the model differed from that of one process, and docs/pytorch.md promises an error.
@@ -16,5 +16,7 @@ With two workers the model differed from that of one process, and docs/pytorch.m
 **Review.** An independent review found that this refused a running mean over micro-batches. Its factor is now allowed, and `test_a_loop_may_keep_a_running_mean_of_its_micro_batches` fails without that.
 One over micro-batches of unequal weight still needs `local_edits=True`.
 
-**Left.** `test_so_is_clipping_gradients_that_the_loop_has_assigned` is expected to fail. The adapter first sees such a gradient in `advance`, so it has no earlier values to compare.
-Its version counter has moved, but so has that of a gradient which the loop sums in place. There was no time to try a wrapper of `clip_grad_norm_`.
+**Assigned gradients.** `clip_grad_norm_` and `clip_grad_value_` are wrapped while the job is open. A call that changes such a gradient is an error in `advance`, and `test_so_is_clipping_gradients_that_the_loop_has_assigned` fails without that.
+
+**Left.** Clipping them by hand is not seen, nor is `clip_grad_value_` if it was imported by name before `join`. `test_clipping_assigned_gradients_by_hand_is_an_error` is expected to fail.
+No complete fix is possible: the loop may as well clip a tensor before it assigns it, and that looks like any other way to compute a gradient.

@@ -7,8 +7,9 @@ user edits, is sent last. If a gradient does change after it has gone, the attem
 A gradient that exists is applied, as in plain PyTorch, even if the loop has frozen its parameter since.
 """
 
+import contextlib
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -21,6 +22,7 @@ from .._errors import UsageError
 from .._native import Handle
 from .._step import Step
 from .._tensors import Array
+from ._clipping import Clipping
 from ._passes import Passes
 from ._scaling import Scaling
 from ._training import Training, check_is_real
@@ -41,6 +43,7 @@ class _Gradient:
     checksum: torch.Tensor | None = None
     """Taken at each hook that may be the last. A write through `.data` changes no version."""
     is_changed_between_passes: bool = False
+    is_assigned_and_clipped: bool = False
     is_unjudged: bool = False
     """It was edited between two passes, and there was no checksum to judge the edit by."""
 
@@ -93,6 +96,7 @@ class Gradients:
         self._usage = training.usage
         self._freezing = training.freezing
         self._scaling = Scaling(training.scaler)
+        self._clipping = Clipping(self._watching_assigned)
         self._wire_dtype = wire_dtype
         self._overlap = overlap
         self._local_edits = local_edits
@@ -127,7 +131,7 @@ class Gradients:
             gradient.parameter.grad = None
             gradient.firings, gradient.sent = 0, False
             gradient.last_seen = gradient.checksum = None
-            gradient.is_changed_between_passes = gradient.is_unjudged = False
+            gradient.is_changed_between_passes = gradient.is_assigned_and_clipped = gradient.is_unjudged = False
 
     def has_any(self) -> bool:
         """Whether the loop has left a gradient other than zeros in any parameter."""
@@ -141,6 +145,7 @@ class Gradients:
     def close(self) -> None:
         self.discard()
         self._scaling.close()
+        self._clipping.close()
         for hook in self._hooks:
             hook.remove()
 
@@ -182,7 +187,7 @@ class Gradients:
             elif not (self._local_edits or gradient.checksum is None or gradient.is_only_divided(divisors)):
                 raise _edit_error(gradient)
         for gradient in self._all:
-            if gradient.is_changed_between_passes:
+            if gradient.is_changed_between_passes or gradient.is_assigned_and_clipped:
                 raise _edit_error(gradient)
         if self._checks_passes:
             self._passes.check(self._thawed())
@@ -220,6 +225,19 @@ class Gradients:
                 gradient.is_unjudged = True
             elif not gradient.is_only_divided({len(self._step.samples), running_mean, *range(2, gradient.firings + 1)}):
                 gradient.is_changed_between_passes = True
+
+    @contextlib.contextmanager
+    def _watching_assigned(self, parameters: list[torch.Tensor]) -> Iterator[None]:
+        """Notes whether a call that clips changes a gradient that no backward pass has made."""
+        is_watched = self._step is not None and not self._local_edits
+        clipped = set(map(id, parameters)) if is_watched else set()
+        assigned = [each for each in self._all if not each.firings and id(each.parameter) in clipped]
+        before = [(each, tensor, _checksum(tensor)) for each in assigned if (tensor := each.parameter.grad) is not None]
+        yield
+        for gradient, tensor, checksum in before:
+            # If it is not finite, every worker skips the step.
+            if not torch.equal(_checksum(tensor), checksum) and tensor.to_dense().isfinite().all() and tensor.any():
+                gradient.is_assigned_and_clipped = True
 
     def _on_gradient(self, gradient: _Gradient, parameter: torch.Tensor) -> None:
         step = self._step
