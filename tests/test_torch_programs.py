@@ -348,7 +348,6 @@ class MakingASchedulerLate(Program):
             self.scheduler.step()
 
 
-@pytest.mark.xfail(reason="journal/bugs/scheduler-made-after-join.md")
 def test_a_scheduler_that_is_made_after_join_is_refused():
     with pytest.raises(instep.UsageError):
         run(MakingASchedulerLate())
@@ -512,3 +511,19 @@ class ClampingAssignedGradients(Program):
 def test_clipping_assigned_gradients_by_hand_is_an_error():
     with pytest.raises(instep.UsageError):
         run(ClampingAssignedGradients())
+
+
+def test_a_scheduler_that_is_made_between_join_and_the_loop_is_refused():
+    program = Program()
+    with pytest.raises(instep.UsageError, match="has a ReduceLROnPlateau"), program.join() as job:
+        program.plateau = torch.optim.lr_scheduler.ReduceLROnPlateau(program.optimizer)
+        next(job.steps(1))
+
+
+class ProbingWithAScheduler(Program):
+    def on_apply(self, step):
+        self.probe = torch.optim.lr_scheduler.StepLR(torch.optim.SGD(nn.Linear(1, 1).parameters(), 0.1), 1)
+
+
+def test_another_optimizer_may_get_a_scheduler_after_join():
+    assert run(ProbingWithAScheduler()) == ProbingWithAScheduler().plain_result()

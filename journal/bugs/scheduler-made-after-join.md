@@ -1,9 +1,13 @@
-# A scheduler that is made after `join` is not saved, and gets no error
+# A scheduler that was made after `join` was not saved, and got no error
 
-**Status:** open. There was no time to try a fix.
+**Status:** fixed.
 
 **How it showed.** An independent tester of the clients found it. `on_apply` made a scheduler for a second phase, or the program made a `ReduceLROnPlateau` inside the `with` block. After a restart the rate went another way, without an error.
 
-**Cause.** [The search for unsaved schedulers](505-scheduler-not-saved.md) runs only in `join`. It could run again when `on_apply` has changed a learning rate.
+**Cause.** [The search for unsaved schedulers](505-scheduler-not-saved.md) ran only in `join`.
 
-**Test.** `test_a_scheduler_that_is_made_after_join_is_refused` in `tests/test_torch_programs.py` is expected to fail.
+**Fix.** The constructors of PyTorch's schedulers are wrapped while the job is open. Once one has run, the search runs again before the next loop or after the step. The worker is not restarted after that error.
+
+**Tests.** `test_a_scheduler_that_is_made_after_join_is_refused` and `test_a_scheduler_that_is_made_between_join_and_the_loop_is_refused` in `tests/test_torch_programs.py` fail without the fix.
+
+**Cost.** Each step in which a scheduler is made is followed by a search of the process's objects. If `on_apply` makes it, the error comes after that step, which is still right. As at `join`, one that a part of `extra_state` holds is taken to be saved by that part.

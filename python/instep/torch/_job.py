@@ -17,6 +17,7 @@ from .._tensors import Array
 from ._arithmetic import ADVICE
 from ._averages import Averages
 from ._gradients import Gradients
+from ._schedulers import NewSchedulers
 from ._training import Training
 
 _DROPPED = (
@@ -125,6 +126,7 @@ class Job:
         self._training = training
         self._gradients = gradients
         self._averages = Averages(training)
+        self._new_schedulers = NewSchedulers()
         self._in_loop = False
         self._offered: Step | None = None
         self._loop_end: int | None = 0
@@ -166,6 +168,7 @@ class Job:
 
     def _steps(self, until: int | None) -> Generator[Step, None, None]:
         self._check_after_a_loop()
+        self._check_new_schedulers()
         # A loop that was left in the middle of a step has left that step's changes behind.
         if self._offered is None or self._offered._submitted:
             self._training.buffers.carry_over()
@@ -201,6 +204,11 @@ class Job:
             self._training.guard.forget_versions()
         self._training.guard.check()
 
+    def _check_new_schedulers(self) -> None:
+        if self._new_schedulers.is_any_made:
+            self._training.check_schedulers(changed_state)
+            self._new_schedulers.is_any_made = False
+
     def _end_step(self, step: Step) -> None:
         """Raises `UsageError` for what the next step would drop, a replay would cover up or a snapshot would save."""
         if self._training.guard.is_suspended:
@@ -212,6 +220,7 @@ class Job:
             self._training.buffers.carry_over()
             self._training.freezing.check_between_steps()
             self._averages.check(step.number)
+            self._check_new_schedulers()
         elif step.refusal is None and self._gradients.has_any():
             # Once is a second try, as after an exception. A loop that accumulates over its turns does so in every step.
             if step.number <= self._last_dropped + 1:
@@ -252,6 +261,7 @@ class Job:
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         self._gradients.close()
+        self._new_schedulers.close()
         # After a `break`, leaving may save a last snapshot.
         in_loop, self._in_loop = self._in_loop, False
         if in_loop and _job.is_clean_exit(error):

@@ -2,11 +2,12 @@
 
 import gc
 import itertools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import wraps
 from typing import Any
 
 import torch
-from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, OneCycleLR, SequentialLR
+from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, OneCycleLR, ReduceLROnPlateau, SequentialLR
 
 from .._errors import UsageError
 from .._replica import Stateful
@@ -62,7 +63,10 @@ def held_but_left_out(
 
 
 def check_all_are_saved(
-    optimizers: Sequence[torch.optim.Optimizer], holders: Sequence[object], parts: Mapping[str, Stateful]
+    optimizers: Sequence[torch.optim.Optimizer],
+    holders: Sequence[object],
+    parts: Mapping[str, Stateful],
+    error: Callable[[str], UsageError] = UsageError,
 ) -> None:
     """Raises `UsageError` if the program has a scheduler for one of the optimizers that the state leaves out."""
     if _unsaved(optimizers, holders, parts) is None:
@@ -70,11 +74,34 @@ def check_all_are_saved(
     # The program may have dropped it.
     gc.collect()
     if name := _unsaved(optimizers, holders, parts):
-        raise UsageError(
+        raise error(
             f"the optimizer has a {name} that was not given to join(), so it would begin again after a restart\n"
             "hint: pass it as scheduler=, to have it stepped in every step. Or pass it in extra_state=, and step it "
-            "in on_apply=. If it is not used, delete it"
+            "in on_apply=. Either way, make it before join(). If it is not used, delete it"
         )
+
+
+class NewSchedulers:
+    """Wraps the schedulers' constructors until `close`, since a search for them is too slow for every step."""
+
+    def __init__(self) -> None:
+        self.is_any_made = False
+        # The second doesn't call the first.
+        self._originals: dict[Any, Any] = {kind: kind.__init__ for kind in (LRScheduler, ReduceLROnPlateau)}
+        for kind, original in self._originals.items():
+            kind.__init__ = self._wrap(original)
+
+    def _wrap(self, original: Any) -> Any:
+        @wraps(original)
+        def initialize(*args: Any, **options: Any) -> None:
+            self.is_any_made = True
+            original(*args, **options)
+
+        return initialize
+
+    def close(self) -> None:
+        for kind, original in self._originals.items():
+            kind.__init__ = original
 
 
 def _unsaved(

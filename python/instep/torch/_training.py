@@ -3,6 +3,7 @@
 import contextlib
 import inspect
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from itertools import zip_longest
 from typing import Any, TypeVar
 
@@ -111,7 +112,8 @@ class Training:
         self._instep_ties = self._own_containers, [*self._own_parts.values(), *custom]
         holders = [*schedulers, *extra_state.values(), *map(vars, custom)]
         users |= _by_name("inner scheduler", held_but_left_out(layers, holders, users))
-        check_all_are_saved(layers, holders, users)
+        self.check_schedulers = partial(check_all_are_saved, layers, holders, users)
+        self.check_schedulers()
         self._parts: dict[str, Stateful] = {"order": _Order(self.parameters, layers), "arithmetic": self._arithmetic}
         self._parts |= {"freezing": self.freezing, "usage": self.usage, **users}
         self.guard = Guard(model, list(self._innermost.values()), users)
