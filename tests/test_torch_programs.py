@@ -407,10 +407,18 @@ class AveragingAPart(Program):
         self.average.lerp_(self.model[0].weight.detach(), 0.1)
 
 
-@pytest.mark.xfail(reason="journal/bugs/average-outside-the-state.md")
 def test_an_unsaved_average_of_a_part_of_the_model_is_refused():
     with pytest.raises(instep.UsageError):
         run(AveragingAPart())
+
+
+@pytest.mark.xfail(reason="journal/bugs/average-outside-the-state.md")
+def test_so_is_one_of_a_deeper_part():
+    program = AveragingAPart()
+    program.model = nn.Sequential(program.model)
+    program.on_apply = lambda _: program.average.lerp_(program.model[0][0].weight.detach(), 0.1)
+    with pytest.raises(instep.UsageError):
+        run(program)
 
 
 class Alternating(Program):

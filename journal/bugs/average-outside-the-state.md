@@ -45,5 +45,6 @@ Text that is compressed, or rounded by more than a hundredth of the largest elem
 **Why no check finds every form.** An average may be kept in a file, or in another process. A loop that sends its weights there looks the same whether the receiver averages them or only stores a checkpoint.
 docs/pytorch.md says "An average of the weights belongs in `extra_state`."
 
-**A part of the model.** An independent tester of the clients found that an average of only a part, such as a GAN's generator, gets no error if the one watched parameter is not in it.
-`test_an_unsaved_average_of_a_part_of_the_model_is_refused` in `tests/test_torch_programs.py` is expected to fail. There was no time to try watching one parameter of each part.
+**A part of the model.** An independent tester of the clients found that an average of only a part, such as a GAN's generator, got no error if the one watched parameter was not in it.
+One parameter in each of the three largest direct children of the model is now watched too, and `test_an_unsaved_average_of_a_part_of_the_model_is_refused` in `tests/test_torch_programs.py` fails without that.
+They share each search, but the work in every step is up to four times as much. An average of a smaller or a deeper part may still be missed, so `test_so_is_one_of_a_deeper_part` is expected to fail.

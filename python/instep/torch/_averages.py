@@ -1,7 +1,8 @@
 """Notices an average of the weights that the state leaves out, and that would begin again on every restart.
 
 Such an average is a tensor with a parameter's shape that moves part of the way towards that parameter, again and again.
-A copy moves all the way, and anything else moves in another direction. A few elements of one parameter are compared.
+A copy moves all the way, and anything else moves in another direction. A few elements of one parameter are compared,
+in each of the model's largest parts, since an average may cover only one of them, such as a GAN's generator.
 Of a vector as long as all parameters together, those at that parameter's place are. A NumPy array counts as a tensor.
 """
 
@@ -10,7 +11,8 @@ import sys
 import types
 import weakref
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache
 from itertools import pairwise, takewhile
 from typing import Any, NamedTuple
 
@@ -60,7 +62,10 @@ _SEARCH_DEPTH = 4
 _MOST_ARRAYS = 32
 """The records of a data set may have the parameter's shape, and each watched array costs time in every step."""
 
+_MOST_PARTS = 3
+
 _Candidate = torch.Tensor | Array
+_Listing = Callable[[], list[Any]]
 
 
 class _Watched(NamedTuple):
@@ -85,8 +90,35 @@ class Averages:
             for name, parameter in training.parameters.items()
             if parameter.requires_grad and parameter.numel() >= _FEWEST_ELEMENTS and _is_usable(parameter)
         }
-        self._name = min(usable, key=lambda name: (shapes[usable[name].shape], -usable[name].dim()), default=None)
-        self._places = {} if self._name is None else _places(training, usable[self._name])
+        by_part: dict[str, str] = {}
+        sizes = Counter[str]()
+        for name in sorted(usable, key=lambda name: (shapes[usable[name].shape], -usable[name].dim())):
+            part = name.removeprefix("_orig_mod.").partition(".")[0]
+            by_part.setdefault(part, name)
+            sizes[part] += usable[name].numel()
+        parts = dict.fromkeys([*list(by_part)[:1], *(part for part, _ in sizes.most_common(_MOST_PARTS))])
+        self._parameters = [_AveragesOf(training, by_part[part]) for part in parts]
+
+    def begin_loop(self) -> None:
+        objects = cache(lambda: objects_since(self._training.optimizers, _searched_classes()))
+        arrays = cache(_numpy_arrays)
+        for each in self._parameters:
+            each.begin_loop(objects, arrays)
+
+    def check(self, step: int) -> None:
+        """Called after each step. Raises `UsageError` once a tensor outside the state has moved as an average does."""
+        objects, arrays = cache(lambda: objects_of(_searched_classes())), cache(_numpy_arrays)
+        for each in self._parameters:
+            each.check(step, objects, arrays)
+
+
+class _AveragesOf:
+    """Looks for averages of one parameter. Its methods share the lists of the process's objects and NumPy arrays."""
+
+    def __init__(self, training: Training, name: str) -> None:
+        self._training = training
+        self._name = name
+        self._places = _places(training, training.parameters[name])
         self._checks = 0
         self._searches = Counter[bool]()
         """Since the last regular one, by whether they were for NumPy arrays."""
@@ -94,17 +126,12 @@ class Averages:
         self._weights: list[torch.Tensor] = []
         """Samples of the parameter at the last three looks."""
 
-    def begin_loop(self) -> None:
-        if self._name is not None:
-            self._weights = [_sample(self._training.parameters[self._name])] * 3
-            if not self._searches:
-                found = self._search(objects_since(self._training.optimizers, _searched_classes()), {False, True})
-                self._watched = [self._follow(each, []) for each in found]
+    def begin_loop(self, objects: _Listing, arrays: _Listing) -> None:
+        self._weights = [_sample(self._training.parameters[self._name])] * 3
+        if not self._searches:
+            self._watched = [self._follow(each, []) for each in self._search(objects(), arrays, {False, True})]
 
-    def check(self, step: int) -> None:
-        """Called after each step. Raises `UsageError` once a tensor outside the state has moved as an average does."""
-        if self._name is None:
-            return
+    def check(self, step: int, objects: _Listing, arrays: _Listing) -> None:
         self._checks += 1
         self._weights = [*self._weights[1:], _sample(self._training.parameters[self._name])]
         if step in _EARLY_REVIEWS or step % _REVIEW_PERIOD == 0:
@@ -118,7 +145,7 @@ class Averages:
             self._searches.clear()
         wanted = {False, True} if is_due else {each.is_numpy for each in replaced}
         if wanted := {is_numpy for is_numpy in wanted if self._searches[is_numpy] < _MOST_SEARCHES}:
-            tensors |= {id(each): each for each in self._search(objects_of(_searched_classes()), wanted)}
+            tensors |= {id(each): each for each in self._search(objects(), arrays, wanted)}
         self._watched = [self._follow(each, earlier.get(id(each), replaced)) for each in tensors.values()]
         if any(each.moves >= _MOVES_NEEDED for each in self._watched):
             raise changed_state(
@@ -149,7 +176,7 @@ class Averages:
                 return now._replace(moves=old.moves + 1, in_state=in_state)
         return now
 
-    def _search(self, found: list[Any], for_numpy: set[bool]) -> list[_Candidate]:
+    def _search(self, found: list[Any], arrays: _Listing, for_numpy: set[bool]) -> list[_Candidate]:
         """The tensors that may have an average of the parameter, but for the memory of the model and of optimizers."""
         self._searches.update(for_numpy)
         trained: list[object] = list(self._training.model.parameters())
@@ -163,7 +190,7 @@ class Averages:
             return [each for each in values if type(each) in kinds and self._has_part(each)]
 
         excluded = {self._part(each).data_ptr() for each in alike(trained)}
-        candidates = alike(found) + alike(_numpy_arrays() if True in for_numpy else [])[:_MOST_ARRAYS]
+        candidates = alike(found) + alike(arrays() if True in for_numpy else [])[:_MOST_ARRAYS]
         return [each for each in candidates if self._part(each).data_ptr() not in excluded]
 
     def _has_part(self, tensor: _Candidate) -> bool:
