@@ -512,7 +512,7 @@ class PrintingThroughGet(Descent):
         "ReadingThroughGet",
         "PrintingThroughGet",
         "ReadingThroughValues",
-        pytest.param("ReadingThroughAView", marks=pytest.mark.xfail(reason="a view doesn't name its dict")),
+        "ReadingThroughAView",
         pytest.param(
             "ReadingThroughAPartial", marks=pytest.mark.xfail(reason="a partial may only report its arguments")
         ),

@@ -44,4 +44,4 @@ A third found that a tensor, an array or a long list was lost in a restart if th
 `test_an_array_may_be_read_as_a_default_and_updated_as_a_global` fails without that.
 A dict that steers only through its bound `get` now counts too, and `ReadingThroughGet` fails without that. One that is read only through a `functools.partial` is still not saved, so `ReadingThroughAPartial` is expected to fail.
 A fourth independent review found that a dict which steers through another bound method, as after `rates = TABLE.values`, was lost in a restart. The other methods that read a container now count too, and `ReadingThroughValues` fails without that.
-A view that was made before `join`, such as `TABLE.values()`, doesn't name its dict, so `ReadingThroughAView` is expected to fail. There was no time to try a fix for that.
+A view that was made before `join`, such as `TABLE.values()`, now counts for its dict, which the garbage collector names. `ReadingThroughAView` fails without that.

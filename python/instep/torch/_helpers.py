@@ -16,6 +16,7 @@ Loggers are left alone. A step that stores what no other worker could make, such
 import contextlib
 import datetime
 import enum
+import gc
 import io
 import itertools
 import operator
@@ -59,6 +60,7 @@ _LONGEST_WATCHED = 1000
 _LARGEST_WATCHED_ARRAY = 1 << 16
 _READ_BY_OTHERS = "step data grad state param_groups attributes parts helpers made modules class".split()
 """Names that steer although the optimizer's own code may not read them, and those of the parts of the saved state."""
+_DICT_VIEWS: tuple[type, ...] = type({}.keys()), type({}.values()), type({}.items())
 _BUILT_IN_METHODS = types.BuiltinMethodType, types.MethodWrapperType
 _READING_METHODS = "get keys values items copy count index __getitem__ __contains__ __len__".split()
 _CLOCK_OWNERS = time, datetime, datetime.datetime, datetime.date
@@ -423,10 +425,13 @@ class Helpers:
                 self._named.add(name)
 
     def _looked_up(self, named: list[tuple[str, Any]]) -> set[str]:
-        """The names of the containers that steer through a bound method, as after `lookup = COUNTS.get`."""
+        """The names of the containers that steer through a bound method or a view, as after `lookup = COUNTS.get`."""
         methods = [(name, value) for name, value in named if type(value) in _BUILT_IN_METHODS]
         lookups = [(name, it) for name, it in methods if it.__name__ in _READING_METHODS]
         read = {id(it.__self__) for name, it in lookups if self._flows.call_steers(name)}
+        views = [value for name, value in named if type(value) in _DICT_VIEWS and name in self._flows.steering]
+        # A view's `mapping` is only a proxy of its dict.
+        read |= set(map(id, gc.get_referents(*views)))
         return {name for name, value in named if id(value) in read}
 
     def _add_holder(self, path: str, holder: object, *, is_outsider: bool) -> None:
