@@ -535,3 +535,17 @@ class ProbingWithAScheduler(Program):
 
 def test_another_optimizer_may_get_a_scheduler_after_join():
     assert run(ProbingWithAScheduler()) == ProbingWithAScheduler().plain_result()
+
+
+class ThawingInBothWays(ThawingGradually):
+    has_thawed = False
+
+    def thaw(self):
+        if not self.has_thawed:
+            self.model[0].requires_grad_(True)
+        self.has_thawed = True
+        super().thaw()
+
+
+def test_a_step_that_is_done_again_from_the_jobs_flags_keeps_a_thaw_that_the_loop_remembers():
+    test_a_step_that_is_done_again_thaws_no_further_layer(ThawingInBothWays)

@@ -12,4 +12,7 @@ Putting them back at once would lose the change of a loop that remembers having 
 
 **Test.** `test_a_step_that_is_done_again_thaws_no_further_layer` in `tests/test_torch_programs.py` fails without the fix. Its case `ThawingOnlyOnce` is the loop that remembers.
 
-**Cost.** Such a step is done once more, at most once for each worker. A loop that calls `abort`, or leaves the step, must undo its own change of the flags.
+**Review.** An independent review found that this lost the thaw of a loop that remembers it, if another flag differs between the attempts. A change that the first two attempts had and the third lacks is now put back for a fourth.
+`test_a_step_that_is_done_again_from_the_jobs_flags_keeps_a_thaw_that_the_loop_remembers` fails without that. A loop that draws at random which frozen layer to thaw may thus still thaw two, since it looks the same.
+
+**Cost.** Such a step is done again, at most twice for each worker. A loop that calls `abort`, or leaves the step, must undo its own change of the flags.

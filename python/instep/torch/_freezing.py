@@ -63,6 +63,11 @@ class Freezing:
         """The flags with which the last attempt has ended, under its step, if it changed any."""
         self._step_to_reset: int | None = None
         """Each attempt at this step begins with the job's flags."""
+        self._shared: dict[str, bool] = {}
+        """The changes that both attempts before the reset had. One that the next lacks was made only once."""
+        self._shared_late: dict[str, _Change] = {}
+        self._made_once: dict[str, bool] = {}
+        """These are made again after each further reset."""
         self._history: dict[str, _History] = {}
         self._is_at_loop_end: bool | None = None
         """Whether the last step has ended a loop. `None` if an older version has logged it, which kept no history."""
@@ -145,8 +150,9 @@ class Freezing:
         self._late = {name: change for name, change in self._late.items() if change.step == step}
         self._follow(self._late)
         if step == self._step_to_reset:
-            self._late = {}
+            self._late = {name: change for name, change in self._shared_late.items() if name in self._made_once}
             self._follow(self._parameters)
+            self._set({name: flag for name, flag in self._made_once.items() if name not in self._late})
 
     def end_attempt(self, step: int) -> bool:
         """Returns whether the attempt must be done again, since it may have built on the flags of a refused one.
@@ -157,9 +163,15 @@ class Freezing:
         earlier = self._left_by_attempt.get(step, flags)
         has_changed = any(flag != self._wanted(name) for name, flag in flags.items())
         self._left_by_attempt = {step: flags} if has_changed else {}
-        if earlier == flags or step == self._step_to_reset:
+        if step == self._step_to_reset:
+            lost = {name: flag for name, flag in self._shared.items() if flag != flags[name]}
+            self._made_once |= lost
+            self._shared = {}
+            return bool(lost)
+        if earlier == flags:
             return False
-        self._step_to_reset = step
+        self._step_to_reset, self._shared_late, self._made_once = step, dict(self._late), {}
+        self._shared = {name: flag for name, flag in flags.items() if flag == earlier[name] != self._wanted(name)}
         return True
 
     def to_submit(self, step: int, used: Array) -> Array:
