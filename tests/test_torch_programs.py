@@ -3,7 +3,9 @@
 import collections
 import copy
 import os
+import random
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -549,3 +551,41 @@ class ThawingInBothWays(ThawingGradually):
 
 def test_a_step_that_is_done_again_from_the_jobs_flags_keeps_a_thaw_that_the_loop_remembers():
     test_a_step_that_is_done_again_thaws_no_further_layer(ThawingInBothWays)
+
+
+class DrawingFromPython(Program):
+    def on_apply(self, step):
+        self.optimizer.param_groups[0]["lr"] = random.uniform(0.1, 0.5)
+
+
+class Noisy(torch.optim.SGD):
+    def step(self):
+        super().step()
+        self.param_groups[0]["params"][0].data += np.random.normal()
+
+
+class DrawingFromNumPy(Program):
+    def __init__(self):
+        super().__init__()
+        self.optimizer = Noisy(self.model.parameters(), 0.5)
+
+
+@pytest.mark.parametrize("kind", [DrawingFromPython, DrawingFromNumPy])
+def test_steps_that_draw_from_a_global_generator_can_be_replayed(cluster, kind):
+    cluster.finish(cluster.host(train, 1, {"name": kind.__name__, "until": END}, restarts=1))
+    before = random.getstate(), np.random.get_state()[1].tolist()
+    assert [event.result for event in cluster.events("ended")] == [run(kind())]
+    assert (random.getstate(), np.random.get_state()[1].tolist()) == before
+
+
+class SeedingByItself(Program):
+    def on_apply(self, step):
+        np.random.seed(step)
+        self.optimizer.param_groups[0]["lr"] = np.random.rand()
+
+    def compute(self, step):
+        self.model(torch.ones(4) * (np.random.rand() if step > 1 else 1)).sin().sum().backward()
+
+
+def test_an_on_apply_that_seeds_a_global_generator_is_left_alone():
+    assert run(SeedingByItself()) == SeedingByItself().plain_result()

@@ -26,6 +26,7 @@ from ._clocks import (
     with_placeholders,
     without_placeholders,
 )
+from ._draws import draws_globally
 from ._freezing import Freezing
 from ._guard import Guard
 from ._objects import Objects
@@ -87,7 +88,8 @@ class Training:
         self._clip_grad_norm = clip_grad_norm
         self._on_apply = on_apply
         device = next(iter(self.parameters.values())).device
-        self._arithmetic = Arithmetic(device)
+        steppers = [on_apply, *schedulers]
+        self._arithmetic = Arithmetic(device, draws_globally=draws_globally(layers, steppers))
         self.freezing = Freezing(self.parameters)
         if scaler is not None:
             # A scaler sets itself up on first use, and a joiner replays steps before it has computed any.
