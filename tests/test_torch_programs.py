@@ -363,7 +363,6 @@ def fill_a_queue(until):
     log("ended", keys=list(state["queue"]))
 
 
-@pytest.mark.xfail(reason="journal/bugs/order-of-an-ordered-dict.md", raises=AssertionError)
 def test_an_ordered_dict_keeps_its_order(cluster):
     for until in 11, 12:
         cluster.finish(cluster.host(fill_a_queue, 1, {"until": until}, dir=cluster.dir / "job"))
@@ -589,3 +588,51 @@ class SeedingByItself(Program):
 
 def test_an_on_apply_that_seeds_a_global_generator_is_left_alone():
     assert run(SeedingByItself()) == SeedingByItself().plain_result()
+
+
+class Caches:
+    def __init__(self):
+        self.state = {None: [collections.OrderedDict(b=0, a=0)], "recent": collections.OrderedDict(b=0, a=0, c=0)}
+
+    def apply(self, step):
+        self.state["recent"].move_to_end("ba"[step % 2])
+        self.state.setdefault("late", collections.OrderedDict())[10 - step, "x"] = np.full(2, step)
+
+    def state_dict(self):
+        return self.state
+
+    def load_state_dict(self, state):
+        self.state = state
+
+    def orders(self):
+        return repr([list(each) for each in (self.state[None][0], self.state["recent"], self.state["late"])])
+
+
+def use_caches(until, is_dict):
+    caches = Caches()
+    state = caches.state if is_dict else caches
+    with instep.join(state, lambda update: caches.apply(update.step), batch=1, timeout=60) as job:
+        for step in job.steps(until):
+            if step.number == KILL and first_to("die"):
+                os._exit(1)
+            step.commit()
+    log("ended", orders=caches.orders())
+
+
+@pytest.mark.parametrize(
+    "is_dict",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(reason="journal/bugs/order-of-an-ordered-dict.md", raises=AssertionError)
+        ),
+    ],
+)
+def test_ordered_dicts_keep_their_order_through_a_load_and_a_replay(cluster, is_dict):
+    for until in STOP, END:
+        args = {"until": until, "is_dict": is_dict}
+        cluster.finish(cluster.host(use_caches, 1, args, dir=cluster.dir / "job", restarts=1))
+    plain = Caches()
+    for step in range(1, END + 1):
+        plain.apply(step)
+    assert cluster.events("ended")[-1].orders == plain.orders()

@@ -31,6 +31,7 @@ import numpy as np
 
 from ._errors import StateMismatch, UnsupportedType
 from ._names import find_named, name_of
+from ._orders import Orders
 
 Description = dict[str, Any]
 
@@ -43,7 +44,9 @@ _STANDARD = {
 
 
 class Classes:
-    def __init__(self) -> None:
+    def __init__(self, *, keeps_order: bool) -> None:
+        """An object's `load_state_dict` need not take an order over, and it could then never load a state with one."""
+        self.orders = Orders() if keeps_order else None
         self.has_joined = False
         self._at_join: dict[str, Any] = {}
         """By description: an empty dict or list to copy, or the class of a tuple, a string or an array."""
@@ -52,6 +55,15 @@ class Classes:
 
     def describe(self, value: Any, name: str) -> str:
         """The JSON that describes the class of the entry `name`. Raises if a later worker could not make one."""
+        text = self._describe_class(value, name)
+        if self.orders is not None and isinstance(value, collections.OrderedDict):
+            if not self.has_joined:
+                self.orders.note_at_join(value, name)
+            elif order := self.orders.describe(value, name):
+                return json.dumps(json.loads(text) | {"order": order})
+        return text
+
+    def _describe_class(self, value: Any, name: str) -> str:
         description = _identity(value)
         kind = type(value)
         if description.keys() & {"fields", "factory", "default", "member"} or kind is _standard(kind.__qualname__):

@@ -57,7 +57,7 @@ class Replica:
         self.applied = 0
         self._handlers: set[types.CodeType] = set()
         """The signal handlers before the last replayed step. One may uninstall itself before it raises."""
-        self._classes = Classes()
+        self._classes = Classes(keeps_order=isinstance(state, dict))
         self.describe_class = self._classes.describe
         self._ties = self._follow_ties()
         self._as_joined: set[tuple[str, str]] | None = None

@@ -6,6 +6,7 @@ The tree that is read here is written, and described, in crates/python/src/flatt
 import ast
 import contextlib
 import json
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -13,6 +14,7 @@ import numpy as np
 
 from ._classes import Classes, Description, copied, has_class
 from ._errors import UnsupportedType
+from ._orders import text_of
 from ._origins import Origins, Path
 from ._restore import Entry, restore_arrays
 from ._tensors import Array, Layout, check_not_masked, from_torch, is_torch, locked_owner, numpy_dtype
@@ -160,6 +162,8 @@ class _Walk:
         self._classes = classes
         self._targets = targets
         self._reuse_containers = reuse_containers
+        self._key_texts: dict[Path, str] = {}
+        """How the last key of a path is written in an entry's name."""
 
     def restore(self, node: Any, old: Any = None, path: Path = ()) -> Any:
         """The value that `node` describes: `old` itself, refilled, if it is of the right kind."""
@@ -210,12 +214,20 @@ class _Walk:
 
     def _dict(self, items: list[list[Any]], description: Description | None, old: Any, path: Path) -> Any:
         olds = old if isinstance(old, dict) else {}
+        order = None
+        if description is not None:
+            description = dict(description)
+            order = description.pop("order", None)
         target = self._container(dict, description, old, path)
         stale = set(target)
         for key_node, node in items:
             key = self.restore(key_node)
+            self._key_texts[(*path, str(key))] = text_of(key_node).strip('"')
             target[key] = self.restore(node, olds.get(key), (*path, str(key)))
             stale.discard(key)
         for key in stale:
             del target[key]
+        if path and isinstance(target, OrderedDict) and self._classes and self._classes.orders:
+            name = "/".join(self._key_texts.get(path[: index + 1], each) for index, each in enumerate(path))
+            self._classes.orders.restore(target, name, order)
         return target
