@@ -4,6 +4,7 @@
 
 **How it showed.** One read failed with EIO while a host scanned its files at the start. The job then reported its data as lost
 (102), or the next trim emptied the file with the only snapshot (101), even in the dry run of `instep recover`.
+An independent review of `17b4704` found it.
 
 **Cause.** The scan of a file stopped at the first error, and was never repeated. The index knew only the older pieces at the
 front, and freed the file by their steps.

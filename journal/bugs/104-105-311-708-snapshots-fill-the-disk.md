@@ -4,6 +4,7 @@
 
 **How it showed.** A job on a disk with the documented room stopped for ever after a kill (105) or a notice (311) in the middle of a snapshot.
 Each such death added to the disk (708). With a small state it needed no fault at all (104).
+An independent review of `17b4704` found it.
 
 **Cause.** Disks were trimmed by step, so the slices of a snapshot that was given up stayed until a later one was committed, and that one
 didn't fit beside them. And up to 16 snapshots shared a file, which couldn't be freed while it had the current one.

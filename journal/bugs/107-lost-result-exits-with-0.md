@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** One bit of a finished job's last snapshot flipped, and the same command was run again. The loop ended as `"stopped"` with the untrained state, the run
-exited with 0, and `instep status` said that nothing was missing.
+exited with 0, and `instep status` said that nothing was missing. An independent review of `17b4704` found it.
 
 **Cause.** A host that could not fetch a finished job's state took it that the hosts which had it had left, also when it was the only host.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `instep stop --dir` on a copy of a directory stopped the original. On a finished run, it stopped the
-job that had since been given the same port.
+job that had since been given the same port. An independent review of `17b4704` found it.
 
 **Cause.** The address in the directory's file `coordinator` was dialled, whether or not its writer still ran there.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A host's volume was detached while its process lived. No repair began, and `status` said that the job survived two more lost
-disks. With `--copies 1`, steps were confirmed on top of a log with a hole.
+disks. With `--copies 1`, steps were confirmed on top of a log with a hole. An independent review of `17b4704` found it.
 
 **Cause.** A copy counted while its host was heard, whatever that host said of its disk.
 

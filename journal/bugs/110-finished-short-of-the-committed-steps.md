@@ -4,6 +4,7 @@
 
 **How it showed.** A job was killed, and run again with `until` below its newest step, to get a snapshot for `instep export`. The worker ended as `"finished"` with the
 state of `until`, or with that of the old snapshot. No snapshot was saved, so the export stayed old.
+An independent review of `17b4704` found it.
 
 **Cause.** A loop ended as soon as its state was at or beyond `until`, and only a worker at the newest step can save a snapshot.
 

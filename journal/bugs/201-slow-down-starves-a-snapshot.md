@@ -4,6 +4,7 @@
 
 **How it showed.** A store answered a quarter of its reads with SlowDown. A snapshot of 32 slices was written and never counted,
 and the export after the last step was of the untrained state. With 1,000 slices, one read in a hundred is enough.
+An independent review of `17b4704` found it.
 
 **Cause.** The leader looks all slices up in one request, which failed with its first refused lookup and then began again.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Moving a job out of a bucket deposed one leader after another (202). Moving it out of a share that hung used up
-the coordinator's threads, and its ledger stopped (203).
+the coordinator's threads, and its ledger stopped (203). An independent review of `17b4704` found it.
 
 **Cause.** Every copy built a client of its own for the old store. For a bucket that reads the system's certificates, on the
 thread that carries the leader's pulse. For a directory it brings a new limit on threads.

@@ -4,7 +4,7 @@
 
 **How it showed.** A job that used `advance` lost its store, and the operator ran `instep store URL --accept-data-loss` while the
 members were running. The command said that nothing was lost. Every member then dropped its state, to load a snapshot that had
-gone with the store.
+gone with the store. An independent review of `17b4704` found it.
 
 **Cause.** The new term dropped all agreed steps, since none may be committed before the new place has a snapshot. The members had
 applied those steps. The forecast counted a worker that was ahead as having the committed state.

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A job's hosts were all preempted, and its store was then deleted, or its objects were cut to no bytes.
-`survives` went on saying that the store has every committed step.
+`survives` went on saying that the store has every committed step. An independent review of `17b4704` found it.
 
 **Cause.** A listing that failed was repeated for ever and changed nothing, the sizes in a listing were dropped, and a job without
 members reads no object.

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** With a clock 15 minutes ahead of the file server's, the leader deleted every draft in a `file://` store as abandoned, and
-nothing was ever saved.
+nothing was ever saved. An independent review of `17b4704` found it.
 
 **Cause.** It compared the draft's time, which the server sets, with its own clock.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Coordinators with one hostname deposed each other 15 to 30 times a second. A leader that was restarted beside its
-standbys lifted an operator's stop.
+standbys lifted an operator's stop. An independent review of `17b4704` found it.
 
 **Cause.** A coordinator that found its own address in the ledger claimed the office at once. An address does not tell one process from
 another.

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** The export gave its listing up and then hung without a word. A coordinator outlived SIGTERM, and kept
-its ledger locked.
+its ledger locked. An independent review of `17b4704` found it.
 
 **Cause.** Dropping a Tokio runtime waits for its blocking threads.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** A job without hosts was moved with `instep store URL --accept-data-loss`. The old store held its answers back
 for 3.5 s, or the copy itself filled a thin line. The command broke the copy off, exited with 0, and the job went on from the
-beginning.
+beginning. An independent review of `17b4704` found it.
 
 **Cause.** The test that makes `status` speak of trouble, about one second of errors or silence, also decided that the store may
 be given up. The bytes of the copy were no sign of life.

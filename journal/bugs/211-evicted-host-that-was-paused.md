@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `instep evict` succeeded for a paused host. Its worker woke, joined again and trained on.
+An independent review of `17b4704` found it.
 
 **Cause.** The leader sent the host one message, which was lost with the link, and nothing remembered the eviction.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A job with a store lost all its hosts while steps were agreed and not committed. The next leader waited for a
-host without limit, and refused every command or kept it waiting.
+host without limit, and refused every command or kept it waiting. An independent review of `17b4704` found it.
 
 **Cause.** A starting leader waits for a host that may hold agreed steps, so that it doesn't give them up. Nothing ended that
 wait.

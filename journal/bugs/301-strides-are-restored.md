@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `apply` stored `w[:, kept]`. After a restart NumPy's sums rounded differently, no replay had the
-saved hashes, and committed steps could never be reached again.
+saved hashes, and committed steps could never be reached again. An independent review of `17b4704` found it.
 
 **Cause.** A snapshot had an array's values and not its strides, unless the array shared memory with another.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** Every worker's loop halved a learning rate in the state, or wrote to a few weights through `.data`. Nothing was said. After the next crash no
 replay had the saved hashes, every worker failed with `StateMismatch`, and the steps since the change were lost.
+An independent review of `17b4704` found it.
 
 **Cause.** The state was hashed once for each step, and members were compared only with each other. That hash was also of the arrays that `apply` had left, so it
 missed an entry that the loop had replaced.

@@ -4,7 +4,7 @@
 
 **How it showed.** Two workers called `step.submit("loss", x, "sum").wait()` three times in one step. The second and third `wait`
 returned the first sum at once. A second `step.barrier()` let a worker through before the other had reached it. The `twice` error came only
-from a later call.
+from a later call. An independent review of `17b4704` found it.
 
 **Cause.** A handle names its result by the tensor's signature, which is the same for both submissions, and the worker already had a result
 under that key. Only the host knew that the tensor was repeated.

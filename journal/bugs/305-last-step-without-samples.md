@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Four workers ran the README's loop with `batch=8` and `samples=100`. Rank 0 got the last four samples, and the others none. Their
-mean over nothing was NaN, and the job finished with a model that was all NaN.
+mean over nothing was NaN, and the job finished with a model that was all NaN. An independent review of `17b4704` found it.
 
 **Cause.** The samples were handed out in rank order, a full batch at a time.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** With large steps and little compute, the disk was nearly always writing the log. A joiner never caught up (306). A snapshot
 took so long that the log filled the disk first, and the job never took another step (307).
+An independent review of `17b4704` found it.
 
 **Cause.** While the log was busy, all reads and all slices of a host shared 64 MB/s, however fast its disk was. And without a store, steps
 went on with no regard for the room that the next snapshot needs.

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `apply` kept `update["w"].T`. Later results replaced its bytes on all workers alike, and the job
-finished with wrong weights.
+finished with wrong weights. An independent review of `17b4704` found it.
 
 **Cause.** The check looked at the address of the library's contiguous copy.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Its first step after an absence took 1.5 s, as when a loader refills or a large state is hashed. It was removed at every
-return.
+return. An independent review of `17b4704` found it.
 
 **Cause.** Only a newcomer that had never been late got more time for its first step. With 16 members or more, one lagging first step was
 also enough to remove it as a straggler.

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** One worker hung in a step, and the others finished the job. Or it hung before `join`, and the host got SIGTERM.
-The command never ended.
+The command never ended. An independent review of `17b4704` found it.
 
 **Cause.** The launcher waited for all its children, and never ended one.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A wrapper dropped `INSTEP_AGENT`. Each worker trained alone in a temporary job, and `instep run` exited with 0
-and an empty directory.
+and an empty directory. An independent review of `17b4704` found it.
 
 **Cause.** Exit status 0 was taken for success, whether or not the child had joined.
 

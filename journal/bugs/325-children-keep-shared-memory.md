@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Each kill of a worker with a process pool leaked its whole arena, and after the run the children held the heap
-of results too.
+of results too. An independent review of `17b4704` found it.
 
 **Cause.** The agent only closed its own descriptors, and the children had inherited theirs.
 

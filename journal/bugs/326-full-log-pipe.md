@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** With stderr on a pipe that nobody read, the next change of membership stopped the job, and SIGTERM was ignored.
+An independent review of `17b4704` found it.
 
 **Cause.** Each line was written by the thread that had something to say.
 

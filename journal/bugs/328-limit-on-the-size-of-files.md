@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** The command printed nothing, although the job's files had a few kilobytes.
+An independent review of `17b4704` found it.
 
 **Cause.** Shared memory is a sparse file of a terabyte, and the limit applies to it.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A thread that was still adding to the buffer of a refused step changed the sum of the next try. An
-array that the loop kept turned into the next step's buffer.
+array that the loop kept turned into the next step's buffer. An independent review of `17b4704` found it.
 
 **Cause.** Every try placed its tensors from the start of the arena.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A masked outlier counted in a sum. A mask in the state was neither hashed nor saved, so a resumed job
-trained pruned weights again.
+trained pruned weights again. An independent review of `17b4704` found it.
 
 **Cause.** Any subclass of `ndarray` was taken for the plain array under it.
 

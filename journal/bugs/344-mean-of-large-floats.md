@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Two workers averaged `finfo.min`, and got -inf. A lone worker's buffer did the same, since it is
-multiplied by the number of samples.
+multiplied by the number of samples. An independent review of `17b4704` found it.
 
 **Cause.** The terms were weighted and added, and only then divided.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A resumed job raised `AttributeError` in every run, or counted wrongly and finished with wrong
-weights.
+weights. An independent review of `17b4704` found it.
 
 **Cause.** A container got its class back only if the new process had such an object in the same place.
 

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `instep export` exited with 0. A reader got bytes in place of numbers, or could not open the file.
+An independent review of `17b4704` found it.
 
 **Cause.** The library's table of types lacked those that safetensors has added. An array's name could be the one that
 the format reserves.

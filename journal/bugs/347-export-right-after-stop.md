@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `instep stop && instep export` wrote the untrained state of step 0, and exited with 0.
+An independent review of `17b4704` found it.
 
 **Cause.** `stop` succeeded once the stop was in the ledger, which is before the final snapshot is saved.
 

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A coordinator wrote the whole URL into its log whenever a call to etcd failed.
+An independent review of `17b4704` found it.
 
 **Cause.** The URL was accepted, although the client makes no use of a password in it.
 

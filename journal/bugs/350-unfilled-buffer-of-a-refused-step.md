@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** At each preemption, the healthy workers whose `wait` had raised `Refused` died of a `UsageError` in
-`advance`.
+`advance`. An independent review of `17b4704` found it.
 
 **Cause.** The check for such buffers excused only a step that this worker had aborted itself.
 

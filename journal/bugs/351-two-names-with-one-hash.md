@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** On one host the two tensors were summed under the first name. On two hosts the results differed, and
-the step ran again for ever.
+the step ran again for ever. An independent review of `17b4704` found it.
 
 **Cause.** Signatures were compared only by their XXH3, for which a collision takes minutes to find. Different results
 on two hosts, whatever their cause, led only to another try.

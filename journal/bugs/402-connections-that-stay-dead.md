@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** When a NAT forgot one connection between two hosts, one of them was removed and admitted every 1.5 s. After an outage
-of 30 s, hosts were removed for links that worked again.
+of 30 s, hosts were removed for links that worked again. An independent review of `17b4704` found it.
 
 **Cause.** Each connection carries chunks one way. Only the receiver notices that it is dead, and it replaced its own connection, not
 the sender's. A host also kept its connections while it was no member, with TCP's backoff on them.

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** The documents promise 4 s. With `advance`, nothing was committed for 11 s.
+An independent review of `17b4704` found it.
 
 **Cause.** The leader only stopped its pulse. It went on agreeing steps, and a standby takes over only when the ledger stands still.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** With the first name server down, or with a name whose first address lost every packet, the host said
-for ever that the coordinator gave no answer.
+for ever that the coordinator gave no answer. An independent review of `17b4704` found it.
 
 **Cause.** One deadline of 1.5 s covered the lookup and each address in turn, and every try began anew.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Without a store, and with members on fewer hosts than `--copies`, no step was committed while a further host could not fetch: behind a path that
-loses large packets, or because the first host advertised 127.0.0.1.
+loses large packets, or because the first host advertised 127.0.0.1. An independent review of `17b4704` found it.
 
 **Cause.** A host stopped counting for copies only if its probes failed. A probe is a handshake, which small packets, or the host itself, complete.
 

@@ -3,7 +3,7 @@
 **Status:** fixed, with the limits below.
 
 **How it showed.** One of four hosts was cut off from the other three, or had a line of 10 Mbit/s, or advertised 127.0.0.1. The job
-ended up on that host alone.
+ended up on that host alone. An independent review of `17b4704` found it.
 
 **Cause.** The leader judged each broken link by itself, and forgot it with the host that it removed. A host also reported a link as
 broken if one chunk took over a second or so, although its bytes were arriving.

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** With the hosts' port closed, a joiner's worker gave up with no reason, and a job below `--min-workers` said that
-the missing worker was on its way.
+the missing worker was on its way. An independent review of `17b4704` found it.
 
 **Cause.** Workers were told only what the whole job waits for, which is nothing while it goes on without them. The leader did not
 remember whom it had removed for a link.

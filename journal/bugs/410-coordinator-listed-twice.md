@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** The host connected again every 20 ms, and the job agreed no further step.
+An independent review of `17b4704` found it.
 
 **Cause.** A coordinator keeps one link to each host, so the host's two links kept replacing each other.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A leader that was cut off from etcd went on answering. The status was then often of an old step, and
-exports failed.
+exports failed. An independent review of `17b4704` found it.
 
 **Cause.** A command took the first answer of any coordinator that called itself the leader.
 

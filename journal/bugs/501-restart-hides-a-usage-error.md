@@ -4,6 +4,7 @@
 
 **How it showed.** A loop lowered the learning rate after `advance`, and got its `UsageError`. The worker was restarted, trained
 on without the change, and the run exited with 0. After a first fix, a spare, a late joiner or a second run did the same.
+An independent review of `17b4704` found it.
 
 **Cause.** The launcher saw only an exit status, and the job did not remember the error. A worker that loads the state has not run the part of the loop that made the change.
 

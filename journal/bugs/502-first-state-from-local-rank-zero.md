@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Only the worker with `LOCAL_RANK` 0 read the pretrained weights, as is usual under DDP. The job trained from
-another worker's random weights, and exited with 0.
+another worker's random weights, and exited with 0. An independent review of `17b4704` found it.
 
 **Cause.** A host offered whichever worker had joined first for the job's first snapshot.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A scheduler for epochs was stepped in `on_apply`, as the adapter's own hint advised. After a restart it was at its first
-epoch, and nothing said so.
+epoch, and nothing said so. An independent review of `17b4704` found it.
 
 **Cause.** Only what `join` is given is saved, and an optimizer does not know its schedulers.
 

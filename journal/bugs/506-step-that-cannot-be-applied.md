@@ -4,6 +4,7 @@
 
 **How it showed.** A job with `samples=` lost a worker for a while, and so took more steps than its `OneCycleLR` had. Every worker died in
 that step, also in each replay. Parameters with another `grad_dtype` did the same in step 1.
+An independent review of `17b4704` found it.
 
 **Cause.** PyTorch raises an error when that scheduler passes `total_steps`, and when a gradient has another type than `grad_dtype`.
 

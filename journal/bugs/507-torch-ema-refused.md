@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `with average.average_parameters():` ended every worker with a `UsageError`, although docs/pytorch.md names that package.
+An independent review of `17b4704` found it.
 
 **Cause.** It leaves a copy of the borrowed weights in `collected_params`, which is part of its `state_dict`.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** After a restart, generators in a list, of NumPy, or created by the first step began again, and so did a `deque`. Lists of
 float32 tensors came back in the parameter's bfloat16, so no worker could load the snapshot.
+An independent review of `17b4704` found it.
 
 **Cause.** The adapter saved only plain values, and those of PyTorch's generators that were attributes at `join`. It undid PyTorch's cast
 only for the top level of each parameter's state.

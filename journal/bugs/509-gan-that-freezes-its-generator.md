@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** The generator's loss also trained the discriminator in every second step, and the run exited with 0.
+An independent review of `17b4704` found it.
 
 **Cause.** The check forgot which passes it had seen whenever a `requires_grad` flag changed, because after a thaw the same loss rightly
 reaches more optimizers.

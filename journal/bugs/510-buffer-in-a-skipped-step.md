@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** The `GradScaler` overflowed in the step in which the loop set a mask, and the job trained without the mask for good.
+An independent review of `17b4704` found it.
 
 **Cause.** A step with a gradient that is not finite dropped every change to a buffer.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** One evaluated other weights after a loop that had ended by `break`, and put the same bits back. The other divided its
-gradients by its three passes, while a checkpointed layer's hooks fired six times.
+gradients by its three passes, while a checkpointed layer's hooks fired six times. An independent review of `17b4704` found it.
 
 **Cause.** Only a loop that ran to its end took the checksums that let the program borrow the weights. And the only allowed divisor, besides
 the samples, was the largest count of firings.

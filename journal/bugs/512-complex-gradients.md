@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A model with complex parameters never trained their imaginary parts, and the run exited with 0.
+An independent review of `17b4704` found it.
 
 **Cause.** Each gradient was cast to the real type before the library could refuse it.
 

@@ -3,7 +3,7 @@
 **Status:** partly fixed. It is open for a fleet whose first try is ended by SIGTERM or SIGKILL, where no fix is possible that lets a preempted job go on.
 
 **How it showed.** A first run died in its first forward pass. The user mended the script, changed the learning rate or the pretrained weights, and ran the same command
-again. The job trained from the old weights with the old rate, and exited with 0.
+again. The job trained from the old weights with the old rate, and exited with 0. An independent review of `17b4704` found it.
 
 **Cause.** The first run had saved the snapshot of step 0, and the job was resumed from it as from any other.
 

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A sweep of small jobs in one process ended with a `HostError` that blamed `ulimit -v`.
+An independent review of `17b4704` found it.
 
 **Cause.** The start of each mapping outlives its job, since arrays may point there. The kernel places mappings
 downwards, so each gap was just too small for the next terabyte.

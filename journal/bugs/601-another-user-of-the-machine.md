@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A second user exported the model, stopped the job, and made the leader send a private file to a
-server of theirs, by way of the options in a store's URL.
+server of theirs, by way of the options in a store's URL. An independent review of `17b4704` found it.
 
 **Cause.** Without a token, every connection from loopback was trusted.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A standby with a wrong flag, or a stranger at its address, refused sooner than the leader could
-answer.
+answer. An independent review of `17b4704` found it.
 
 **Cause.** The first refusal was final, although it proves nothing.
 

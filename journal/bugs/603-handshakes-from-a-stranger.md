@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** About a thousand unfinished handshakes a second took the job to a quarter of its pace, or got a host
-removed.
+removed. An independent review of `17b4704` found it.
 
 **Cause.** Key exchanges and signatures ran on the threads that run the job, so every message waited behind them.
 

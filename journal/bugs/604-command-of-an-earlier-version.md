@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A running leader read the `instep timeline` of an earlier build as `instep stop`.
+An independent review of `17b4704` found it.
 
 **Cause.** The messages had changed while the version in the greeting stayed 1. A variant had been put in the middle of
 `Command`, and the decoder ignored the bytes that were left over.

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Without `--dir`, or in a program started by itself, a second user of the machine could export the model from
-the temporary directory.
+the temporary directory. An independent review of `17b4704` found it.
 
 **Cause.** The directory was made with the umask's mode, usually 0755.
 

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A second user who connected again and again made the agent write some 75,000 lines a second.
+An independent review of `17b4704` found it.
 
 **Cause.** The socket is abstract and has no permissions, and each refusal was logged.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `instep stop` stopped both jobs. New hosts joined whichever leader was first, and made the other step
-down.
+down. An independent review of `17b4704` found it.
 
 **Cause.** Nothing compared the jobs that the addresses led to.
 

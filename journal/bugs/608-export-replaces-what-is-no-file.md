@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** The link's target kept the old model, a pipe's reader got nothing, and the command exited with 0.
+An independent review of `17b4704` found it.
 
 **Cause.** The finished file was renamed over whatever `--out` named.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A second run with the store `file://.../run#2` took over the store of a first with `run#1`, and went on from
-its model.
+its model. An independent review of `17b4704` found it.
 
 **Cause.** The parser of URLs drops whatever follows `#`. It also reads the relative `file:store` as `/store`.
 

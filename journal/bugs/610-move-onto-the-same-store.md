@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `instep store` was given a symbolic link to the job's own store, and exited with 0. Deleting the old place then
-deleted the only store.
+deleted the only store. An independent review of `17b4704` found it.
 
 **Cause.** Any store whose newest record was an earlier one of the job passed for a store that the job had left. The listing of a
 running job's own store is often a little behind.

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** With `--etcd "A, B"` the job stopped when A went, and nothing said that B was unusable.
+An independent review of `17b4704` found it.
 
 **Cause.** The check's parser dropped the space, and the client's did not.
 

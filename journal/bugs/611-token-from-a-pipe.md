@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** With a pipe as `--token-file`, `instep stop` stopped the job and then failed with "the token is
-empty".
+empty". An independent review of `17b4704` found it.
 
 **Cause.** The file was read for each question.
 

@@ -6,6 +6,7 @@
 The leader saw its pieces and waited, but went on when that host left, and confirmed those steps a second time (701). A directory of
 another job that had lost its record and its label stopped a sound job for as long as its host ran (715). And if such hosts had no piece
 beyond the step after the ledger's, they counted towards the quorum, and a committed step was lost.
+It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 
 **Cause.** The sign lived only in the host's answer, and the pieces' job only in a separate file. A disk without its record voted as
 long as nothing looked wrong. With an empty ledger, the host didn't report labelled pieces at all.

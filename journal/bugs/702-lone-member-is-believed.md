@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** One member's `apply` went wrong once, and the step's other members were preempted. Its wrong hash was saved, and it ended as `"finished"`. Under
-`--max-workers 1`, two spares that had the right result failed with `StateMismatch`.
+`--max-workers 1`, two spares that had the right result failed with `StateMismatch`. It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 
 **Cause.** A job's only veteran is believed by itself. The leader made an exception only if it remembered that two whole hashes had differed. So it missed a dispute
 about a share, one that an earlier leader had seen, and one that a host had held back for half a second. Spares were never asked.

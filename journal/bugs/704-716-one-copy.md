@@ -4,6 +4,7 @@
 
 **How it showed.** Without a store, two hosts of three paused for 8 s, and the third was then preempted. Every step was lost, also those from
 before the pause (704). With a ledger that was then restored, the steps of the lone host were committed a second time (716).
+It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 
 **Cause.** A host that is silent for a quarter of a second stops counting for copies. So the last host confirmed steps with one copy, and
 replaced the snapshot that all had by one that it alone had.

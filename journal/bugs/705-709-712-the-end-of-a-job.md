@@ -5,6 +5,7 @@
 **How it showed.** After an early stop by `break`, a spare below `--min-workers` and a host that had been paused waited for their whole `timeout` (705). So did a host
 that came back after the end to a restarted coordinator, whose quorum had left with the other hosts (709). A job whose only host was lost between two loops was
 called finished (712). A dry run of `instep recover` on a finished job without a store waited for a host.
+It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 
 **Cause.** The ledger had one fact, `finished`, which is set when the members reach the end of any loop, and only a leader with a quorum passed it on.
 

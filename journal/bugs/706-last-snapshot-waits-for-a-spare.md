@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Without a store, a spare was cut off while it copied the job's last snapshot. The member's loop ended only at its `timeout`.
+It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 
 **Cause.** A snapshot must not replace data that has more copies, and the end of a job waited for that snapshot.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Two blackouts each left an unfinished snapshot, and those filled a bucket to its last byte. The next leader
-could not put its fence, deleted nothing, and never said that the store was full.
+could not put its fence, deleted nothing, and never said that the store was full. It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 
 **Cause.** Unfinished snapshots may be deleted only after the fence has kept the last leader out. They are also kept while one of
 that leader's hosts is away, since it may have a record that the store has lost. Nothing said so, and nothing ended that wait.

@@ -3,6 +3,7 @@
 **Status:** fixed. The log still counts against the bound, so a learner that downloads more slowly than the log grows starts again.
 
 **How it showed.** A learner whose download took more than six snapshot intervals began again for ever, and got no error.
+It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 
 **Cause.** Every snapshot that passed was kept for the learner, and counted against the bound of six times the state.
 

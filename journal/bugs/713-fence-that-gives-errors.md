@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Every read of the commit record that began the term failed. Once the hosts had been replaced one by one, the
-job stood still until its leader was restarted.
+job stood still until its leader was restarted. It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 
 **Cause.** A host's writes count only after it has read that record. The leader replaced a fence that was lost or damaged, but
 ignored errors.

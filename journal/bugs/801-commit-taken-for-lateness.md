@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Beside members that used `advance`, and with a slow store, it cost 11 epochs in 45 s.
+An independent review of `17b4704` found it.
 
 **Cause.** Its host told the leader only of workers that waited in `flush`.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** The store lost its snapshot while two workers were in `flush`. One had drifted, or both had an element borrowed. The job stood still until their
-`timeout`, although the hosts' disks had everything.
+`timeout`, although the hosts' disks had everything. An independent review of `17b4704` found it.
 
 **Cause.** The commit waited for a new snapshot, and that waited for the members to load the state again. A worker in `flush` loads nothing until the commit.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** With a clock 20 minutes behind, S3 refused every request. With 10 minutes, the client kept a role's expired keys for five
-minutes at every change.
+minutes at every change. An independent review of `17b4704` found it.
 
 **Cause.** The S3 client signs with this machine's time, and judges by it how long keys last.
 

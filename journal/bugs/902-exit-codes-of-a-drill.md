@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Both exited with 101 if their reader had gone. A drill on the store of an earlier one reported false
-violations.
+violations. An independent review of `17b4704` found it.
 
 **Cause.** `println!` panics on a closed pipe, and nothing checked that `--store` was unused.
 

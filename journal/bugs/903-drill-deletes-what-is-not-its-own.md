@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A `workload.toml` and a `report.json` in `--out` were replaced. A second drill with the same `--data`
-deleted the disks of the first.
+deleted the disks of the first. An independent review of `17b4704` found it.
 
 **Cause.** Only folders were checked for in an `--out` without the drill's mark, and only `--out` was locked.
 

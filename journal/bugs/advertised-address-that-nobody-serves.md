@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Two hosts with an IPv6 address in `--advertise` never took a step. A host with the documented `--listen 0.0.0.0:7100` and coordinators on IPv6 started without a word, although no
-peer could dial it. So did one with a port in `--advertise`.
+peer could dial it. So did one with a port in `--advertise`. Who found it was not recorded.
 
 **Cause.** With `--advertise` alone, a host always listened on 0.0.0.0. Nothing compared the family of the address that it found for itself with that of `--listen`. A port in `--advertise` got a second one appended.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** A program kept an exponential average of the weights, and did not pass it in `extra_state`. After a restart,
 or on a joiner, the average began again from the untrained weights, and nothing said so. Such an average is often the model that is shipped.
+Who found it was not recorded.
 
 **Cause.** Only what `join` is given is saved.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** Every worker loaded pretrained weights into the state after `join`, and before its loop. The job logged that
 their states had drifted, loaded the first state again, trained from that, and exited with 0.
+Who found it was not recorded.
 
 **Cause.** A worker that has only loaded its state takes its first hash when it is offered a step. So it never saw its own state
 change, and the difference from the snapshot's hash looked like a drift.

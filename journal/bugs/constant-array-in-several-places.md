@@ -4,6 +4,7 @@
 
 **How it showed.** `apply` appended one array of zeros, a constant of the program, to a list in each step. After a snapshot and a kill, no worker got the saved hashes, and each was given up with `StateMismatch`.
 An independent review found the reverse too. The state began as `{"w": start}`, and `apply` replaced that entry and went on reading `start`. A load wrote the weights into `start`, and the job finished with a wrong model.
+An independent review found it.
 
 **Cause.** Which arrays share memory is hashed. On a worker that had loaded, the earlier entries were in new memory, and only the later ones were the constant. And a load refilled whatever it found in a place.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** A hand-written optimizer made an object with `betas=BETAS` in an entry of its `state`, and each step also set `entry["betas"] = BETAS`, where `BETAS` is a list that never changes.
 A worker that had loaded the state reached the right weights, but another state than one that had not. So their hashes differ, and neither can replay the other's log. A tuple or a copy of the list avoids it.
+Who found it was not recorded.
 
 **Cause.** An entry with objects [records which places share a container](common-optimizers-are-refused.md), and that record is hashed. A load gives the object a copy of the constant, so the next step ties nothing on that worker.
 The record was kept, since without it an optimizer that changes such a list ends with a wrong model and no error.

@@ -4,6 +4,7 @@
 
 **How it showed.** A host that hears no coordinator gets SIGTERM, and saves a [reserve](removed-member-saves-no-reserve.md). Its worker then stays until a leader is heard, its `timeout` ends, or the machine is taken.
 In the simulator it stayed for the whole 100 s in each of 128 set-ups in which the host heard nobody. One that was cut off only from its peers left within 14 s.
+Who found it was not recorded.
 
 **Cause.** Only a leader ends a member's attempt or releases it. The host lets a worker go by itself only if its step is agreed.
 

@@ -3,6 +3,7 @@
 **Status:** partly fixed. No change is dropped any more. With eight or more members and a large state, a drift can still be taken for a change, and only reading the whole state in every step could prevent that.
 
 **How it showed.** Two mistakes, each of which needs the loss of every member that has hashed some part of a result.
+Who found them was not recorded.
 - Among four members, one element goes wrong in one's `apply`, and the other three are killed. The survivor got the `UsageError` for a state that was changed outside `apply`, and the
   job waited for `instep run --mended`, although the program was sound. That breaks D24. Two survivors that had drifted alike got the error too.
 - A lone survivor was therefore made to load the state again. But if the loops had changed that part, it then trained on without the change, which is a wrong model ([303](303-503-loop-changes-the-state.md)).

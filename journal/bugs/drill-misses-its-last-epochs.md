@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `test_a_trace_sizes_the_fleet` failed in 1 of 20 runs on an overloaded machine. The leader's log had all six members a second before the end, but the drill's last recorded epoch had two.
+Who found it was not recorded.
 
 **Cause.** The drill records at most one status a second, and drops one that follows a late one too soon. After its end it waits until every healthy worker is a member, but it recorded nothing that it saw then.
 That left the test next to no margin, whatever the load. Its last status came 1 s after the last two hosts were started, and a host that misses the other's epoch waits 0.5 s more (`JOIN_EVERY`).

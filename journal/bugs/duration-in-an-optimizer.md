@@ -4,7 +4,7 @@
 Outside the optimizer's own attributes, the source must show that for every assignment to its name. Two members that hash it then disagree, but a lone worker notices nothing until its log can't be replayed.
 
 **How it showed.** An optimizer kept the duration of its last step in an attribute. A lone worker was killed, and every
-later run ended with "this worker's state has drifted from the job's 3 times".
+later run ended with "this worker's state has drifted from the job's 3 times". An independent review of `17b4704` found it.
 
 **Cause.** The adapter saves such an optimizer's attributes, and all that is saved is hashed. A replay measures another
 duration.

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** An export during `instep store` failed with "the job has no committed state yet", although the job had committed many steps. A change of leader does the same.
+Who found it was not recorded.
 
 **Cause.** A new leader counts nothing as committed until its fence is, and took that for a job without a snapshot.
 

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** With many directories, the export failed with "Too many open files" under a shell's soft limit.
+An independent review of `17b4704` found it.
 
 **Cause.** It keeps every file of every directory's snapshots open, and only `run` and `coordinator` raised that limit.
 

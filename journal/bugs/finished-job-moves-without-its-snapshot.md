@@ -4,7 +4,7 @@
 
 **How it showed.** A finished job without a store was given one with `instep store`, and its hosts were started again. Their workers loaded the state and left. The command waited for "running members" until its `--timeout`,
 and the new store had no snapshot. The same happened with `--accept-data-loss` after a finished job's store was lost. The command reported no success, and the disks kept what they had.
-A move between two working stores was not affected, since the leader copies the snapshot.
+A move between two working stores was not affected, since the leader copies the snapshot. Who found it was not recorded.
 
 **Cause.** A worker stayed for a snapshot only if the job had none of its step (`stays_for_snapshot` and `lacks_newest`). Neither asked whether that snapshot is in the job's present store.
 

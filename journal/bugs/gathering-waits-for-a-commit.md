@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `--faults StoreDamage,SecondLedger,ChangeStore --trace 504204145`, just after `05eda2c`. Some workers end a step with `advance` and one with `commit`. The store, which was changed a moment ago,
-loses objects, and a new term begins without members. The job then stands still for 60 s.
+loses objects, and a new term begins without members. The job then stands still for 60 s. A sweep of the simulator found it.
 
 **Cause.** The commit waits for a snapshot from the workers that have applied the step. Those are admitted once no other worker is on its way, and the one in `commit` counted as such.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** By reading, and then in a script. With a store, workers apply a step with `advance`, and the leader is paused before its commit record lands. A leader on a copy of the ledger gives the step up.
 One host hears that, tells its worker, and loses power. The store loses the second leader's fence, and the other hosts that had followed it are away. The first leader wakes and commits the step, although that one host is back.
+Who found it was not recorded.
 
 That breaks the promise that a step which is given up has no receipt, ever. No committed step is lost and no state is wrong, since the worker has loaded the state again.
 

@@ -5,6 +5,7 @@
 **How it showed.** D7 says that losing a worker or a host makes no healthy survivor reload. If one of two workers was killed between its vote for a step and its hash of that step's result, the other
 reloaded half a second later, and printed that its state "is not the job's". That followed 11 of 11 random kills with no computation in a step, 6 of 11 with 10 ms, and 3 of 35 with 100 ms.
 It happened although a spare had the state, or a replacement came 0.2 s later, which made `tests/test_drill_clock.py` fail now and then. A survivor that had left by `break` got no snapshot, against D52.
+Who found it was not recorded.
 
 **Cause.** A survivor that has drifted and one that has not look the same until somebody computes the result a second time. Only the survivor was ever asked to.
 

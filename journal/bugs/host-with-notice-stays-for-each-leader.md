@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `--everyday --always reckless --trace 503010776`, just after `05eda2c`. The only member has vanished and the store has lost objects, so no host can be spared. Two hosts with notice
-stay for over 30 s, and their replacements don't start meanwhile.
+stay for over 30 s, and their replacements don't start meanwhile. A sweep of the simulator found it.
 
 **Cause.** A leader keeps a departing host for at most 10 s, counted from when it hears the goodbye. Coordinators that hear too few workers take turns, at first every 4 or 8 s, and each began that time again.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** Two workers of a resumed job were replaying the same step when Ctrl-C came, or a SIGTERM whose handler raised. `instep status` then said that no worker could replay the log,
 and `instep recover --accept-data-loss` would have dropped every step from there on. In a step beyond the end of the loop the interrupt was swallowed, and the loop ended as `"finished"` with an older state.
+An independent review found it.
 
 **Cause.** Whatever came out of `apply` counted as its failure. Two failures are needed because one may be an interrupt, but an interrupt reaches all workers of a host.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** With `--copies 1`, a spare is admitted one step behind, that step's only copy is lost, and the job falls below `--min-workers`.
 Another member has the state, but every snapshot was given up, so no new worker could ever join.
+A sweep of the simulator found it.
 
 **Cause.** While no step can run, a snapshot waits for the hash of every member. A member that can't get the last steps was removed only if a learner could take its place, and no learner could without that snapshot.
 

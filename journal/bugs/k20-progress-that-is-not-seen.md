@@ -4,6 +4,7 @@
 
 **How it showed.** By reading, and then in unit tests. An upload through an HTTP proxy, or a read of the host's own disk, that needed over 160 s was given up and begun again for ever.
 And while one of a host's writes fails every 30 s, none of its writes counts as progress, so a step that takes longer than `timeout` to save raises `Unreachable`.
+An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.
 
 **Cause.** The limit on a request's silence doubled only four times. And a write that fails is sent again from its start, so its bytes don't show that the job advances.
 

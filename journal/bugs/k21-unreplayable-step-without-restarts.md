@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** `apply` raises on a committed step. A host with one worker and `--restarts 0` is run three times and fails each time. `instep recover` still says that the job would go on after that step.
+An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.
 
 **Cause.** One failed replay may be an interrupt, so a host reports a step only after two. It counts them in memory, and exits before the second.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** Without a store, three hosts of five are killed. The other two commit steps, and are lost with their disks. The ledger is restored to
 the very step at which the three left, and they return. They are a quorum, so the job goes on and commits those steps a second time.
+An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.
 
 **Cause.** A running leader needs no majority, and a starting one doesn't need every host.
 

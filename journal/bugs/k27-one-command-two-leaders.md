@@ -4,6 +4,7 @@
 
 **How it showed.** Seed 181157318 on `17b4704`: "a3.2 has a state that is not the job's after step 47". Two coordinators carry out one command, each with one host. One goes on and
 commits steps. The other's fence lands later, in a restored ledger, and is committed by its host. The first one's host then stops that leader, and the next term keeps every step.
+A sweep of the simulator found it.
 
 **Cause.** The oracle took all steps from before the later fence for given up, and then objected to a state that had them. They were taken after the operator's command, which gave none of them up.
 

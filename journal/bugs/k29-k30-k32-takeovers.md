@@ -2,6 +2,8 @@
 
 **Status:** fixed. None of the three lost a committed step, but the first fix of K32 could (see Review).
 
+**How it showed.** An independent review of `17b4704` took them from this journal's open findings.
+
 **K29: a refused step was committed after all.** Without a store, two hosts of five commit a step behind a partition. A leader on a copy of the ledger refuses that step to the other three, and dies before it commits one.
 When the partition ended, their workers replayed the step. A fence with no step of its own counted as a second history only with a store.
 

@@ -2,6 +2,8 @@
 
 **Status:** not a bug. Each seed was run again on `17b4704` and read. None is a hang of the runtime. [K33](k33-needless-reloads.md) has those that are bugs.
 
+**How it showed.** Sweeps of the simulator found them.
+
 | seed | what happened | now |
 | --- | --- | --- |
 | 113000141 (K34) | The member with a wrong tensor was the only one left, so there was no mismatch. Its step waited for a snapshot, and the oracle demanded an error. | The oracle is corrected. |

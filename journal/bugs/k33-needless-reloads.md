@@ -2,6 +2,8 @@
 
 **Status:** fixed. Neither case lost a committed step or gave a wrong answer.
 
+**How it showed.** Sweeps of the simulator found the seeds below.
+
 **A step that a rival had agreed was given up although hosts held it.** These were the seeds 161039549, 161216475 and 181264987 on `17b4704`. A leader on a second ledger agrees a step, while the first leader writes the
 closing record of `instep store`. The next leader on the first ledger goes on from that record, since it is of a later generation. Its lineage lacked the rival's fence, so the rival's step was on another history.
 

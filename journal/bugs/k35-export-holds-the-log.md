@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** By reading. With 5.26 GB a step, 15.8 GB of state and three steps a second, the hold of `instep export --join` ends after a few seconds. The export starts again, and
-in the end fails with an error. It never writes a wrong file.
+in the end fails with an error. It never writes a wrong file. An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.
 
 **Cause.** Disks are trimmed by step, so an export holds the step of its snapshot, and with it all of the log since.
 

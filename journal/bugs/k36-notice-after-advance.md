@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** While nothing could be saved, a worker in `commit` obeyed its notice after 3 s. One that had applied steps with `advance`
-stayed for ten minutes. The wait for a second host would have made this common.
+stayed for ten minutes. The wait for a second host would have made this common. An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.
 
 **Cause.** The host let a worker go only while it waited for a verdict. At the end of a loop, and in `flush`, it waits for commits instead.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** A job with a store finishes, and its hosts and its ledger are discarded. The store then loses its newest record. Only that one named the last snapshot,
 and the older snapshot and the log had been deleted, so `instep recover` gave up every step although the slices were whole.
+An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.
 
 **Cause.** In a running job the next step's record names the snapshot again. After the last step none follows, until the leader's sign of life some seconds later.
 

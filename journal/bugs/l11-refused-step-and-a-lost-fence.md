@@ -4,6 +4,7 @@
 
 **How it showed.** With a store, all hosts vote for a step. One follows a leader on a copy of the ledger, which fences the store and refuses the step. The store loses that fence, and the
 first leader commits the step in its place. While the refusing host is away, the other workers get the step. The job stops with two histories when that host returns.
+An independent review of `17b4704` took this from the documented limits of the promises, and counted it as a bug.
 
 **Cause.** The first leader sees just what it would if that host had died after voting, and then the step must be committed (see "Two live leaders, and a lost fence" in `journal/shared-store.md`).
 

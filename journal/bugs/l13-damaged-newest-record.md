@@ -4,6 +4,7 @@
 
 **How it showed.** With a store, a step is committed, and only one host of three hears of it. That host and the leader are lost, the ledger is restored to just
 before the step, and the step's record is damaged. The next leader went on from the record before, and refused a step for which a worker had a receipt.
+An independent review of `17b4704` took this from the documented limits of the promises, and counted it as a bug.
 
 **Cause.** `is_damaged_record_unreported` took the record for one whose leader had died just after the put, since neither the ledger nor most hosts knew of it.
 A minority of the hosts can have given receipts.

@@ -4,6 +4,7 @@
 
 **How it showed.** Every machine dies just after a step is applied, before the hash of its result is saved. A lone worker replays that step to another result, and is believed.
 That takes an `apply` which gives the same bits for all earlier steps of the log and others for this one, or a fault of the machine in just that step. No step and no sample is lost.
+An independent review of `17b4704` took this from the documented limits of the promises, and counted it as a bug.
 
 **Cause.** A step is applied after it is committed, so the hash of its result is saved later: with the next step, or after half a second ([more](../state-hash.md#the-last-step)).
 

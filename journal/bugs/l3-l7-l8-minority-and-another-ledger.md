@@ -3,6 +3,7 @@
 **Status:** open. No fix keeps the documented recoveries. Three were built and run. The last paragraph has a narrower case, for which none has been tried.
 
 **How it showed.** Each case needs a job without a store, and an operator who restores or copies the ledger. A job with a store is not affected.
+An independent review of `17b4704` took this from the documented limits of the promises, and counted it as a bug.
 
 | | what happens | what looks the same to each leader, and [must go on by itself](../../docs/promises.md#what-each-setting-survives) |
 | --- | --- | --- |

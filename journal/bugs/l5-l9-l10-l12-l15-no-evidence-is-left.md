@@ -2,7 +2,7 @@
 
 **Status:** open. No fix is possible for a restore or a loss that leaves no trace. The case of L9 in which the log is kept is [fixed](log-of-lost-records.md).
 
-**How it showed.** Each row has a script in `crates/sim/tests/scripts/limits.rs`.
+**How it showed.** Each row has a script in `crates/sim/tests/scripts/limits.rs`. An independent review of `17b4704` took this from the documented limits of the promises, and counted it as a bug.
 
 | | what happens | what looks the same, and must go on |
 | --- | --- | --- |

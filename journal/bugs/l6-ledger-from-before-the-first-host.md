@@ -4,6 +4,7 @@
 [no fix is possible](l5-l9-l10-l12-l15-no-evidence-is-left.md).
 
 **How it showed.** Without a store, the ledger is restored to just after `instep init`, while the hosts that have committed steps are away. A new host arrives, and step 1 is committed again.
+An independent review of `17b4704` took this from the documented limits of the promises, and counted it as a bug.
 
 **Cause.** Such a ledger names no host to ask, and is the same as that of a new job.
 

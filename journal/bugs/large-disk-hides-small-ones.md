@@ -3,7 +3,7 @@
 **Status:** fixed, for disks that the job needs for its copies and that have room for two snapshots and six steps.
 
 **How it showed.** Three hosts without a store had disks of 96, 96 and 2,000 MB, with a state of 8 MB and steps of 4 MB. The small ones filled about ten times each in 120 steps,
-and only the large one took copies meanwhile. Three disks of 96 MB never filled.
+and only the large one took copies meanwhile. Three disks of 96 MB never filled. Who found it was not recorded.
 
 **Cause.** [The room for the log](306-307-busy-log.md) was the sum of all disks, divided by `--copies`. But a disk takes only one copy of a piece.
 

@@ -3,7 +3,7 @@
 **Status:** fixed by reading, and **not tried on an accelerator**.
 
 **How it showed.** Only by reading. With the model on an accelerator, a joiner's first `apply` would have mixed devices
-and failed.
+and failed. An independent review of `17b4704` found it.
 
 **Cause.** A new tensor took the device of the old value in its place, and a late one has none.
 

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A hand-written optimizer set `self.history = group["history"] = [...]`, appended by one name and read by the other. The job ended with another model than a plain loop, without a fault and without an error.
+Who found it was not recorded.
 
 **Cause.** PyTorch's load copies the groups, and `join` loads the state. The record of [shared containers](shared-dicts-and-lists.md) covered an optimizer's attributes and the entries of its `state`, but not its groups.
 

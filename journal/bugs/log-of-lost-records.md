@@ -3,7 +3,7 @@
 **Status:** partly fixed. The operator may be asked twice, as is described below. What leaves no trace is still [open](l5-l9-l10-l12-l15-no-evidence-is-left.md).
 
 **How it showed.** A store lost its newest commit records and kept its data, as when only the folder `records` is restored. The ledger was lost or restored too, and the hosts were away. A new leader went on
-from the newest record that was left, and committed the later steps again without a word. This was listed as part of L9.
+from the newest record that was left, and committed the later steps again without a word. This was listed as part of L9. Who found it was not recorded.
 
 **Cause.** Nothing in the log said whether its steps had been committed, and a starting leader did not look at it.
 

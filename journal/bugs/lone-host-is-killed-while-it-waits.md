@@ -4,6 +4,7 @@
 
 **How it showed.** The [wait for a second host](704-716-one-copy.md) added this loss. Without a store, all hosts but one go for good, and take every copy of some piece along. The
 last host's workers have the only whole state. They are killed, or reach their `timeout`, before a second host arrives. Before that wait existed, they would have saved a snapshot.
+An independent review of `17b4704` found it on a prototype of that wait.
 
 **Cause.** Only a commit record names a snapshot, and one with a single copy must not replace the snapshot that the absent hosts have.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** Scenario 303 failed in 30 of 168 runs, with 24 copies at once. Both workers rightly got a `UsageError` at the same moment, but their tracebacks were mixed
 character by character on the stderr that they share, so the log had no line with the error.
+Who found it was not recorded.
 
 **Cause.** Python writes a traceback in dozens of pieces, and with `PYTHONUNBUFFERED` each is a system call.
 

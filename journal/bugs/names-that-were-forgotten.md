@@ -4,6 +4,7 @@
 
 **How it showed.** Four hosts advertised names, and each lookup took 5 s, as when the first name server is down. A fifth joined after eleven minutes, and the leader
 removed one host after another until one was left. And while lookups failed altogether, no host found its coordinator again after that had restarted.
+An independent review found it.
 
 **Cause.** After a broken link every host dials all its peers anew ([402](402-connections-that-stay-dead.md)). The addresses that bridge a slow lookup ([404](404-slow-lookup-or-dead-address.md)) were
 forgotten after ten minutes without a dial, which is usual for a connection that works. So one broken link made all others fail. A lookup that failed also erased the last addresses.

@@ -4,6 +4,7 @@
 
 **How it showed.** Hosts advertised names, and each lookup took 5 s, as when the first name server is down. A newcomer's first step stood still for about 2 s, it was removed for a link that was down, and it came back 3 s later.
 With two members that happened twice. No answer was wrong. Hosts that advertise addresses, as they do by default, look no peer up and are not affected.
+Who found it was not recorded.
 
 **Cause.** A link gets about 2 s to come up, the lookup included, and nobody has an earlier address of a newcomer to fall back on ([names](names-that-were-forgotten.md)).
 

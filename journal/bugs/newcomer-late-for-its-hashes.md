@@ -4,6 +4,7 @@
 
 **How it showed.** In the simulator, with 15.8 GB of state and steps of 0.4 s, a newcomer that took 4 s longer than the others was removed as late at its first
 admission. That is what its two hashes of the whole state take at 8 GB/s. So every join would have cost aborted steps, until the doubled limit was long enough.
+An independent review found it.
 
 **Cause.** The limits for lateness counted only typical steps, in which a veteran hashes a small share.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** A coordinator without a token ran under `unshare --map-user=65534`, and another user of the machine created its job. With `--map-user=1000` that user was refused.
 Even with a token, another user was handed the shared memory of such a host on the workers' socket.
+An independent review found it.
 
 **Cause.** In a user namespace the kernel shows every user that is not mapped as 65534, so comparing the numbers proved nothing.
 

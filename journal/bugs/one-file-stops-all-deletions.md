@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** One commit record was made immutable, as a file of another user or with a bad block would be. The store then kept every later record, and had 650 after 24 s.
-The leader read them all again every 2 s. It warned once.
+The leader read them all again every 2 s. It warned once. An independent review found it.
 
 **Cause.** A deletion stopped at its first error, and the file that stays is the oldest, and so the first, of every later one. Objects that only a listing finds stayed in the same way.
 

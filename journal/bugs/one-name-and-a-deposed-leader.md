@@ -5,6 +5,7 @@
 **How it showed.** `--join` had one name that stood for a leader and its standby, in a job without a store. The leader was cut off from etcd, and the standby
 claimed the office. The host stayed with the old leader, so no step was taken for as long as the cut lasted, and `instep status` with that name showed the old leader.
 A host also stayed with a standby if the name had only one address, which had passed to the new leader.
+An independent review found it.
 
 **Cause.** A host asked a name's other addresses only while no link was to a leader, and a leader that can't reach its ledger can't know that it was deposed. It asked none if the name had
 fewer than two. A command took the first address of a name that answered, so the checks of [411](411-status-from-a-deposed-leader.md) and [607](607-another-job-at-a-standbys-address.md) were left out.

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A mixture of experts counted each expert's load in one buffer, and a hook of `register_step_pre_hook` moved a bias in another, to balance the load.
-The bias never moved, and nothing said so. No fault was needed.
+The bias never moved, and nothing said so. No fault was needed. Who found it was not recorded.
 
 **Cause.** `apply` ran the optimizer first, and then overwrote the model's buffers with the step's averages. The hook also saw the buffers of the step before.
 A scheduler's change, as to a pruning mask, was lost at the next reset.

@@ -3,7 +3,7 @@
 **Status:** partly fixed. No check can find all state.
 
 **How it showed.** A hand-written optimizer counted in a global dict, and a resumed job differed in silence ([508](508-optimizer-saved-in-part.md)). And a program
-whose step and loop both called a function that numbers log lines was refused.
+whose step and loop both called a function that numbers log lines was refused. An independent review found it.
 
 **Cause.** That a step changes a value doesn't say whether it is state, a statistic or a cache. The adapter took every such number for state, and no container.
 

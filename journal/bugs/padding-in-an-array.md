@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** With a `longdouble` in the state, two workers drifted in step 1 and were given up. With an aligned structured array that `apply` had copied, the job ran, and its snapshot could not be loaded.
+An independent review found it.
 
 **Cause.** Such a type is saved as bytes, and some of those are padding, which NumPy neither sets nor copies.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** By reading: on an accelerator, an LSTM's `flatten_parameters` moves its weights into one buffer, which would raise
-`UsageError`.
+`UsageError`. An independent review of `17b4704` found it.
 
 **Cause.** The guard compared each parameter's address.
 

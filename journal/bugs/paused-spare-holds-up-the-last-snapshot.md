@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** In the simulator, with a store or without, a spare's worker was paused after its loop had ended, and a new leader ordered the last snapshot again. The job did not
-end while the pause lasted.
+end while the pause lasted. Who found it was not recorded.
 
 **Cause.** Every worker that waits for the last snapshot is asked to hash the state. A member that stays silent is removed, but nothing removes a spare.
 

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A program kept its weights read-only outside `apply`, and referred to them by a name of its own. After a resume the state had another array,
-which no step changed, and the job finished with the weights of the first run.
+which no step changed, and the job finished with the weights of the first run. An independent review found it.
 
 **Cause.** NumPy doesn't let a view be written if the array that owns the memory is read-only, and the load then made a new array.
 

@@ -5,6 +5,7 @@
 **How it showed.** In a job without a store, four of five hosts were lost. The last had saved a [reserve](no-reserve-after-a-restart-or-a-notice.md) of the newest step, and its worker had that
 step in memory. `instep recover --accept-data-loss` went on from the worker, and the host was killed before the next snapshot was saved. It came back with its disk, and a second `recover` gave up all
 406 committed steps. With the kill 8 s later, nothing was lost. That was on real processes. At 15.8 GB the gap is as long as a snapshot takes.
+An independent review found it.
 
 **Cause.** Giving up the absent hosts begins a new generation, and a reserve counts only in its own. [The earlier fix](recover-passes-over-the-reserve.md) has the fence name the reserve,
 but only if steps are given up. With the newest step in memory, `recover` looks at no saved data.

@@ -4,6 +4,7 @@
 
 **How it showed.** In a job without a store, one host was removed as a straggler, and the others took one more step and were lost with their disks. That host had the only state, and saved no
 [reserve](no-reserve-after-a-restart-or-a-notice.md). `instep recover` gave up every committed step.
+Who found it was not recorded.
 
 | case | cause | fix |
 | --- | --- | --- |

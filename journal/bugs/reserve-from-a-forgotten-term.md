@@ -4,6 +4,7 @@
 
 **How it showed.** By reading, and then in a script. Without a store, a host leaves with a [reserve](reserve-lost-with-the-ledger.md). The leader changes 128 times, the job's snapshot is lost, and that host comes back.
 `instep recover` gave up every committed step, although it could have kept those up to the reserve's.
+Who found it was not recorded.
 
 **Cause.** A commit record has the fences of the last 128 terms (`lineage.rs`). Without the fences that followed the reserve's term, nothing shows that its step was not given up.
 The [hash archive](reserve-whose-hash-was-dropped.md) doesn't show that, since it may have the hash of a step that was agreed and then given up.

@@ -3,7 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Without a store, a host was cut off before it heard the members' hash of its state, and saved a [reserve](reserve-lost-with-the-ledger.md). Much later the job's snapshot was lost, and that host came back.
-`instep recover` gave up every committed step, although the reserve was sound.
+`instep recover` gave up every committed step, although the reserve was sound. Who found it was not recorded.
 
 **Cause.** Only the members' hash tells such a state from a drifted one. The ledger keeps the newest 2,048 of those hashes, and a snapshot 256.
 

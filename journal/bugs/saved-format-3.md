@@ -5,6 +5,7 @@
 **How it showed.** By reading. Several fixes add fields to the ledger's entries and to commit records, whose encoding is positional.
 The ledger had no version, so an old entry might have decoded as something else. An old directory without its commit record would
 have passed for an empty one, and a coordinator waited without end for a store whose records were of another version.
+Who found it was not recorded.
 
 **Cause.** Only the envelope of a commit record had a version.
 

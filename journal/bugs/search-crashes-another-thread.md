@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** A thread that fetched data with `tuple(generator)` got `SystemError: bad argument to internal function`, 24 times in a job of 200 steps.
+An independent review found it.
 
 **Cause.** The searches for [unsaved averages](average-outside-the-state.md) and schedulers held the list of all objects while other threads ran. That list includes tuples that are still
 being built, and Python can't resize a tuple to which anything else refers. Searching after every 32nd step made it frequent.

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Each lookup took 5 s, as when the first of two name servers is down. Every call to the ledger then took as long, and 20 steps were not taken in a minute.
+An independent review found it.
 
 **Cause.** A connection to etcd is replaced when it doesn't answer a question within 1 s. For a new connection that second included the lookup, so none was ever kept.
 [404](404-slow-lookup-or-dead-address.md) had fixed this only for instep's own connections.

@@ -4,6 +4,7 @@
 
 **How it showed.** Behind a proxy that took 4 s over a coordinator's first message on each connection, a host never joined. A leader's welcome holds the whole
 membership and commit record, and a new leader sends it to every host at once, so a busy line can take that long.
+Who found it was not recorded.
 
 **Cause.** A host counted only whole messages as signs of life. After 1.5 s it replaced the connection, and the leader began the welcome again. A command
 likewise gave a whole answer 1.5 s, and then said that the coordinator was silent.

@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** Each sync in a store's directory was made to take 5.5 s. The job committed no further step in 150 s, and said "no answer in 10 s".
+An independent review of `17b4704` found it.
 
 **Cause.** A commit record takes two syncs, of the file and of its directory, and showed no progress between them. It was given up after 10 s, and that limit grows only for requests that have been seen to move.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** In the simulator, with a state of 1 GiB and no store. Every member was lost with its disk, and a spare was left. It dropped its state at once and could load no other, so every committed step was lost.
 The scripts of [the reserve](no-reserve-in-four-cases.md) had a state so small that a spare hashes it at every step.
+Who found it was not recorded.
 
 **Cause.** A spare hashes a large state only now and then. If the last members go and no saved hash can check it, it loads the state again. The leader knew the members' hash, but a lone host can commit no record that would save it.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** An independent check saw step 0 with 12 samples, in 2 runs of 333.
+**How it showed.** The check of the promises, which an independent review wrote, saw step 0 with 12 samples, in 2 runs of 333.
 
 **Cause.** Without a store, the ledger has a commit record before that is committed. If the committed step was not in that
 record's log, being step 0 or covered by a new snapshot, `status` fell back on the record's own last step.

@@ -5,6 +5,7 @@
 **How it showed.** It was found by reading, and a script confirms it on `a5b0a7f4`. The job takes about 15 steps a second, and the store needs 100 ms to delete each object.
 Successive deletions had 40, 41, 45, 126 and 203 objects, and after 80 s the store held nine times its usual size. The log had no warning, and `status` named nothing. With 30 ms an object the store stays bounded.
 That breaks D49, by which a job needs room only for two snapshots and the log between them. No step is lost. It has not been tried on real processes.
+Who found it was not recorded.
 
 **Cause.** `coordinator/durability/retention/deleter.rs` has one deletion of objects under way at a time, and queues the rest. Nothing bounds that queue or holds steps back for it, and only a deletion that fails causes a warning.
 

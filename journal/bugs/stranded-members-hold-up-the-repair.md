@@ -4,6 +4,7 @@
 
 **How it showed.** All members are lost, and spares take their places. One has applied the last step, most are a step behind, and that step's saved copy is lost. The job stands still for ever.
 `status` advises `instep recover`, which finds that nothing is lost and changes nothing. It was seed 501063539 on `05eda2c`.
+A sweep of the simulator found it.
 
 **Cause.** The snapshot that would repair the log waits for every member. Those that are behind were removed only if a learner could take their place, or if no step could run and an older member had the state
 ([K16](k16-member-that-is-one-step-behind.md)). Here the members were enough for a step, and all were new. Nobody was late either, since most of them were not waiting.

@@ -5,6 +5,7 @@
 **How it showed.** An optimizer made its moments in the first step, as a subclass of `torch.Tensor` or with an attribute. They
 came back as plain tensors, and the resumed job differed in silence. A job whose `on_apply` registered or removed a parametrization
 finished, and no worker could load it again. A tensor without memory of its own got a bare `RuntimeError`.
+Who found it was not recorded.
 
 **Cause.** A tensor's node did not name its class, and nothing compared the model's names with those at `join`.
 

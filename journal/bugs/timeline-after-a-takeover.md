@@ -3,6 +3,7 @@
 **Status:** fixed.
 
 **How it showed.** The leader of a job that waited for workers was replaced. The new one knew none of the last steps, and the command ended with an error that said so.
+An independent review of `17b4704` found it.
 
 **Cause.** A step's times were kept only in the memory of the leader that committed it.
 

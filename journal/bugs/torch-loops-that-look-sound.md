@@ -3,6 +3,7 @@
 **Status:** open. No complete fix is possible, and the partial ones for attributes and for statistics have failed.
 
 **How it showed.** By reading, and then in `tests/test_torch_unseen.py`, where each has a case that is expected to fail.
+Who found it was not recorded.
 
 **An attribute that is set once.** A loop sets a dropout rate, or calls `eval()` on a layer, in step 2 only. A worker that joins later has the old value, and trains another model.
 Take a second loop that sets the same value before `advance` and puts the old one back after it, and kill both just after step 2 is committed. The runtime has seen the same of both,
