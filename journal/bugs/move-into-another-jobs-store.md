@@ -1,6 +1,6 @@
 # `instep store` moved a job into a store that another job was using
 
-**Status:** fixed in three forms. A race between two moves is open if one of the jobs had no store.
+**Status:** fixed in three forms. A race between two moves is open if one of the jobs had no store, and so is the third form after an accepted loss.
 
 **How it showed.** An independent tester of the operator's tools found the first form, and suspected the others.
 
@@ -10,7 +10,7 @@
 | is the target of another job's move at the same moment | Both closed their old stores, and one then waited for an operator, in 4 runs of 4. | The target was tested only before the copy. | It is tested again after the copy. Each job writes before it looks, so one at least sees the other. |
 | belongs to another run of the same job, such as the original of a copied store | The move succeeded if the moving run had a higher generation, and took that store over. | Any record of a lower generation passed for a store that the job had left. | `is_left` in `store_change.rs` needs a closing record, or else a loss accepted since and every step of that record. |
 
-**Tests.** The first five scripts in `crates/sim/tests/scripts/store_targets.rs`. One is the expected failure below, and the others fail without the fixes.
+**Tests.** The four scripts `a_store_...` in `crates/sim/tests/scripts/store_targets.rs` fail without the fixes.
 The third form was shown in the simulator only. On real processes, the first form is now refused, and in 4 races of 4 both moves were refused and both jobs went on.
 
 **Cost.** Steps wait for a second test of the new store, which lists its objects. Two racing moves may both be refused, and that store must then be emptied.
@@ -21,4 +21,5 @@ A store that was given up with steps that the job lacks, or that has lost its cl
 which is a change of the format, and there was no time for it. The expected failure is `a_job_without_a_store_goes_on_when_another_job_wins_the_race_for_its_first`.
 
 **Limits.** Another run's store still passes if that run has taken no step since the two parted, and the moving run has accepted a loss since. That looks exactly like
-a store that was given up. The new `is_left` is not applied by `--accept-data-loss` when the job's own store is lost, which treats the target's records as a second history.
+a store that was given up. The new `is_left` is not applied by `--accept-data-loss` when the job's own store is lost, since a copy of the job's store that was made by hand must be accepted there.
+The expected failure is `another_runs_store_is_refused_although_the_job_has_given_a_store_up_since`.

@@ -119,6 +119,21 @@ fn a_store_that_was_given_up_is_taken_again_unless_it_has_steps_that_the_job_lac
     }
 }
 
+/// Known issue: journal/bugs/move-into-another-jobs-store.md. The copy stands for the store of another run that has stopped.
+#[test]
+#[should_panic(expected = "another run's store is taken over")]
+fn another_runs_store_is_refused_although_the_job_has_given_a_store_up_since() {
+    with_a_store().play(|job| {
+        job.run_steps(3);
+        let (sibling, second) = (job.clone_store(), job.new_store());
+        job.stop_store();
+        job.run_for(secs(12));
+        assert!(matches!(job.decide(change_to(Some(second)), true), Answer::Done(_)));
+        let answer = job.decide(change_to(Some(sibling)), false);
+        assert!(matches!(answer, Answer::Refused(_)), "another run's store is taken over");
+    });
+}
+
 /// The job moves to a store that only the coordinator can use. The hosts' disks have cached nothing of an earlier store.
 fn move_out_of_the_hosts_reach(job: &mut Script) {
     job.run_steps(3);
