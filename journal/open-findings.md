@@ -9,7 +9,7 @@ Each of these leaves less slack, so that a further fault costs more.
 - Without a store, a host that is silent for a quarter of a second stops counting, so steps may be committed with fewer than `--copies` copies until it is heard again.
   They still [need two](../docs/promises.md#copies-without-a-store). `survives` says so, and a snapshot follows when the host returns.
 - A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
-- A job that has finished, or has no members, replaces no lost copy, as [the promises](../docs/promises.md#what-holds-right-now) say.
+- A job that has finished, or has no members, replaces no lost copy, as [the promises](../docs/promises.md#what-holds-right-now) say. Only the last members' hosts [hand their snapshot over](bugs/last-members-leave-with-every-copy.md) as they leave.
 - A witness whose disk is late is left out for 30 s if the others survive as many lost disks. "Fewer than half of the hosts" then means half of the others.
 - The leader looks for a segment's objects by name only. If a store confirms a put and truncates it, the step gets its receipt, and the damage is left to the scrub, whose listing has the sizes.
 - In a bucket, another job's commit record can be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records). That job's ledger and hosts repair it.
@@ -25,7 +25,7 @@ Each of these leaves less slack, so that a further fault costs more.
   With 600 to 800 bytes free of 15,000, a script stood still for its 60 s, where before `91351af` it had gone on. † The wait is safe and names its cause, but the promises don't mention these objects.
 - An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that a lost record names. `status` names the command that deletes it.
 - While a running leader waits for a second host with a step in `commit`, `instep store` waits too, although a store would do in that host's place. It names `instep recover`, which ends the wait.
-- Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store` takes it back.
+- Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store` takes it back, [in some cases only by two commands](bugs/move-out-of-the-hosts-reach.md).
 - A new store that is full, or has no room for the copy, keeps steps waiting until the command's `--timeout`.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 
@@ -85,6 +85,21 @@ Those that can give a wrong model in silence are among the known issues.
 - While a snapshot's puts fail, `status` says so only once it has been given up, which takes 10 s.
 - A deletion that meets SlowDown makes the leader warn that "the store grows", although the deletion is tried again later.
 - A worker that has left by `break` with a borrowed state prints "loading it anew", although it loads nothing and exits.
+
+## Unverified leads
+Independent testers reported these. Nobody has confirmed or traced them, and none has a test that is expected to fail. The first three could prove to be a wrong model or lost data.
+- A hand-written scheduler that is no subclass of `LRScheduler` probably gets no error if it is not saved.
+- A non-persistent buffer with random values stays different on each worker.
+- Silent damage in the store may be forgotten at a takeover.
+- In two runs on one machine, SIGTERM left no last snapshot of a program that uses `aside`. The log had every step.
+- For a job at rest, the warning of `instep export` can name fewer committed steps than had receipts.
+- A host exits with 1 if it starts while every sync fails.
+- The PyTorch adapter refuses a `torch.dtype` or an enumeration in a parameter group, state that is keyed by parameters, and `ema_pytorch` with BatchNorm.
+- `instep stop` warns that no worker is left while workers are still starting.
+- In `workloads/grey.toml` on a starved machine, the leader changed 18 times, although no fault was aimed at a coordinator.
+- The script `nor_does_it_if_its_loop_ends_just_as_the_survivor_is_removed` [panics in its set-up](second-readings-testers-core.md) at timing 19, which `make test` doesn't play.
+
+They did not attack a hanging write of the file of hashes, `instep evict` under `--attach`, NFS, `torch.compile`, or a real power loss under a `file://` store.
 
 ## Gaps in the oracle and the tests
 

@@ -1,6 +1,6 @@
 # 321: A hung worker kept `instep run` alive for ever
 
-**Status:** fixed.
+**Status:** partly fixed. It is open for a worker that hangs outside a step, for which no fix is possible.
 
 **How it showed.** One worker hung in a step, and the others finished the job. Or it hung before `join`, and the host got SIGTERM.
 The command never ended. An independent review of `17b4704` found it.
