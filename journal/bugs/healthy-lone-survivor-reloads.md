@@ -18,7 +18,7 @@ first, and D7 forbids it in the second. Waiting for ever would hang both, so no 
 it can't replay, so `instep export --store` fails until the job is run again. The drill's checker counts exactly this case as a replay, and not as a violation.
 
 If the survivor had drifted and is then lost, its sound replacement replays the log twice, since a replay that differs from the survivor's hash may itself be the wrong one.
-That is the cost of [the fix for an unreported replay](replay-that-was-not-reported.md). It breaks D7 in the job `drifted_survivor_gets_a_notice` of the check of the promises, and has no expected failure in `make test`.
+That is the cost of [the fix for an unreported replay](replay-that-was-not-reported.md). It breaks D7 in the job `drifted_survivor_gets_a_notice` of the check of the promises. Its expected failure is `the_sound_replacement_of_a_drifted_survivor_loads_the_state_once`.
 
 A replacement that no host knows of within two seconds is not awaited, since every job without one would stand still for as long. That includes a slow program that `instep run` has not started itself:
 the drill's Python stand-in once took 3.2 s to join on a busy machine. A member that was only paused, and hashed only a share of the result, is not asked for more.

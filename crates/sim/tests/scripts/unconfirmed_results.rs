@@ -589,6 +589,21 @@ fn a_survivor_that_leaves_by_break_or_ends_its_loop_saves_a_result_that_a_spare_
     }
 }
 
+/// An open bug: journal/bugs/healthy-lone-survivor-reloads.md.
+#[test]
+#[should_panic(expected = "the replacement has loaded the state 2 times")]
+fn the_sound_replacement_of_a_drifted_survivor_loads_the_state_once() {
+    Setup { late_hosts: 1, timings: 1, ..with_store(2) }.play(|job| {
+        apply_unconfirmed(job, true);
+        lose_the_survivor_before_its_replay(job);
+        let before = loads(job);
+        job.start_host(2);
+        job.run_steps(3);
+        let count = loads(job) - before;
+        assert!(count == 1, "the replacement has loaded the state {count} times");
+    });
+}
+
 #[test]
 fn a_sound_survivor_loads_the_state_once() {
     with_store(2).play(|job| {
