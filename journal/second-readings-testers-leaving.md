@@ -12,3 +12,7 @@ A leader that had been waiting for that host all along would be freed by its los
 
 `a_host_with_a_foreign_disk_does_not_hold_up_a_starting_leaders_copy` in `crates/sim/tests/scripts/removed_member.rs` loses the same two disks in the other order, so it demands the copy as the old script did. It passes.
 The other three cases of the replaced script are unchanged.
+
+## A planted bug
+`924dddba` rewrites the edit of `closed-before-the-copy`, and is **accepted**. The old edit named text that no longer exists. The new text occurs once, and `true ||` makes the whole arm true, as the old edit did.
+The same script must catch it. This was read, and not run.
