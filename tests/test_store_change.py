@@ -215,7 +215,6 @@ def count_to_five_and_evaluate():
         await_flag("leave")
 
 
-@pytest.mark.xfail(reason="journal/bugs/last-snapshot-lost-by-the-store.md", strict=True)
 def test_a_snapshot_that_the_store_loses_while_the_program_evaluates_is_replaced(cluster):
     (store,) = stores(cluster, "store")
     host = cluster.host(count_to_five_and_evaluate, store=store)

@@ -562,13 +562,15 @@ pub struct SaveOrder {
     pub writes: Vec<(u32, Sink)>,
 }
 
-/// Tells a host to fetch one part of a segment or snapshot from other hosts, and to write it to its disk.
+/// Tells a host to fetch one part of a segment or snapshot from other hosts, and to write it to its disk or the store.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CopyOrder {
     pub id: CopyId,
     pub pieces: Vec<CopiedPiece>,
     /// Hosts that have all of the pieces, in memory or on their disks.
     pub sources: Vec<HostInfo>,
+    /// With this, the pieces are written to that object of the store, and not to the disk.
+    pub to_store: Option<ObjectName>,
 }
 
 impl CopyOrder {

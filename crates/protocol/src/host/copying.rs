@@ -60,7 +60,7 @@ impl Copying {
         while let Some(index) = self.queued.iter().position(|order| self.has_room_for(order))
             && let Some(order) = self.queued.remove(index)
         {
-            if cx.disk.is_failing(cx.now) {
+            if order.to_store.is_none() && cx.disk.is_failing(cx.now) {
                 cx.send(ToLeader::Copied { id: order.id, error: Some(CopyError::Write("its disk is failing".into())) });
                 continue;
             }
@@ -106,7 +106,8 @@ impl Copying {
         }
         *fetching_since = None;
         let pieces = order.pieces.iter().map(|piece| (piece.key, Source::Fetched)).collect();
-        cx.write(Write { id: WriteId::Copy(id), pieces, to_disk: true, to_store: None }, order.bytes());
+        let to_store = order.to_store;
+        cx.write(Write { id: WriteId::Copy(id), pieces, to_disk: to_store.is_none(), to_store }, order.bytes());
     }
 
     pub fn handle_written(&mut self, cx: &mut Context, id: CopyId, error: Option<String>) {
@@ -183,7 +184,7 @@ mod tests {
     fn order(kind: PieceKind, of: u64, part: u32) -> CopyOrder {
         let piece = CopiedPiece { key: ObjectName::default().probe_key(), len: MOST_BYTES, hash: None, stored: None };
         let source = HostInfo { id: HostId { disk: 7, boot: 0 }, ..HostInfo::default() };
-        CopyOrder { id: CopyId { kind, of, part }, pieces: vec![piece], sources: vec![source] }
+        CopyOrder { id: CopyId { kind, of, part }, pieces: vec![piece], sources: vec![source], to_store: None }
     }
 
     fn fetches(cx: &mut Context) -> Vec<(u64, u32)> {

@@ -14,6 +14,7 @@ mod proof;
 mod read_back;
 mod records;
 mod reserve_copies;
+mod restoring;
 pub mod retention;
 mod scrub;
 mod scrub_reads;
@@ -187,6 +188,7 @@ impl Durability {
         self.segments.handle_reconnected(host);
         self.snapshot_copies.handle_reconnected(host);
         self.reserve_copies.handle_reconnected(host);
+        self.scrub.restoring.handle_reconnected(host);
         store_checks::handle_reconnected(cx, host);
         if let Some(copier) = self.store_change.as_mut().and_then(PendingChange::disk_copier) {
             copier.handle_reconnected(host);
@@ -198,6 +200,11 @@ impl Durability {
     }
 
     pub fn handle_message(&mut self, cx: &mut Context, host: HostId, message: ToLeader) {
+        if let ToLeader::Copied { id, error } = &message
+            && self.scrub.restoring.has_ordered(*id)
+        {
+            return self.scrub.restoring.handle_copied(cx.now, host, *id, error.is_none());
+        }
         // The answer to an order that nobody waits for any more counts too.
         if let (ToLeader::Copied { id, error }, Some(peer)) = (&message, cx.fleet.get_mut(host)) {
             peer.failed_copies.handle_answer(cx.now, id.kind, error.as_ref());
@@ -256,6 +263,8 @@ impl Durability {
             _ => {
                 self.deleter.handle_store(cx, &answered, &self.ids_being_saved(snapshots));
                 self.scrub.handle_store(cx, answered);
+                // The store may have lost the records that name the snapshot, too.
+                self.records.is_snapshot_named_once |= std::mem::take(&mut self.scrub.has_restored);
             }
         }
     }
@@ -318,6 +327,7 @@ impl Durability {
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
         self.store_change = change.and_then(|it| it.advance(cx));
         store_checks::start_due(cx, self.scrub.fence().id);
+        self.scrub.restoring.advance(cx, snapshots.is_taking());
         self.scrub.handle_tick(cx);
         self.deleter.handle_tick(cx, &self.ids_being_saved(snapshots));
         self.segments.find_holders(cx);
@@ -347,7 +357,8 @@ impl Durability {
 
     /// The hosts whose writes are waited for.
     pub fn writers(&self) -> BTreeSet<HostId> {
-        self.segments.awaited().into_iter().chain(self.snapshot_copies.awaited()).collect()
+        let of_snapshots = self.snapshot_copies.awaited().into_iter().chain(self.scrub.restoring.awaited());
+        self.segments.awaited().into_iter().chain(of_snapshots).collect()
     }
 
     /// How long workers have been kept from catching up, because every host that has an unsaved step is silent.

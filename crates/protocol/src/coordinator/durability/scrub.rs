@@ -1,12 +1,14 @@
 //! The scrub: it compares the store with the newest commit record.
 //!
 //! A listing finds objects that are lost or cut short, and slow reading finds damaged ones ([`super::scrub_reads`]). The
-//! repair is a new snapshot, and until that is committed no further step is.
+//! repair is a new snapshot, and until that is committed no further step is. After the loops' end, see
+//! [`super::restoring`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::restoring::Restoring;
 use super::scrub_reads::{ScrubReads, Suspect};
 use crate::Time;
 use crate::clock::ms;
@@ -48,6 +50,9 @@ pub struct Scrub {
     listing_during: Option<u64>,
     next_listing: Time,
     reads: ScrubReads,
+    pub restoring: Restoring,
+    /// A listing has just shown that slices are back in the store.
+    pub has_restored: bool,
     /// When the fence was last read, and how many of its errors have counted since.
     fence_read: Time,
     fence_errors: u32,
@@ -63,6 +68,8 @@ impl Scrub {
             listing_during: None,
             next_listing: cx.now,
             reads: ScrubReads::default(),
+            restoring: Restoring::default(),
+            has_restored: false,
             fence_read: cx.now,
             fence_errors: 0,
             other_read: None,
@@ -87,9 +94,11 @@ impl Scrub {
             return;
         }
         let read_fence = StoreRequest::GetRecord(self.fence.id.sequence);
-        if self.listing.is_none() && cx.now >= self.next_listing && !cx.store_calls.is_pending(|it| *it == read_fence) {
+        let is_due = cx.now >= self.next_listing || self.restoring.awaits_listing();
+        if self.listing.is_none() && is_due && !cx.store_calls.is_pending(|it| *it == read_fence) {
             self.listing = Some(cx.committed.clone());
             self.listing_during = cx.decisions.current().map(|decision| decision.id);
+            self.restoring.handle_listing_begun();
             cx.call_store(&url, StoreRequest::ListObjects);
             // Only once, so that a fence that gives errors does not hold up the next listing.
             cx.call_store_once(&url, read_fence);
@@ -150,6 +159,7 @@ impl Scrub {
             sizes.get(&piece.object).is_some_and(|size| *size >= end)
         };
         let missing: BTreeSet<_> = before.needed().filter(|it| !is_listed(it)).map(|it| it.object).collect();
+        self.has_restored |= self.restoring.handle_listed(cx, |object| missing.contains(object));
         let lost = cx.committed.needed().map(|location| location.object).filter(|object| missing.contains(object));
         report_damage(cx, lost.collect(), "lost");
     }

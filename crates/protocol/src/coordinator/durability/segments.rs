@@ -347,6 +347,7 @@ impl Writing {
                 .map(|shard| CopiedPiece { key: shard.key, len: shard.len, hash: None, stored: None })
                 .collect(),
             sources: self.copies.sources(cx, part, &self.holders),
+            to_store: None,
         }
     }
 

@@ -170,6 +170,7 @@ impl Spreading {
                         .map(|it| CopiedPiece { key: it.key, len: it.len, hash: it.hash, stored: stored(&it) })
                         .collect(),
                     sources: self.copies.sources(cx, part, &no_holders),
+                    to_store: None,
                 };
                 cx.send(host, ToHost::Copy(order));
             }

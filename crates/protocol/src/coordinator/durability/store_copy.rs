@@ -142,6 +142,7 @@ impl DiskCopier {
             id: CopyId { kind: PieceKind::Slice, of: self.id, part },
             pieces: locations.iter().map(piece).collect(),
             sources: self.copies.sources(cx, part, &cx.fleet.ids().filter(|it| cached.contains(&it.disk)).collect()),
+            to_store: None,
         }
     }
 
