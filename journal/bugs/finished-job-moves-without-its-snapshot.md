@@ -21,3 +21,7 @@ All workers left, so nothing made a second copy, and an operator who deleted the
 A second attempt also kept the workers until the move was made, and had the snapshot wait for `--copies` hosts. The expected failure then passed, and so did about 200 scripts with kills, restarts and interrupted commands.
 But a job that has fewer hosts than `--copies` then never ended: its workers waited for a host that did not exist, failed at their `timeout`, and were started again. The simulator found that in 2 of 19,200 seeds, so this was taken out too.
 There was no time to try a wait that ends by itself.
+
+**Success with one copy.** The simulator showed that this needed neither attempt, if the job had been killed before it saved its last step's snapshot. The first host to return saved it alone, and the command succeeded.
+The command now waits for two copies, unless members are running or the job asks for only one (`stays_on_one_disk`). Only its answer waits, so the workers still leave, and it then ends at its `--timeout` as for any finished job.
+`a_job_that_was_killed_before_its_last_snapshot_does_not_leave_its_store_for_one_disk` fails without that.

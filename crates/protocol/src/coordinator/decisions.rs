@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use super::durability::{Protection, retention};
-use super::{Context, Coordinator, Leader, Restart, Role};
+use super::durability::{Protection, lone_disk, retention};
+use super::{Context, Coordinator, Leader, Restart, Role, finish};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, store_name};
 use crate::loss::{Forecast, Loss};
@@ -15,6 +15,7 @@ use crate::{Generation, Time};
 /// The client repeats its command several times a second.
 const LAPSE: Duration = ms(3_000);
 const NEW_SNAPSHOT: &str = "running members, to save a snapshot in the new place";
+const SECOND_COPY: &str = "a second copy of the snapshot, which is on only one disk. Keep the old store meanwhile";
 
 #[derive(Clone, Debug, Default)]
 pub struct Decisions {
@@ -90,6 +91,15 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
 /// The operator may destroy the old place as soon as `instep store` returns.
 fn is_new_place_filled(cx: &Context) -> bool {
     cx.record.commit.snapshot.is_none() || Protection::of(cx).allows_commit(cx)
+}
+
+/// Whether the job has left its store for a single disk, and has no running member that would make a second copy later.
+///
+/// That happens if the first host to return saves the last snapshot by itself.
+fn stays_on_one_disk(cx: &Context) -> bool {
+    let is_running = Leader::has_state(cx) && finish::has_member_in_a_loop(cx);
+    let wants_two = cx.committed.store.is_none() && cx.config.copies >= 2 && !cx.config.embedded;
+    wants_two && !is_running && cx.committed.snapshot.is_some() && !lone_disk::has_two_copies(&cx.committed)
 }
 
 /// The store may have been lost just before the command was given, so an earlier listing shows nothing.
@@ -188,7 +198,11 @@ impl Coordinator {
                 let done = done + &describe_earlier_loss(&decision, committed).unwrap_or_default();
                 let is_checked = is_store_checked_for(cx, &decision);
                 awaited = if is_checked { NEW_SNAPSHOT } else { "a listing of the store" };
-                (is_new_place_filled(cx) && is_checked && !is_changing && !is_store_failing)
+                let lacks_a_copy = is_new_place_filled(cx) && stays_on_one_disk(cx);
+                if lacks_a_copy {
+                    awaited = SECOND_COPY;
+                }
+                (is_new_place_filled(cx) && !lacks_a_copy && is_checked && !is_changing && !is_store_failing)
                     .then_some(Answer::Done(done))
             }
             (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(report_of_whole_job(cx, &decision))),

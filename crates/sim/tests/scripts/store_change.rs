@@ -449,6 +449,38 @@ fn a_finished_job_that_is_run_again_can_leave_its_store() {
     });
 }
 
+fn has_left_its_store(job: &Script) -> bool {
+    matches!(job.answer(), Some(Answer::Done(report)) if report.contains("no store"))
+}
+
+/// The operator may delete the store once the command has succeeded, and the workers leave after one snapshot.
+#[test]
+fn a_job_that_was_killed_before_its_last_snapshot_does_not_leave_its_store_for_one_disk() {
+    for hosts in [1, 3] {
+        Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+            job.run_until_committed(10);
+            (0..3).for_each(|host| job.kill_host(host));
+            job.run_for(secs(20));
+            job.begin_decision(change_to(None), false);
+            (0..hosts).for_each(|host| job.start_host(host));
+            let is_safe = |job: &Script| {
+                !has_left_its_store(job) || job.ledger().commit.needed_replicas().all(|copies| copies.len() >= 2)
+            };
+            job.expect_throughout(secs(10), "no success with one copy", is_safe);
+            job.start_all();
+            job.expect_throughout(secs(10), "no success with one copy", is_safe);
+        });
+    }
+}
+
+#[test]
+fn a_fleet_of_one_host_that_is_running_can_still_leave_its_store() {
+    Setup { hosts: 1, store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        change(job, None);
+    });
+}
+
 /// The scrub's last listing is from before the loss, and the operator may let every host go once the command has returned.
 #[test]
 fn a_command_with_the_stores_own_url_waits_for_a_snapshot_although_the_store_was_emptied_only_just_before() {
