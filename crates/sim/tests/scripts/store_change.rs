@@ -522,8 +522,12 @@ fn a_finished_job_that_is_run_again_replaces_a_snapshot_that_its_store_has_lost(
         Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
             run_until_the_hosts_have_left(job);
             let lost = job.ledger().commit.snapshot_id();
+            // The simulator starts the hosts again, and those that are just leaving would put the slices back.
+            (0..3).for_each(|host| _ = job.isolate_host(host));
             job.damage_store(|store| store.objects.clear());
             job.run_for(secs(3));
+            (0..3).for_each(|host| job.kill_host(host));
+            job.end_all_faults();
             if restarts_coordinator {
                 job.kill_coordinator(0);
             }
