@@ -205,6 +205,17 @@ def test_a_finished_job_that_is_run_again_replaces_a_snapshot_that_its_store_has
     assert_exports_five(cluster, "--store", store)
 
 
+@pytest.mark.xfail(reason="journal/bugs/last-snapshot-lost-by-the-store.md", strict=False)
+def test_a_finished_job_that_is_run_again_replaces_a_snapshot_that_its_store_has_damaged(cluster):
+    (store,) = stores(cluster, "store")
+    first = cluster.host(count_to_five, store=store)
+    cluster.finish(first)
+    for path in (cluster.dir / "store" / "data").iterdir():
+        path.write_bytes(bytes(path.stat().st_size))
+    cluster.finish(cluster.host(count_to_five, store=store, dir=first.dir))
+    assert_exports_five(cluster, "--store", store)
+
+
 def count_to_five_and_evaluate():
     state = {"w": np.zeros(1)}
     with instep.join(state, lambda update: state.update(w=state["w"] + update["w"]), batch=1) as job:

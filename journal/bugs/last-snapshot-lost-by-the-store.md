@@ -1,6 +1,6 @@
 # A last snapshot that the store had lost was never replaced
 
-**Status:** fixed, as long as the hosts' disks have every slice.
+**Status:** partly fixed. See what is left below.
 
 **How it showed.** An independent tester of the core deleted the store's objects while a program evaluated after its loop. The leader noticed, but the hosts exited with 0, and the export failed.
 A second run loaded the state from the hosts' disks, ended as finished, and saved nothing either. On new hosts the whole job was then lost.
@@ -20,6 +20,7 @@ A second run loaded the state from the hosts' disks, ended as finished, and save
 **What is left.** In each of these cases the hosts still exit with 0.
 - If the disks that kept a slice have lost it too, it is not replaced, although workers may still have the state. There was no time to have them prove that by its hash. `a_slice_that_the_disks_have_lost_too_is_replaced` is expected to fail.
 - The leader lists the store every 2 s, so it misses a loss just before the hosts leave. Nor do they stay for an upload that ends more than 10 s after their programs. A second run on the same disks repairs both.
+- A job without members reads no object, so a second run misses damage that keeps an object's size. There was no time to have it read the whole snapshot first. `test_a_finished_job_that_is_run_again_replaces_a_snapshot_that_its_store_has_damaged` is expected to fail.
 - Only slices are put back. Lost objects of the log are not, which matters if the job has ended without a snapshot of its last step.
 
 **Review.** An independent tester tried this on `d8fc1151`, on real processes. A second run replaced a deleted snapshot under the old leader and a new one, after a stop, with a shorter loop, with an empty host, and below `--min-workers`.
