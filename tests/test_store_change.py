@@ -239,4 +239,5 @@ def test_a_snapshot_that_the_store_loses_while_the_program_evaluates_is_replaced
 
 def delete_objects(cluster) -> None:
     for path in (cluster.dir / "store" / "data").iterdir():
-        path.unlink()
+        # A running leader may be deleting an older snapshot.
+        path.unlink(missing_ok=True)
