@@ -301,8 +301,13 @@ def test_a_job_whose_store_is_gone_goes_on_once_an_operator_gives_it_up(cluster)
     stuck = stuck_on(cluster, "the store")
     (old,) = cluster.coordinators
     old.kill()
-    cluster.coordinator(listen=old.address, dir=old.dir, patience=600)
+    without_store = cluster.coordinator(listen=old.address, dir=old.dir, patience=600)
     stuck_on(cluster, "a coordinator with the job's store")
+    refused = cluster.attempt("store", "--none", "--accept-data-loss")
+    assert refused.returncode == 1 and "Start it with --store" in refused.stderr
+    without_store.kill()
+    old.start()
+    stuck_on(cluster, "the store")
     cluster.operate("store", "--none", "--accept-data-loss")
     assert "any crash or power loss" in cluster.wait_committed(stuck["committed"] + 3)["survives"]
 

@@ -206,6 +206,7 @@ fn a_first_store_that_is_lost_right_after_the_closing_record_takes_no_step_along
         job.damage_store(|store| *store = StoreContents::default());
         let committed = job.committed();
         job.end_all_faults();
+        job.set_store_flag(Some(job.store_id()));
         job.start_all();
         job.run_for(secs(4));
         job.decide(change_to(None), true);
@@ -226,6 +227,7 @@ fn a_first_store_that_is_lost_with_its_first_snapshot_is_left_with_the_members_s
         job.damage_store(|store| *store = StoreContents::default());
         let committed = job.committed();
         job.end_all_faults();
+        job.set_store_flag(Some(job.store_id()));
         job.start_all();
         job.decide(change_to(None), true);
         assert!(job.ledger().commit.step.0 >= committed);
@@ -309,7 +311,7 @@ fn epochs_skip_past_an_accepted_loss_that_only_the_hosts_promises_tell_of() {
         job.stop_store();
         job.run_for(secs(1));
         let records = job.hold(|request| matches!(request, Request::WriteRecord { .. }));
-        let (second, third) = (job.new_store(), job.new_store());
+        let (first, second, third) = (job.store_id(), job.new_store(), job.new_store());
         job.decide(change_to(Some(second)), true);
         let (epoch, agreed) = (job.ledger().next_epoch, job.ledger().agreed);
         job.kill_worker(0, 0);
@@ -318,10 +320,18 @@ fn epochs_skip_past_an_accepted_loss_that_only_the_hosts_promises_tell_of() {
         });
         job.black_out();
         job.discard(records);
+        job.damage_store(|store| *store = StoreContents::default());
         job.restore_ledger(LedgerBackup::EMPTY);
         job.set_store_flag(Some(third));
         job.start_all();
-        job.decide(change_to(Some(third)), true);
+        // Whether the hosts know of the second store depends on what their disks have kept.
+        job.run_until_waiting_for("a coordinator with the job's store");
+        let known = if job.waiting_for().contains(&second.name()) { second } else { first };
+        job.kill_coordinator(0);
+        job.set_store_flag(Some(known));
+        job.start_coordinator(0);
+        let answer = job.decide(change_to(Some(third)), true);
+        assert!(matches!(answer, Answer::Done(_)), "{answer:?}");
         assert!(job.ledger().next_epoch.0 >= epoch.0 + 200, "{epoch} is used again");
     });
 }
