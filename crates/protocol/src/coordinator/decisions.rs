@@ -229,7 +229,9 @@ impl Coordinator {
             self.step_down("an operator has asked to go on without the store".into());
         }
         let reason = self.holdup().map(|holdup| holdup.reason).or_else(|| self.cx.store_calls.trouble(self.cx.now));
-        match self.cx.own_store_trouble() {
+        let has_wrong_store =
+            matches!(&self.role, Role::Recovering(recovery) if recovery.wrong_store_holdup(&self.cx).is_some());
+        match self.cx.own_store_trouble().filter(|_| !has_wrong_store) {
             // This operator has asked to leave the store, and is told what that takes.
             Some(trouble) if matches!(decision.kind, DecisionKind::Store(_)) && !decision.may_give_up_store() => {
                 Answer::Waiting(format!("{trouble}. {}", super::moving::IF_STORE_IS_GONE))

@@ -86,6 +86,9 @@ impl Coordinator {
             return Some(Holdup { reason: format!("the ledger, which doesn't answer{hint}"), data_lost: false });
         }
         match &self.role {
+            Role::Recovering(recovery) if let Some(reason) = recovery.wrong_store_holdup(cx) => {
+                Some(Holdup { reason, data_lost: false })
+            }
             Role::Recovering(recovery) => match retention::holdup(cx).or_else(|| moving::store_holdup(cx, |_| true)) {
                 Some(reason) => Some(Holdup { reason, data_lost: false }),
                 None => Some(recovery.holdup.clone()),

@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind};
-use instep_sim::script::{Hold, Node, Ongoing, Request, Route, Script, Setup, StoreContents, ms, secs};
+use instep_sim::script::{Hold, Node, Ongoing, Request, Route, Script, Setup, StoreContents, StoreId, ms, secs};
 
 fn with_a_store() -> Setup {
     Setup { store: true, ..Setup::default() }
@@ -356,6 +356,71 @@ fn steps_of_members_that_never_return_are_given_up_without_an_operator() {
             }
             job.start_host(2);
             job.run_steps(10);
+        });
+    }
+}
+
+/// Returns the store that the job has left. The one that it has now holds the only copy of the committed steps.
+fn move_and_lose_all_hosts(job: &mut Script) -> StoreId {
+    job.run_steps(3);
+    let (old, new) = (job.store_id(), job.new_store());
+    let answer = job.decide(DecisionKind::Store(Some(new.url())), false);
+    assert!(matches!(answer, Answer::Done(_)), "{answer:?}");
+    job.run_steps(10);
+    (0..3).for_each(|host| job.lose_disk(host));
+    job.run_for(secs(3));
+    old
+}
+
+#[test]
+fn a_coordinator_with_another_store_than_the_jobs_does_not_give_that_one_up() {
+    for flag in ["the old store", "the old store, which is silent", "the wanted store", "no store"] {
+        with_a_store().play(|job| {
+            let old = move_and_lose_all_hosts(job);
+            let (committed, ours, wanted) = (job.committed(), job.store_id(), job.new_store());
+            job.kill_coordinator(0);
+            job.set_store_flag(match flag {
+                "the wanted store" => Some(wanted),
+                "no store" => None,
+                _ => Some(old),
+            });
+            let is_silent = flag.ends_with("silent");
+            let requests = job.hold(move |request| is_silent && matches!(request, Request::Store { .. }));
+            job.start_coordinator(0);
+            job.run_for(secs(20));
+            let reason = job.waiting_for();
+            assert!(reason.contains("a coordinator with the job's store") && !reason.contains("gone"), "{reason}");
+            let url = Some(wanted.url()).filter(|_| !is_silent);
+            let dry_run = job.ask_what_changing_store_loses(url.clone());
+            for answer in [dry_run, job.decide(DecisionKind::Store(url), true)] {
+                assert!(matches!(&answer, Answer::Refused(why) if why.contains("Start it with --store")), "{answer:?}");
+            }
+
+            job.kill_coordinator(0);
+            job.discard(requests);
+            job.set_store_flag(Some(ours));
+            job.start_coordinator(0);
+            let answer = job.decide(DecisionKind::Store(Some(wanted.url())), true);
+            assert!(matches!(answer, Answer::Done(_)) && job.ledger().commit.step.0 >= committed, "{answer:?}");
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn nor_for_the_store_that_the_job_has_left_or_for_an_old_copy() {
+    for is_copy in [false, true] {
+        with_a_store().play(|job| {
+            job.run_steps(3);
+            let copy = job.clone_store();
+            let old = move_and_lose_all_hosts(job);
+            let stale = if is_copy { copy } else { old };
+            job.kill_coordinator(0);
+            job.set_store_flag(Some(stale));
+            job.start_coordinator(0);
+            job.run_for(secs(5));
+            let answer = job.decide(DecisionKind::Store(Some(stale.url())), true);
+            assert!(matches!(&answer, Answer::Refused(why) if why.contains("Start it with --store")), "{answer:?}");
         });
     }
 }

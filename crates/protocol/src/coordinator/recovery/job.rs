@@ -32,6 +32,41 @@ impl Recovery {
         cx.config.store.is_none() || self.is_misconfigured || is_empty || is_failing
     }
 
+    /// A coordinator judges only the store that it was started with, so it may not give up another, which may work.
+    /// It can't ask that one, since commit records name a store without its options. `url` is the store to go on with.
+    pub(super) fn check_store_was_judged(
+        &self,
+        cx: &mut Context,
+        commit: &CommitRecord,
+        url: Option<&str>,
+        listing: Option<&Listing>,
+    ) -> Result<(), Holdup> {
+        let (ours, wanted) = (cx.config.store.as_deref().map(store_name), url.map(store_name));
+        // The operator has moved the store by hand and started us with the copy, or names the job's store itself.
+        let goes_on_with_its_data = has_newest_record(listing, commit) && (wanted == ours || wanted == commit.store);
+        if commit.store.is_none() || commit.store == ours || goes_on_with_its_data || self.is_moving_to(cx, url) {
+            return Ok(());
+        }
+        if let Some(id) = cx.decisions.current().map(|decision| decision.id) {
+            let why = format!(
+                "nothing has been given up, since that takes {}\nhint: do so even if the job's store is gone for good, and \
+                 then run this command again",
+                describe_wrong_store(cx, commit)
+            );
+            cx.decisions.conclude(id, Answer::Refused(why));
+        }
+        Err(self.holdup.clone())
+    }
+
+    /// What the job waits for, if our store fails and the newest record in sight names another.
+    pub fn wrong_store_holdup(&self, cx: &Context) -> Option<String> {
+        let newest = &self.sightings.of(cx.record.job.or(self.sightings.any_job())?).next()?.record;
+        let ours = cx.config.store.as_deref().filter(|url| Some(store_name(url)) != newest.store)?;
+        let delay = cx.store_calls.delay(cx.now, |url| url == ours)?;
+        // Our store may have a later record, if the ledger is old. So the operator is told of its failure too.
+        Some(format!("{}; meanwhile it tries {}", describe_wrong_store(cx, newest), delay.description))
+    }
+
     /// Whether the store has shown its record of the job, and has refused only the fence.
     pub(super) fn is_own_store_readable(&self, cx: &Context) -> bool {
         let own_scan = self.scan.as_ref().filter(|scan| Some(&scan.url) == cx.config.store.as_ref());
@@ -228,16 +263,12 @@ impl Recovery {
             stored.is_some_and(|stored| !stored.is_closing && stored.id == commit.id) && !is_known_elsewhere;
         if ours != commit.store && !is_adopted {
             self.is_misconfigured = true;
-            let flag = commit.store.as_ref().map_or("without --store".into(), |name| format!("with --store {name}"));
-            let has_moved = stored.is_some_and(|stored| !stored.is_closing && stored.id >= commit.id);
-            let if_moved = ours.as_ref().filter(|_| has_moved).map(|name| {
+            let if_moved = ours.as_ref().filter(|_| has_newest_record(listing, commit)).map(|name| {
                 format!(". If all of it has been moved here, run `instep store {name} --accept-data-loss`")
             });
             return wait(format!(
-                "a coordinator with the job's store: the job has {}, and this coordinator was started with {}. Start it \
-                 {flag}; `instep store` then changes the store{}",
-                describe_store(commit.store.as_deref()),
-                describe_store(ours.as_deref()),
+                "{}; `instep store` then changes the store{}",
+                describe_wrong_store(cx, commit),
                 if_moved.unwrap_or_default(),
             ));
         }
@@ -252,6 +283,21 @@ impl Recovery {
             _ => Ok(()),
         }
     }
+}
+
+/// Whether the listed store has `commit` or a later record, and the job has not left it.
+fn has_newest_record(listing: Option<&Listing>, commit: &CommitRecord) -> bool {
+    let stored = listing.and_then(|listing| listing.record.as_ref());
+    stored.is_some_and(|stored| !stored.is_closing && stored.id >= commit.id)
+}
+
+fn describe_wrong_store(cx: &Context, commit: &CommitRecord) -> String {
+    let flag = commit.store.as_ref().map_or("without --store".into(), |name| format!("with --store {name}"));
+    format!(
+        "a coordinator with the job's store: the job has {}, and this coordinator was started with {}. Start it {flag}",
+        describe_store(commit.store.as_deref()),
+        describe_store(cx.config.store.as_deref().map(store_name).as_deref()),
+    )
 }
 
 fn describe_store(store: Option<&str>) -> String {

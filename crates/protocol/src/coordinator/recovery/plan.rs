@@ -102,7 +102,9 @@ impl Recovery {
             return Err(self.holdup.clone());
         }
         self.chosen = Some(commit.clone());
-        if !abandons_store && let Err(holdup) = self.check_store(cx, &commit, store.as_deref(), listing.as_ref()) {
+        if abandons_store {
+            self.check_store_was_judged(cx, &commit, store.as_deref(), listing.as_ref())?;
+        } else if let Err(holdup) = self.check_store(cx, &commit, store.as_deref(), listing.as_ref()) {
             if commit.is_closing && (cx.record.job.is_none() || cx.record.commit.id < commit.id) {
                 let known = resume::newest_state([&cx.record].into_iter(), &commit).cloned();
                 // The leader that goes on will ask who holds the agreed steps.
