@@ -271,8 +271,8 @@ impl Leader {
             if !Self::has_state(cx) {
                 self.result_hashes.announce(cx);
             }
-            // Repairs usually wait for a commit, so that workers copy while they compute. A finished job needs none,
-            // unless members have begun another loop.
+            // Repairs usually wait for a commit, so that workers copy while they compute. A finished job takes no new
+            // snapshot for that, unless members have begun another loop.
             let no_commit_soon = !cx.record.can_step()
                 || cx.since(self.last_commit) > 2 * Liveness::lateness(cx)
                 || lone_disk::Wait::of(cx).is_some();
@@ -289,6 +289,7 @@ impl Leader {
             } else if cx.fleet.awake(cx.now).any(|(_, roster)| !roster.flushing.is_empty()) {
                 self.snapshots.order_from_spares(cx);
             }
+            self.snapshots.repair_after_finish(cx);
             self.snapshots.hand_over(cx);
             let members = cx.record.membership.len();
             let is_awaited = (members > 0 && self.census.resting == members) || awaits_last_snapshot(cx);
@@ -341,7 +342,7 @@ impl Leader {
         census.relief |= census.has_ended_spare;
         // A snapshot waits for every member's hash, and no step is running that would remove a silent one. That may
         // also be so while commits wait for a snapshot, since the other members may be waiting for those commits.
-        let awaits_snapshot = self.durability.is_held_back || (!cx.record.can_step() && self.snapshots.is_taking());
+        let awaits_snapshot = self.durability.is_held_back || (!cx.record.can_step() && self.snapshots.is_awaited());
         census.relief |= awaits_snapshot && Self::has_state(cx);
         census
     }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use super::super::copies::{self, Protection};
 use super::super::depends_on_disks;
 use super::super::reserve_copies::{lacks_a_piece, will_lack_a_piece};
+use crate::HostId;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::Peer;
 use crate::coordinator::unconfirmed_result::is_leaving;
@@ -20,13 +21,36 @@ use crate::saved::Manifest;
 
 /// The job's snapshot with the copies that are left, if giving it more is all the repair that the job needs.
 pub fn remains(cx: &Context) -> Option<Arc<Manifest>> {
+    with_copies_left(cx).filter(|_| Protection::of(cx).lacks_copies)
+}
+
+/// The same for a job that has finished, while its members are still running, as during an evaluation.
+///
+/// No step will remove a silent member, so its copies don't count here. The new record names only the hosts that stay. If
+/// others have left in good order, their disks are part of the result, so it is written only if `--copies` hosts stay.
+pub fn remains_after_finish(cx: &Context) -> Option<Arc<Manifest>> {
+    let snapshot = cx.record.commit.snapshot.as_ref()?;
+    let staying = Vec::from_iter(copies::replica_hosts(cx).filter(|peer| peer.goodbye.is_none()));
+    let has_left = |host: &HostId| cx.fleet.has_departed(host.disk);
+    if staying.len() < cx.config.copies as usize && snapshot.replicas.iter().flatten().any(has_left) {
+        return None;
+    }
+    let lacks_copies = |hosts: &Replicas| {
+        let left: Replicas = hosts.iter().copied().filter(|it| copies::counts(cx, *it) && !has_left(it)).collect();
+        !copies::are_enough(cx.config.copies, &left, staying.iter().copied())
+    };
+    snapshot.replicas.iter().any(lacks_copies).then(|| with_copies_left(cx))?
+}
+
+/// The job's snapshot without the copies of hosts that are leaving, if it is of the newest step and can be copied.
+fn with_copies_left(cx: &Context) -> Option<Arc<Manifest>> {
     let commit = &cx.record.commit;
     let snapshot = commit.snapshot.as_ref().filter(|it| it.step == cx.record.agreed && commit.store.is_none())?;
     let stays = |peer: &Peer| peer.goodbye.is_none() && copies::counts(cx, peer.info().id);
     let has_a_disk = |hosts: &Replicas| hosts.iter().any(|host| cx.fleet.on_disk_of(*host).any(stays));
     // One from before an operator's decision may have been only a cache, or found by luck.
     let is_usable = snapshot.owner.generation == commit.id.generation && snapshot.replicas.iter().all(has_a_disk);
-    if !is_usable || !Protection::of(cx).lacks_copies {
+    if !is_usable {
         return None;
     }
     let mut remains = Manifest::clone(snapshot);
