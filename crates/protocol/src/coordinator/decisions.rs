@@ -68,7 +68,7 @@ pub fn due_forecast(cx: &Context, leader: &Leader) -> Option<Forecast> {
     let dry_run = cx.decisions.current().filter(|it| it.is_dry_run)?;
     // A store that works is copied, and never given up.
     let is_safe = if dry_run.may_give_up_store() {
-        cx.own_store_trouble().is_none() && is_store_checked_for(cx, dry_run)
+        cx.own_store_trouble().is_none() && is_store_checked_for(cx, dry_run) && !is_store_beyond_repair(cx)
     } else {
         leader.has_all_it_needs(cx)
     };
@@ -105,6 +105,11 @@ fn stays_on_one_disk(cx: &Context) -> bool {
 /// The store may have been lost just before the command was given, so an earlier listing shows nothing.
 fn is_store_checked_for(cx: &Context, decision: &Decision) -> bool {
     cx.record.commit.store.is_none() || cx.store_health.listed_during == Some(decision.id)
+}
+
+/// Whether the store has lost objects that the committed steps need, and no member is there to save a new snapshot.
+fn is_store_beyond_repair(cx: &Context) -> bool {
+    !cx.store_health.damaged.is_empty() && !Leader::has_state(cx)
 }
 
 fn options_of(url: &str) -> Option<&str> {
@@ -173,6 +178,15 @@ impl Coordinator {
         // The options may name the server, so a URL that lacks them is another place too.
         let our_options = cx.config.store.as_deref().and_then(options_of);
         let answer = match (&decision.kind, cx.record.job, committed) {
+            (DecisionKind::Store(_), _, Some(_))
+                if decision.is_dry_run && !is_store_failing && is_store_beyond_repair(cx) =>
+            {
+                Some(Answer::Refused(
+                    "the job's store has lost data that the committed steps need. It still answers, so this command \
+                     would not give it up\nhint: `instep recover` prints what would be lost"
+                        .into(),
+                ))
+            }
             _ if decision.is_dry_run => None,
             (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
                 Some(Answer::Refused(format!("there is a job already, {job}")))
