@@ -241,3 +241,29 @@ def delete_objects(cluster) -> None:
     for path in (cluster.dir / "store" / "data").iterdir():
         # A running leader may be deleting an older snapshot.
         path.unlink(missing_ok=True)
+
+
+def finish_and_lose_the_host(cluster):
+    """Returns the coordinator of a job whose store has its only snapshot."""
+    coordinator = cluster.coordinator(store=cluster.store())
+    cluster.finish(cluster.host(count_to_five))
+    cluster.wait_members(0)
+    return coordinator
+
+
+def test_status_does_not_vouch_for_a_store_in_which_a_learner_has_found_damage(cluster):
+    coordinator = finish_and_lose_the_host(cluster)
+    for path in (cluster.dir / "store" / "data").iterdir():
+        path.write_bytes(bytes(path.stat().st_size))
+    host = cluster.host(count_to_five)
+    wait_until(lambda: "are damaged in the store" in coordinator.output(), "the leader to confirm the damage")
+    host.kill()
+    status = cluster.wait_status(lambda status: not status["learners"], "the learner to be gone")
+    assert not status["stored"] and "every committed step" not in status["survives"]
+
+
+def test_a_dry_run_does_not_say_that_an_emptied_store_has_the_data(cluster):
+    finish_and_lose_the_host(cluster)
+    delete_objects(cluster)
+    refused = cluster.attempt("store", (cluster.dir / "new").as_uri(), "--dry-run")
+    assert refused.returncode == 1 and "`instep recover`" in refused.stderr, refused.stdout

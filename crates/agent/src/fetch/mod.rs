@@ -158,7 +158,8 @@ impl Fetcher {
             {
                 under_way.push(async {
                     let bytes = self.piece(piece).await;
-                    take(piece.key, bytes.map_err(|cause| FetchFailure { what: describe(piece.key), ..cause })?).await;
+                    let named = |cause| FetchFailure { what: describe(piece.key), piece: Some(piece.key), ..cause };
+                    take(piece.key, bytes.map_err(named)?).await;
                     Ok(())
                 });
             }

@@ -172,6 +172,7 @@ impl Leader {
                 // The first tries may only lack an address, or have raced with a newer snapshot.
                 if tries >= 3 {
                     self.snapshots.handle_missing(cx, &failure);
+                    super::durability::handle_failed_download(cx, host, &failure);
                     self.failed_downloads.handle_report(cx, host, failure);
                 }
                 cx.send(host, ToHost::Directory(cx.fleet.directory()));

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::HostId;
+use crate::piece::PieceKey;
 
 /// The kinds of failure that call for different responses. None of them shows that data is lost or damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,6 +63,8 @@ impl std::error::Error for Failure {}
 pub struct FetchFailure {
     /// Names a piece that could not be had.
     pub what: String,
+    /// That piece, if it was asked for.
+    pub piece: Option<PieceKey>,
     /// The error that the store, or this host itself, gave in place of an answer.
     pub error: Option<Failure>,
     /// The hosts that were asked for the piece, and didn't say whether they have it.

@@ -144,9 +144,9 @@ impl Agent {
         {
             return world.after(pause, Event::Agent(self.pid, Input::Fetched(Box::new(download))));
         }
-        let PieceKey { kind, index, step, .. } = download.locations[download.next].key;
+        let piece @ PieceKey { kind, index, step, .. } = download.locations[download.next].key;
         let what = format!("{kind:?} {index} of step {step}");
-        let failure = FetchFailure { what, has_progressed: download.has_progressed, ..failure };
+        let failure = FetchFailure { what, piece: Some(piece), has_progressed: download.has_progressed, ..failure };
         trace!(world, Story, "a{} can't fetch {failure}", self.pid);
         self.host.handle_fetched(world.now, &download.what, Err(failure));
     }

@@ -40,6 +40,7 @@ pub use self::reserve_copies::{ReserveCopies, lacks_a_piece};
 use self::retention::Deleter;
 use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;
+pub use self::scrub_reads::handle_failed_download;
 pub use self::segments::SegmentWriter;
 use self::snapshot_copies::SnapshotCopies;
 pub use self::snapshots::{Snapshots, is_handover_due};

@@ -14,10 +14,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::scrub::report_damage;
-use crate::Time;
 use crate::clock::ms;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::piece::{ObjectName, PieceKey, PieceKind};
+use crate::transfer::FetchFailure;
+use crate::{HostId, Time};
 
 /// The pause after reading an object: this long, and a millisecond for every so many bytes.
 const PAUSE: (Duration, u64) = (ms(100), 4_000);
@@ -137,6 +138,17 @@ impl ScrubReads {
 pub fn suspect(cx: &mut Context, object: ObjectName, error: String) {
     if cx.store_health.suspect.is_none() && cx.committed.needed().any(|location| location.object == object) {
         count_error(cx, object, error);
+    }
+}
+
+/// A learner's download has failed. If the store has given it no sound copy of a piece, the scrub reads that object, which
+/// it would otherwise never do in a job without members.
+pub fn handle_failed_download(cx: &mut Context, host: HostId, failure: &FetchFailure) {
+    let piece = failure.piece.filter(|_| cx.committed.store.is_some() && failure.error.is_none());
+    let Some(location) = piece.and_then(|piece| cx.committed.needed().find(|it| it.key == piece)) else { return };
+    if !cx.store_health.damaged.contains(&location.object) {
+        let error = format!("{} found no sound copy of {}", cx.fleet.name(host), failure.what);
+        suspect(cx, location.object, error);
     }
 }
 
