@@ -1,22 +1,28 @@
 # The last members left with every copy, although their replacements' hosts were connected
 
-**Status:** partly fixed. It is fixed if the members have saved a snapshot of their last step.
+**Status:** fixed.
 
 **How it showed.** An independent tester of the core found it on `81625775`, on real processes. Three hosts of a job without a store got their notice together. Three new hosts had been connected for 10 s, and their programs were still starting.
 The old hosts exited with 0 after 0.4 s, their disks went with their machines, and **all 373 committed steps were lost.** That broke B3 and B19, in three runs of three.
 
 **Cause.** The last snapshot got its three copies on the members' own hosts. Copies were replaced only while the job had members, and a job without members dismissed its hosts unless a learner was fetching.
 
-**Fix.** If a job that goes on has no members, some part of its snapshot is only on hosts that have said goodbye, and another host stays, the snapshot is copied again and a commit record names its new replica hosts
-(`is_handover_due` in `coordinator/durability/snapshots/recopying.rs`). In such a handover the leaving hosts are sources, but their copies don't count. They are kept for 10 s, and [for as long as the copy advances](last-host-leaves-during-a-copy.md).
+**Fix.** If no member has the state, some piece is only on hosts that have said goodbye, and another host stays, the snapshot and the log are copied to the hosts that stay, and commit records name them again
+with their further replica hosts (`coordinator/durability/handover.rs` and `log_handover.rs`). The leaving hosts are sources, but their copies don't count. They are kept [for as long as the copy advances](last-host-leaves-during-a-copy.md),
+and through a successor's pause of 30 s, unless that began before the handover. A new snapshot or a reserve is copied before the old snapshot.
 
-**Tests.** `members_that_all_have_notice_hand_their_snapshot_to_hosts_that_stay` in `crates/sim/tests/scripts/notice.rs` fails without the fix. The script after it shows that a successor which leaves or can't copy keeps no host for long.
-The tester's scenario was run again once, and the job went on from its last step on the new hosts.
+**A first fix** handed over only a snapshot of the last step. If the workers died at their notice, the job still lost its log: 361 of 368 steps on real processes.
+A first version of the log's handover copied an older snapshot as if it were a new one. That held up a newcomer's own snapshot, and a reserve was no longer copied. It also let the hosts go 10 s into a successor's pause.
 
-**Cost.** The last hosts stay for one copy of the snapshot, where they used to go at once.
+**Tests.** In `crates/sim/tests/scripts/notice.rs`, `members_that_all_have_notice_hand_their_snapshot_to_hosts_that_stay` fails without the first fix, and `hosts_whose_workers_die_at_their_notice_hand_the_log_to_hosts_that_stay` without the second.
+The two scripts after that add a change of leader, a killed member or source, a successor that restarts, pauses, leaves or can't copy, and a slow copy.
+The tester's scenario was run again on real processes, both as it was and with the workers killed at their notice, and the job went on from its last step on the new hosts.
 
-**What is left.** Only a snapshot is handed over, and no log. If the members leave without a snapshot of their last step, as they do when a step can't be saved in time, their hosts stay only for a learner that is already fetching.
-That also holds if their workers die at the notice. There was no time to try a fix. `hosts_whose_workers_die_at_their_notice_hand_the_log_to_hosts_that_stay` is expected to fail.
+**Cost.** The last hosts stay for one copy of the snapshot and the log, where they used to go at once. That took 11 s for 400 small steps on a busy machine, since segments are copied one at a time. They stay for 40 s after the last byte if the successor dies or is stuck.
+A ledger entry can now name a committed segment again. Its encoding is unchanged, but a5b0a7f4 would take that segment for a new one.
+
+**What is not covered.** A handover begins only when a last copy is about to leave in good order. While no member has the state, copies that are lost without a notice are still not replaced, as `docs/promises.md` says.
+Nothing is handed over while some piece is on no host that is heard, or between an operator's decision and the next snapshot.
 
 **Review.** An independent tester tried this on `d8fc1151`, on real processes. It held with one to six leaving hosts, staggered notices, one to three copies, a copy of 21 s, a paused leader and a takeover.
 But on that commit **every step was lost** if, during the copy, the only successor was paused or restarted for 1 s, or cut from its sources for 15 s, or if the sources were paused for 2 s. Each happened twice.

@@ -112,6 +112,7 @@ impl Quorums {
 /// How a commit record differs from the one before. The ledger and the hosts are sent only this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommitUpdate {
+    /// Oldest first. One whose steps are committed already is named again, with further replica hosts.
     pub segments: Vec<Arc<Segment>>,
     pub snapshot: Option<NewSnapshot>,
     /// `None` if they stay as they were.
@@ -127,7 +128,7 @@ pub struct CommitUpdate {
 impl CommitUpdate {
     /// The last step that is committed once this follows `before`.
     pub fn last_step(&self, before: &CommitRecord) -> Step {
-        self.segments.last().map_or(before.step, |segment| segment.last)
+        self.segments.last().map_or(before.step, |segment| segment.last.max(before.step))
     }
 }
 
@@ -308,8 +309,12 @@ impl CommitRecord {
             next.quorums.clone_from(quorums);
         }
         for segment in &update.segments {
-            next.step = segment.last;
-            next.log.push_back(segment.clone());
+            if segment.last > self.step {
+                next.step = segment.last;
+                next.log.push_back(segment.clone());
+            } else if let Some(logged) = next.log.iter_mut().find(|logged| logged.id == segment.id) {
+                logged.clone_from(segment);
+            }
         }
         if let Some(NewSnapshot { manifest, keep_from }) = &update.snapshot {
             next.snapshot = Some(manifest.clone());

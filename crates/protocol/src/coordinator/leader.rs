@@ -291,7 +291,6 @@ impl Leader {
                 self.snapshots.order_from_spares(cx);
             }
             self.snapshots.repair_after_finish(cx);
-            self.snapshots.hand_over(cx);
             let members = cx.record.membership.len();
             let is_awaited = (members > 0 && self.census.resting == members) || awaits_last_snapshot(cx);
             let is_dispensable = is_awaited && self.durability.is_snapshot_dispensable(cx);
@@ -352,7 +351,7 @@ impl Leader {
     fn dismiss(&mut self, cx: &mut Context) {
         let departing: Vec<_> = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.goodbye?))).collect();
         // On one machine the ledger goes with the host, and must first have what its replays found.
-        if departing.is_empty() || self.replays.has_news(cx) {
+        if departing.is_empty() || self.replays.has_news(cx) || self.durability.last_sources.awaits_successor(cx) {
             return;
         }
         let protection = Protection::of(cx);
@@ -391,7 +390,8 @@ impl Leader {
             let is_witness = !idle && cx.config.store.is_none() && sets().any(|set| set.contains(&host.disk));
             let done = spare && !saving && !is_witness && cx.record.membership.crew(host).is_none();
             // Heartbeats must have had the time to tell of learners that the last entry set fetching.
-            if (done && (cx.config.embedded || cx.since(since) > ms(150))) || cx.since(since) > LINGER {
+            let has_lingered = cx.since(self.durability.last_sources.lingers_since(since)) > LINGER;
+            if (done && (cx.config.embedded || cx.since(since) > ms(150))) || has_lingered {
                 cx.send(host, ToHost::Dismissed);
             }
         }

@@ -1,5 +1,7 @@
 //! A preemption notice is obeyed while nothing can be saved.
 
+use std::time::Duration;
+
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToHost;
 use instep_protocol::record::{Body, Item};
@@ -243,9 +245,8 @@ fn a_handover_keeps_no_host_for_long_if_its_successors_leave_or_cannot_copy() {
     }
 }
 
-/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+/// See journal/bugs/last-members-leave-with-every-copy.md.
 #[test]
-#[should_panic(expected = "in vain until the job goes on")]
 fn hosts_whose_workers_die_at_their_notice_hand_the_log_to_hosts_that_stay() {
     Setup { late_hosts: 3, steady: true, timings: 1, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
         let fetches = start_hosts_without_the_state(job, 3);
@@ -262,4 +263,104 @@ fn hosts_whose_workers_die_at_their_notice_hand_the_log_to_hosts_that_stay() {
         job.release(fetches);
         job.expect_within(secs(60), "the job goes on", |job| job.committed() > step + 3);
     });
+}
+
+/// Runs until the `hosts` have left, or for `time`. Each is taken off the list as it exits, since it is then started again.
+fn watch_them_leave(job: &mut Script, hosts: &mut Vec<usize>, time: Duration, on_exit: fn(&mut Script, usize)) {
+    let end = job.now() + time;
+    while !hosts.is_empty() && job.now() < end {
+        let has_left = |job: &Script| hosts.iter().any(|host| !job.is_running(*host));
+        job.expect_within(time + secs(1), "a host has left or the time is up", |job| has_left(job) || job.now() >= end);
+        for host in Vec::from_iter(hosts.extract_if(.., |host| !job.is_running(*host))) {
+            on_exit(job, host);
+        }
+    }
+}
+
+fn kill_the_workers_at_their_notice(job: &mut Script, hosts: std::ops::Range<usize>) {
+    for host in hosts {
+        job.give_notice(host);
+        job.kill_worker(host, 0);
+    }
+}
+
+#[test]
+fn the_log_is_handed_over_whatever_else_fails_meanwhile() {
+    let jobs = [(3, 3, Finish::Commit), (3, 3, Finish::Advance), (1, 3, Finish::Advance), (2, 2, Finish::Commit)];
+    for (new_hosts, copies, finish) in jobs {
+        for fault in
+            ["none", "leader", "member is killed", "source is killed", "successor restarts", "pause", "slow copy"]
+        {
+            let setup = Setup { late_hosts: new_hosts, copies, finish, state_bytes: 64 << 20, ..Setup::default() };
+            Setup { steady: true, timings: 3, ..setup }.play(|job| {
+                let fetches = start_hosts_without_the_state(job, new_hosts);
+                job.run_for(secs(3));
+                let writes = job.hold(|request| matches!(request, Request::WriteCopy { .. } | Request::Fetch { .. }));
+                let mut old_hosts = vec![0, 1, 2];
+                let mut take_machines = |job: &mut Script, time| {
+                    watch_them_leave(job, &mut old_hosts, time, |job, host| job.lose_disk(host));
+                    old_hosts.len()
+                };
+                if fault == "member is killed" {
+                    job.kill_host(0);
+                }
+                kill_the_workers_at_their_notice(job, usize::from(fault == "member is killed")..3);
+                take_machines(job, ms(1_500));
+                match fault {
+                    "leader" => {
+                        job.kill_coordinator(0);
+                        job.start_coordinator(0);
+                    }
+                    "source is killed" if copies > 2 => job.kill_host(1),
+                    "successor restarts" => {
+                        job.kill_host(3);
+                        job.start_host(3);
+                    }
+                    "pause" => {
+                        let pauses = Vec::from_iter((3..3 + new_hosts).map(|host| job.pause_host(host)));
+                        take_machines(job, secs(30));
+                        pauses.into_iter().for_each(|pause| job.end(pause));
+                    }
+                    "slow copy" => drop(take_machines(job, secs(20))),
+                    _ => {}
+                }
+                assert!(take_machines(job, ms(10)) > 0, "every host has left before its copies were replaced");
+                let step = job.committed();
+                job.release(writes);
+                assert_eq!(take_machines(job, secs(20)), 0, "a host stays without need");
+                job.release(fetches);
+                job.expect_within(secs(120), "the job goes on", |job| job.committed() > step + 3);
+                job.settle();
+            });
+        }
+    }
+}
+
+#[test]
+fn a_handover_of_the_log_keeps_no_host_for_long_if_its_successor_leaves_or_cannot_copy() {
+    for fault in ["notice", "kill", "full disk", "hung disk", "no answer"] {
+        Setup { late_hosts: 1, steady: true, timings: 2, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+            let fetches = start_hosts_without_the_state(job, 1);
+            job.run_for(secs(3));
+            let orders = job.hold(|request| matches!(request, Request::ToHost { message: ToHost::Copy(_), .. }));
+            kill_the_workers_at_their_notice(job, 0..3);
+            job.run_for(ms(500));
+            match fault {
+                "notice" => job.give_notice(3),
+                "kill" => job.kill_host(3),
+                "full disk" => drop(job.fill_disk(3)),
+                "hung disk" => drop(job.stall_disk(3)),
+                _ => {}
+            }
+            if fault != "no answer" {
+                job.release(orders);
+            }
+            let mut old_hosts = vec![0, 1, 2];
+            watch_them_leave(job, &mut old_hosts, secs(55), |_, _| {});
+            assert_eq!(old_hosts, [], "these hosts have not left");
+            job.release(orders);
+            job.release(fetches);
+            job.settle();
+        });
+    }
 }

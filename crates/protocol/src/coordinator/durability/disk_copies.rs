@@ -65,6 +65,10 @@ impl DiskCopies {
         Self { is_handover, ..self }
     }
 
+    pub fn is_handover(&self) -> bool {
+        self.is_handover
+    }
+
     fn is_only_a_source(&self, cx: &Context, host: HostId) -> bool {
         self.is_handover && cx.fleet.get(host).is_none_or(|peer| peer.goodbye.is_some())
     }
@@ -216,6 +220,14 @@ impl DiskCopies {
         hosts.extend(others);
         hosts.into_iter().filter_map(|host| Some(cx.fleet.get(host)?.info().clone())).collect()
     }
+}
+
+/// The hosts that have `synced` a part in a handover, and those of its `known` hosts that are on other disks. These are
+/// silent, but may come back with their copies.
+pub fn with_absent(mut synced: Replicas, known: &Replicas) -> Replicas {
+    let absent = Vec::from_iter(known.iter().filter(|host| synced.iter().all(|other| other.disk != host.disk)));
+    synced.extend(absent.into_iter().copied());
+    synced
 }
 
 /// When the host was last seen to fetch a byte or to write one.

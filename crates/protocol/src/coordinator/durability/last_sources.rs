@@ -7,15 +7,20 @@
 //! | --- | --- |
 //! | slices of the reserve, or of a new snapshot | while other hosts have orders to copy that |
 //! | the only copy of the reserve, and a piece is lost | also between a copy that has failed and the next order |
+//! | said goodbye | while a handover is due and can succeed. Its `LINGER` begins after that |
 //! | the only copy of a piece that the job needs | while a learner makes progress, and a while longer: see [`LearnerReport::keeps_sources`] |
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::depends_on_disks;
 use super::disk_copies::last_copied;
+use super::failed_copies::is_excused;
+use super::handover::{is_handover_due, successors};
 use super::reserve_copies::{stays, will_lack_a_piece};
 use super::snapshot_copies::SnapshotCopies;
 use crate::clock::ms;
+use crate::coordinator::fleet::Peer;
 use crate::coordinator::{Action, Context, PING_EVERY};
 use crate::message::ToHost;
 use crate::notice::COPY_STANDSTILL;
@@ -32,6 +37,14 @@ pub struct LastSources {
     /// When the sources of a copy were last told of it.
     copy_reported: Option<Time>,
     learner_reported: Option<LearnerReport>,
+    handover_reported: Option<HandoverReport>,
+}
+
+/// When the departing hosts were last told of a handover, and the last successor that was heard during it.
+#[derive(Clone, Copy, Debug)]
+struct HandoverReport {
+    at: Time,
+    successor: Option<HostId>,
 }
 
 /// When the sources of a learner were last told of it, and its host.
@@ -56,11 +69,42 @@ impl LastSources {
         let is_due = self.copy_reported.is_none_or(|at| cx.since(at) >= PING_EVERY);
         let Some(snapshot) = copies.awaited_snapshot().filter(|_| is_due) else { return };
         self.copy_reported = Some(cx.now);
-        let mut copiers = copies.awaited().into_iter().filter_map(|host| cx.fleet.get(host));
-        let is_moving = copiers.any(|peer| cx.since(last_copied(peer)) < MOVING);
+        let is_moving = is_any_moving(cx, &copies.awaited());
         let sources = snapshot.replicas.iter().flatten().flat_map(|host| cx.fleet.on_disk_of(*host));
         let sources = BTreeSet::from_iter(sources.map(|peer| peer.info().id));
         cx.out.push_back(Action::Send(Vec::from_iter(sources), ToHost::BeingCopied { is_moving }));
+    }
+
+    /// Tells the departing hosts how the `copiers` of a handover get on. They don't stay for a successor whose copies keep
+    /// failing, nor once one is a member that has the state and can save it.
+    pub fn report_handover(&mut self, cx: &mut Context, copiers: &BTreeSet<HostId>) {
+        if self.handover_reported.is_some_and(|it| cx.since(it.at) < PING_EVERY) || !is_handover_due(cx) {
+            return;
+        }
+        let is_member = |peer: &Peer| cx.record.membership.crew(peer.info().id).is_some();
+        let is_ready = |peer: &Peer| is_member(peer) && peer.beat.applied >= Some(cx.record.commit.step);
+        if successors(cx).any(|peer| is_ready(peer) && cx.fleet.is_heard(cx.now, peer.info().id)) {
+            return;
+        }
+        let Some(successor) = successors(cx).filter(|it| !is_excused(cx, it)).max_by_key(|it| it.heard) else { return };
+        let heard = Some(successor.info().id).filter(|host| cx.fleet.is_heard(cx.now, *host));
+        let earlier = self.handover_reported.filter(|it| cx.since(it.at) < COPY_STANDSTILL).and_then(|it| it.successor);
+        self.handover_reported = Some(HandoverReport { at: cx.now, successor: heard.or(earlier) });
+        let is_moving = is_any_moving(cx, copiers);
+        let departing = cx.fleet.iter().filter(|peer| peer.goodbye.is_some()).map(|peer| peer.info().id).collect();
+        cx.out.push_back(Action::Send(departing, ToHost::BeingCopied { is_moving }));
+    }
+
+    /// The third row: when the wait for a host begins that has said goodbye at this time.
+    pub fn lingers_since(&self, goodbye: Time) -> Time {
+        self.handover_reported.map_or(goodbye, |it| it.at.max(goodbye))
+    }
+
+    /// Whether the successor of a handover has lost its link without a goodbye. It may only be paused.
+    pub fn awaits_successor(&self, cx: &Context) -> bool {
+        let Some(HandoverReport { at, successor: Some(successor) }) = self.handover_reported else { return false };
+        let is_away = cx.fleet.on_disk_of(successor).next().is_none() && !cx.fleet.has_departed(successor.disk);
+        is_away && cx.since(at) < COPY_STANDSTILL && depends_on_disks(cx) && will_lack_a_piece(cx)
     }
 
     /// The first two rows of the table.
@@ -90,6 +134,10 @@ impl LastSources {
         }
         needed
     }
+}
+
+fn is_any_moving(cx: &Context, copiers: &BTreeSet<HostId>) -> bool {
+    copiers.iter().filter_map(|host| cx.fleet.get(*host)).any(|peer| cx.since(last_copied(peer)) < MOVING)
 }
 
 /// Whether a departing host is among these replica hosts, and none of the others stays.

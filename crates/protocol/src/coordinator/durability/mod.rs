@@ -6,8 +6,10 @@
 mod copies;
 mod disk_copies;
 mod failed_copies;
+mod handover;
 mod last_sources;
 mod late_copies;
+mod log_handover;
 pub mod lone_disk;
 mod placement;
 mod proof;
@@ -33,6 +35,8 @@ use std::time::Duration;
 
 pub use self::copies::{Protection, do_all_disks_fail};
 pub use self::failed_copies::FailedCopies;
+use self::handover::Handover;
+pub use self::handover::is_handover_due;
 pub use self::last_sources::LastSources;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
@@ -43,7 +47,7 @@ pub use self::scrub::StoreHealth;
 pub use self::scrub_reads::handle_failed_download;
 pub use self::segments::SegmentWriter;
 use self::snapshot_copies::SnapshotCopies;
-pub use self::snapshots::{Snapshots, is_handover_due};
+pub use self::snapshots::Snapshots;
 use self::store_change::PendingChange;
 use self::window::Window;
 use super::explain::{some_of, why_unprotected};
@@ -72,6 +76,7 @@ pub struct Durability {
     pub segments: SegmentWriter,
     pub window: Window,
     snapshot_copies: SnapshotCopies,
+    handover: Handover,
     pub reserve_copies: ReserveCopies,
     pub last_sources: LastSources,
     records: RecordWriter,
@@ -106,6 +111,7 @@ impl Durability {
             segments,
             window,
             snapshot_copies: SnapshotCopies::default(),
+            handover: Handover::default(),
             reserve_copies: ReserveCopies::default(),
             last_sources: LastSources::default(),
             records: RecordWriter::new(cx),
@@ -188,6 +194,7 @@ impl Durability {
     pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
         self.segments.handle_reconnected(host);
         self.snapshot_copies.handle_reconnected(host);
+        self.handover.handle_reconnected(host);
         self.reserve_copies.handle_reconnected(host);
         self.scrub.restoring.handle_reconnected(host);
         store_checks::handle_reconnected(cx, host);
@@ -216,8 +223,12 @@ impl Durability {
                 self.segments.advance(cx);
             }
             ToLeader::Copied { id, error } if id.kind == PieceKind::Shard => {
+                let is_of_handover = self.handover.log.handle_copied(cx, host, id, error.as_ref());
                 self.segments.handle_copied(cx, host, id.of, id.part, error);
                 self.segments.advance(cx);
+                if is_of_handover {
+                    self.advance_log_handover(cx);
+                }
             }
             ToLeader::Copied { id, error }
                 if let Some(copier) = self.store_change.as_mut().and_then(|it| it.disk_copier()) =>
@@ -225,6 +236,7 @@ impl Durability {
                 copier.handle_copied(cx, host, id, error);
             }
             ToLeader::Copied { id, error } => {
+                self.handover.snapshot.handle_copied(cx, host, id, error.clone());
                 self.reserve_copies.handle_copied(cx, host, id, error.clone());
                 self.snapshot_copies.handle_copied(cx, host, id, error);
             }
@@ -321,7 +333,8 @@ impl Durability {
         }
         let elapsed = cx.since(self.last_chores).min(2 * CHORES_EVERY);
         (self.last_chores, self.is_stale) = (cx.now, true);
-        let (of_log, of_snapshot) = (self.segments.awaited(), self.snapshot_copies.awaited());
+        let of_log = &self.segments.awaited() | &self.handover.log.awaited();
+        let of_snapshot = &self.snapshot_copies.awaited() | &self.handover.snapshot.awaited();
         failed_copies::handle_tick(cx, PieceKind::Shard, elapsed, |host| of_log.contains(&host));
         failed_copies::handle_tick(cx, PieceKind::Slice, elapsed, |host| of_snapshot.contains(&host));
         lone_disk::handle_tick(cx, snapshots.saved().is_some());
@@ -337,8 +350,15 @@ impl Durability {
         // A host copies one snapshot at a time, and a member with the state can save one that the job goes on from.
         let is_copying_another = !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some();
         self.reserve_copies.advance(cx, is_copying_another || super::Leader::has_state(cx));
+        self.handover.advance_snapshot(cx, is_copying_another || self.reserve_copies.is_under_way());
         let copies = copies_of_last_state(cx, &self.snapshot_copies, &self.reserve_copies);
         self.last_sources.report_copies(cx, copies);
+        self.advance_log_handover(cx);
+        self.last_sources.report_handover(cx, &(&self.writers() | &self.handover.awaited()));
+    }
+
+    fn advance_log_handover(&mut self, cx: &mut Context) {
+        self.handover.log.advance(cx, !self.segments.awaited().is_empty() || self.store_change.is_some());
     }
 
     /// Whether a departing host must stay, since what may be the only whole state is being copied from it.
@@ -449,6 +469,7 @@ impl Durability {
             if self.is_held_back {
                 update.segments.clear();
             }
+            self.handover.add_to(cx, &mut update);
             update.result_hash = self.new_result_hash(cx, update.last_step(&cx.record.commit));
             update.changed_after = unsaved_change(cx);
             update.ended_after = cx.record.unsaved_end(&cx.record.commit);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::copies;
-use super::disk_copies::DiskCopies;
+use super::disk_copies::{DiskCopies, with_absent};
 use super::failed_copies::is_excused;
 use super::snapshots::Snapshots;
 use crate::clock::ms;
@@ -93,7 +93,11 @@ impl SnapshotCopies {
             if !spreading.copies.is_complete(cx) || spreading.awaited_holder(cx).is_some() {
                 return None;
             }
-            Arc::make_mut(&mut new.manifest).replicas = spreading.copies.replicas(cx).map(|(_, hosts)| hosts).collect();
+            let parts = spreading.copies.replicas(cx).zip(&spreading.snapshot.replicas);
+            let is_handover = spreading.copies.is_handover();
+            let replicas =
+                parts.map(|((_, synced), known)| if is_handover { with_absent(synced, known) } else { synced });
+            Arc::make_mut(&mut new.manifest).replicas = replicas.collect();
         }
         Some(new)
     }
@@ -146,7 +150,8 @@ impl SnapshotCopies {
 impl Spreading {
     fn begin(cx: &Context, manifest: &Arc<Manifest>) -> Self {
         let parts = (0..).zip(manifest.replicas.iter().cloned());
-        let is_handover = cx.record.membership.is_empty() && cx.record.commit.snapshot_id() == Some(manifest.id);
+        // A repair copies a description without the leaving hosts, and only a handover the commit record's own.
+        let is_handover = cx.record.commit.snapshot.as_ref().is_some_and(|own| Arc::ptr_eq(own, manifest));
         let copies = DiskCopies::new(cx.now, parts, manifest.id).with_handover(is_handover);
         Self { snapshot: manifest.clone(), copies, began: cx.now, failures: BTreeMap::new(), damage: None }
     }

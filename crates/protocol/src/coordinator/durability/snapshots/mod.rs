@@ -12,7 +12,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::recopying::is_handover_due;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
 use super::copies::Protection;
@@ -263,15 +262,6 @@ impl Snapshots {
         }
     }
 
-    /// Begins a [handover](recopying) if one is due, and ends one for which no host is left.
-    pub fn hand_over(&mut self, cx: &Context) {
-        if self.may_order(cx) && is_handover_due(cx) {
-            self.recopying = cx.record.commit.snapshot.as_deref().cloned().map(Arc::new);
-        } else if cx.record.membership.is_empty() && !recopying::has_successor(cx) {
-            self.recopying = None;
-        }
-    }
-
     /// Orders a snapshot from workers outside the membership, if the members are gone and the disks that are left lack a piece.
     pub fn order_from_spares(&mut self, cx: &mut Context) {
         if self.may_order(cx)
@@ -472,6 +462,10 @@ impl Snapshots {
 
     /// The ledger's newest commit record names a new snapshot.
     pub fn handle_recorded(&mut self, cx: &mut Context) {
+        // A handover has only named the same snapshot again, which settles no failure and no learner's report.
+        if self.recopying.is_none() && cx.record.commit.snapshot_id() == cx.committed.snapshot_id() {
+            return;
+        }
         let recorded = cx.record.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
         // Another may have been ordered while the record was on its way. It is of use only if its step is later.
         if self.step() <= recorded {
