@@ -1,6 +1,6 @@
 # L16: A replay of the very last step is not checked
 
-**Status:** partly fixed. No fix is possible for the rest, except for a spare with a notice. Two attempts to narrow it further were undone.
+**Status:** partly fixed. No fix is possible for all of the rest. Three attempts to narrow it further were undone.
 
 **How it showed.** Every machine dies just after a step is applied, before the hash of its result is saved. A lone worker replays that step to another result, and is believed.
 That takes an `apply` which gives the same bits for all earlier steps of the log and others for this one, or a fault of the machine in just that step. No step and no sample is lost.
@@ -16,9 +16,12 @@ the saved data, and it replays the step again (`nor_is_it_if_the_survivor_is_los
 If that step was the last of its loop, a spare with a large state still returned from the loop with its wrong state. Its host had given that state up as unchecked, and so released the worker without any check.
 The worker is now told to load the state again (`nor_does_it_end_its_loop_with_that_state`, which fails without the fix). That costs a sound spare one reload. A review found [three ways round that](replay-that-was-not-reported.md), which are fixed.
 
-**Two cases with a spare are left.** If no member has reported any hash, a lone spare's result is saved as a lone worker's replay is, and the argument below applies.
-And a spare whose loop has ended is released at a notice without waiting for a saved hash, so it returns as `"finished"` even if it has drifted. Its state does not become the job's.
-Telling it to reload when the last member is removed was tried, and came too late, since the notice releases it first. It could leave as `"preempted"`, but so would every sound worker with a notice at that moment, and there was no time to try that.
+A spare with a notice was released at the end of its loop without waiting for a saved hash, and returned as `"finished"` even if it had drifted. An independent review found that. Telling it to reload came too late, since the notice releases it first.
+Now a worker that leaves with a replay that nothing has checked ends as `"preempted"` (`a_spare_whose_host_gets_a_notice_does_not_end_its_loop_with_a_state_that_has_drifted`, which fails without the fix). That costs a sound spare the outcome `"finished"`, and takes a new message from the agent.
+
+**One case with a spare is left.** If no member has reported any hash, a lone spare's result is saved as a lone worker's replay is, and the argument below applies.
+An attempt made such a worker load the state and replay the step again, as a sole survivor does. The script then passed, since its fault strikes only once. But nothing checks the second replay either, so one unchecked result only takes the place of another.
+It also made sound workers drop their state, which the simulator's checker forbids, and at least 11 other scripts failed. So it was undone. Replaying until two results agree was not tried. It would find a passing fault, but not a lasting one.
 
 **Why no fix is possible.** Let `apply` compute the last step, show its result to the user, as by logging the loss, and let the power fail before it returns. The result has been seen, and the runtime has had no turn
 to hash it. The disks are then the same whether that `apply` was `f`, or a `g` that equals `f` on all earlier steps. A restart with `f` must go on in the first case and be refused in the second.
@@ -39,8 +42,8 @@ The script below failed in both attempts. The limit that ends the hangs also giv
 So the second attempt kept no promise that could be stated, and was undone too. Saving each hash at once without any wait made five scripts fail.
 
 **Test.** `the_record_that_commits_an_applied_step_has_the_hash_of_its_result` in `crates/sim/tests/scripts/result_hashes.rs`, which fails without the fix.
-`a_replay_of_the_very_last_step_must_give_the_result_that_the_members_had` in `crates/sim/tests/scripts/limits.rs` is expected to fail. So are
-`a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash` and `a_spare_whose_host_gets_a_notice_does_not_end_its_loop_with_a_state_that_has_drifted` in `unconfirmed_results.rs`.
+`a_replay_of_the_very_last_step_must_give_the_result_that_the_members_had` in `crates/sim/tests/scripts/limits.rs` is expected to fail. So is
+`a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash` in `unconfirmed_results.rs`.
 
 **Cost.** Under `advance`, one more commit record in a step whose hash arrives while its record is on the way to the store.
 

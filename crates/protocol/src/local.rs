@@ -259,6 +259,9 @@ pub enum ToWorker<B> {
     Unconfirmed,
     /// See [`crate::message::ToHost::TakeOffer`].
     TakeOffer(AttemptId),
+    /// In place of `Released`: it is due to leave, and nothing has checked the state that it has replayed. So its loop
+    /// ends as preempted.
+    ReleasedUnchecked,
 }
 
 /// Where a job has finished, or was deserted.
@@ -332,6 +335,7 @@ impl<B> ToWorker<B> {
             Self::Verify { request, step, hash } => ToWorker::Verify { request, step, hash },
             Self::CatchUp(step) => ToWorker::CatchUp(step),
             Self::Released => ToWorker::Released,
+            Self::ReleasedUnchecked => ToWorker::ReleasedUnchecked,
             Self::CompareInitialState(hash) => ToWorker::CompareInitialState(hash),
             Self::FailingSamples(samples) => ToWorker::FailingSamples(samples),
             Self::ResultCovered(attempt) => ToWorker::ResultCovered(attempt),

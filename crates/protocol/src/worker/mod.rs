@@ -422,7 +422,7 @@ impl<B> Worker<B> {
         let applied = self.applied();
         let is_due = |message: &ToWorker<B>| match message {
             ToWorker::Verify { step, .. } | ToWorker::HashResult { step, .. } => *step <= applied,
-            ToWorker::CatchUp(_) => true,
+            ToWorker::CatchUp(_) | ToWorker::ReleasedUnchecked => true,
             ToWorker::Released | ToWorker::Drifted | ToWorker::Chore(_) | ToWorker::Holdup(_) => true,
             _ => false,
         };
@@ -431,6 +431,11 @@ impl<B> Worker<B> {
             let is_told_of_drift = matches!(message, ToWorker::Drifted);
             match message {
                 ToWorker::Released => return Ok(Poll::Ready(())),
+                ToWorker::ReleasedUnchecked => {
+                    self.ending = Some(Ending::Preempted);
+                    self.ended = self.ended.and(self.ending);
+                    return Ok(Poll::Ready(()));
+                }
                 ToWorker::CatchUp(step) => {
                     (self.catch_up_to, self.ended) = (Some(step), None);
                     return Ok(Poll::Ready(()));

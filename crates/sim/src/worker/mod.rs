@@ -429,7 +429,7 @@ impl Worker {
     fn await_release(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
         let ended = self.machine.ended();
         let released = self.machine.poll_released(&mut Simulated::new(self.id, &mut self.user, world))?;
-        if self.machine.ended() != ended {
+        if ended.is_some() && self.machine.ended().is_none() {
             // The last snapshot has shown that it has drifted.
             self.resting = false;
         } else if released.is_ready() {

@@ -377,9 +377,8 @@ fn nor_is_that_state_saved_if_the_spare_applies_the_last_step_late() {
     });
 }
 
-/// An open bug: journal/bugs/l16-result-of-the-last-step.md.
+/// See journal/bugs/l16-result-of-the-last-step.md.
 #[test]
-#[should_panic(expected = "finishes with a state that has drifted")]
 fn a_spare_whose_host_gets_a_notice_does_not_end_its_loop_with_a_state_that_has_drifted() {
     Setup { timings: 1, ..with_a_spare_and_six_steps(Finish::Commit) }.play(|job| {
         leave_a_drifted_spare_alone(job);

@@ -71,6 +71,11 @@ impl Worker {
         }
     }
 
+    /// Whether a notice keeps it from waiting for the hash or the snapshot that would have checked its replay.
+    fn leaves_unchecked(&self, cx: &Context) -> bool {
+        self.going && !self.checks.is_checked_at(self.reached) && cx.record.hash_after(self.reached).is_none()
+    }
+
     /// A worker that was started after an early stop may be the first of another run. The others get nearly all of its
     /// `timeout` to come, and it is told of the stop just in time to end without an error.
     fn awaits_another_run(&self, cx: &Context) -> bool {
@@ -207,7 +212,8 @@ impl Host {
         } else if worker.is_done() {
             if !worker.released && (!member || cx.record.finished) && worker.poll_last_check(cx, serial) {
                 worker.released = true;
-                cx.tell(serial, ToWorker::Released);
+                let is_unchecked = worker.leaves_unchecked(cx);
+                cx.tell(serial, if is_unchecked { ToWorker::ReleasedUnchecked } else { ToWorker::Released });
             }
         } else if worker.going
             && worker.opened.is_none()
