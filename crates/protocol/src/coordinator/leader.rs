@@ -351,7 +351,8 @@ impl Leader {
     fn dismiss(&mut self, cx: &mut Context) {
         let departing: Vec<_> = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.goodbye?))).collect();
         // On one machine the ledger goes with the host, and must first have what its replays found.
-        if departing.is_empty() || self.replays.has_news(cx) || self.durability.last_sources.awaits_successor(cx) {
+        if departing.is_empty() || self.replays.has_news(cx) || self.durability.last_sources.is_handover_interrupted(cx)
+        {
             return;
         }
         let protection = Protection::of(cx);

@@ -288,9 +288,16 @@ fn kill_the_workers_at_their_notice(job: &mut Script, hosts: std::ops::Range<usi
 fn the_log_is_handed_over_whatever_else_fails_meanwhile() {
     let jobs = [(3, 3, Finish::Commit), (3, 3, Finish::Advance), (1, 3, Finish::Advance), (2, 2, Finish::Commit)];
     for (new_hosts, copies, finish) in jobs {
-        for fault in
-            ["none", "leader", "member is killed", "source is killed", "successor restarts", "pause", "slow copy"]
-        {
+        for fault in [
+            "none",
+            "leader",
+            "member is killed",
+            "source is killed",
+            "successor restarts",
+            "pause",
+            "source pause",
+            "slow copy",
+        ] {
             let setup = Setup { late_hosts: new_hosts, copies, finish, state_bytes: 64 << 20, ..Setup::default() };
             Setup { steady: true, timings: 3, ..setup }.play(|job| {
                 let fetches = start_hosts_without_the_state(job, new_hosts);
@@ -320,6 +327,13 @@ fn the_log_is_handed_over_whatever_else_fails_meanwhile() {
                         let pauses = Vec::from_iter((3..3 + new_hosts).map(|host| job.pause_host(host)));
                         take_machines(job, secs(30));
                         pauses.into_iter().for_each(|pause| job.end(pause));
+                    }
+                    "source pause" => {
+                        let running = Vec::from_iter((0..3).filter(|host| job.is_running(*host)));
+                        let pauses = Vec::from_iter(running.into_iter().map(|host| job.pause_host(host)));
+                        take_machines(job, secs(2));
+                        pauses.into_iter().for_each(|pause| job.end(pause));
+                        take_machines(job, secs(1));
                     }
                     "slow copy" => drop(take_machines(job, secs(20))),
                     _ => {}
@@ -363,4 +377,20 @@ fn a_handover_of_the_log_keeps_no_host_for_long_if_its_successor_leaves_or_canno
             job.settle();
         });
     }
+}
+
+/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+#[test]
+#[should_panic(expected = "the hosts have left with the last copies")]
+fn the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice() {
+    Setup { late_hosts: 1, steady: true, timings: 1, ..Setup::default() }.play(|job| {
+        start_hosts_without_the_state(job, 1);
+        job.run_for(secs(3));
+        job.pause_host(3);
+        job.run_for(ms(500));
+        (0..3).for_each(|host| job.give_notice(host));
+        let mut old_hosts = vec![0, 1, 2];
+        watch_them_leave(job, &mut old_hosts, secs(30), |_, _| {});
+        assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
+    });
 }

@@ -17,7 +17,7 @@ use super::depends_on_disks;
 use super::disk_copies::last_copied;
 use super::failed_copies::is_excused;
 use super::handover::{is_handover_due, successors};
-use super::reserve_copies::{stays, will_lack_a_piece};
+use super::reserve_copies::{lacks_a_piece, stays, will_lack_a_piece};
 use super::snapshot_copies::SnapshotCopies;
 use crate::clock::ms;
 use crate::coordinator::fleet::Peer;
@@ -100,11 +100,12 @@ impl LastSources {
         self.handover_reported.map_or(goodbye, |it| it.at.max(goodbye))
     }
 
-    /// Whether the successor of a handover has lost its link without a goodbye. It may only be paused.
-    pub fn awaits_successor(&self, cx: &Context) -> bool {
+    /// Whether a handover has lost its successor or a source without a goodbye. That host may only be paused.
+    pub fn is_handover_interrupted(&self, cx: &Context) -> bool {
         let Some(HandoverReport { at, successor: Some(successor) }) = self.handover_reported else { return false };
-        let is_away = cx.fleet.on_disk_of(successor).next().is_none() && !cx.fleet.has_departed(successor.disk);
-        is_away && cx.since(at) < COPY_STANDSTILL && depends_on_disks(cx) && will_lack_a_piece(cx)
+        let is_away = cx.fleet.on_disk_of(successor).next().is_none();
+        let is_interrupted = (is_away || lacks_a_piece(cx)) && !cx.fleet.has_departed(successor.disk);
+        is_interrupted && cx.since(at) < COPY_STANDSTILL && depends_on_disks(cx) && will_lack_a_piece(cx)
     }
 
     /// The first two rows of the table.
