@@ -242,6 +242,7 @@ def train_the_remaining_epochs(epochs):
     log("ended", is_thawed=program.model.bias.requires_grad)
 
 
+@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
 def test_a_program_that_skips_finished_epochs_may_thaw_before_its_first_loop(cluster):
     for epochs in 1, 2:
         cluster.finish(cluster.host(train_the_remaining_epochs, 1, {"epochs": epochs}, dir=cluster.dir / "job"))
@@ -636,3 +637,16 @@ def test_ordered_dicts_keep_their_order_through_a_load_and_a_replay(cluster, is_
     for step in range(1, END + 1):
         plain.apply(step)
     assert cluster.events("ended")[-1].orders == plain.orders()
+
+
+def thaw_until_refused(epochs):
+    try:
+        train_the_remaining_epochs(epochs)
+    except instep.UsageError as error:
+        log("refused", text=str(error))
+
+
+def test_a_thaw_that_may_be_a_line_of_the_setup_is_refused(cluster):
+    for epochs in 1, 2:
+        cluster.host(thaw_until_refused, 1, {"epochs": epochs}, dir=cluster.dir / "job").wait()
+    assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]

@@ -13,9 +13,10 @@ makes at its start, or a new one for the next loop. It counts as made at the sta
 | the change, if it reverses the job's last | what it counts as |
 | --- | --- |
 | It differs from the flags with which the process has joined and the job's first loop began. | new |
-| It sets the flag of `join` again, and follows a read of `job.applied`. | new |
 | A member that knows its place in the program submits it with the next step. | new |
-| There is no such member, it follows that read, and the job's last was made between loops. | an error |
+| There is no such member, and it follows a read of `job.applied`. | an error, but see below |
+
+One that repeats the job's first change, which a step has reversed since, is too common a start to be refused.
 """
 
 import contextlib
@@ -112,10 +113,8 @@ class Freezing:
         self._follow(changed)
 
     def _is_new(self, name: str, flag: bool) -> bool:
-        if flag != self._initial[name]:
-            return flag != self._history[name].first_loop_flag
         # In the first process, setting the flag that it had at `join` would have left no trace.
-        return self._follows_reading(name, flag)
+        return flag not in (self._initial[name], self._history[name].first_loop_flag)
 
     def _follows_reading(self, name: str, flag: bool) -> bool:
         return self._before_reading is not None and self._before_reading[name] != flag
@@ -135,8 +134,8 @@ class Freezing:
                 self._outside[name] = self._in_doubt.pop(name)
                 self._follow([name])
                 must_redo = True
-            elif not has_sure_member and self._history[name].was_last_changed_outside:
-                if self._follows_reading(name, flag):
+            elif not has_sure_member and self._follows_reading(name, flag):
+                if self._history[name].was_last_changed_outside or flag == self._initial[name]:
                     raise changed_state(
                         f"requires_grad of {name} was set to {flag} before this process's first loop, and the job, "
                         "which is between two loops, had reversed such a change. It may be meant for the next loop, "
