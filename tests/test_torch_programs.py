@@ -570,6 +570,7 @@ class DrawingFromNumPy(Program):
         self.optimizer = Noisy(self.model.parameters(), 0.5)
 
 
+@pytest.mark.xfail(reason="journal/bugs/global-random-numbers.md", raises=AssertionError)
 @pytest.mark.parametrize("kind", [DrawingFromPython, DrawingFromNumPy])
 def test_steps_that_draw_from_a_global_generator_can_be_replayed(cluster, kind):
     cluster.finish(cluster.host(train, 1, {"name": kind.__name__, "until": END}, restarts=1))

@@ -15,7 +15,6 @@ from typing import Any, NamedTuple
 import torch
 
 from .._errors import StateMismatch
-from ._draws import seeded
 
 ADVICE = (
     "Give every worker the same PyTorch build and the same kernels. On a fleet of mixed CPUs, start the job with "
@@ -57,8 +56,7 @@ def _settings() -> dict[str, _Setting]:
 class Arithmetic:
     """How the job's first worker rounds. It is part of the state, so every joiner receives it."""
 
-    def __init__(self, device: torch.device, *, draws_globally: bool) -> None:
-        self._draws_globally = draws_globally
+    def __init__(self, device: torch.device) -> None:
         self._device = device
         self._settings = _settings()
         self._ours = {name: setting.read() for name, setting in self._settings.items()}
@@ -90,8 +88,6 @@ class Arithmetic:
             for generator in _generators(self._device):
                 undo.callback(generator.set_state, generator.get_state())
                 generator.manual_seed(int.from_bytes(digest, "little"))
-            if self._draws_globally:
-                undo.enter_context(seeded(digest))
             yield
 
 

@@ -26,7 +26,6 @@ from ._clocks import (
     with_placeholders,
     without_placeholders,
 )
-from ._draws import draws_globally
 from ._freezing import Freezing
 from ._guard import Guard
 from ._objects import Objects
@@ -88,8 +87,7 @@ class Training:
         self._clip_grad_norm = clip_grad_norm
         self._on_apply = on_apply
         device = next(iter(self.parameters.values())).device
-        steppers = [on_apply, *schedulers]
-        self._arithmetic = Arithmetic(device, draws_globally=draws_globally(layers, steppers))
+        self._arithmetic = Arithmetic(device)
         self.freezing = Freezing(self.parameters)
         if scaler is not None:
             # A scaler sets itself up on first use, and a joiner replays steps before it has computed any.
