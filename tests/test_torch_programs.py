@@ -594,7 +594,7 @@ def test_an_on_apply_that_seeds_a_global_generator_is_left_alone():
 
 class Caches:
     def __init__(self):
-        self.state = {None: [collections.OrderedDict(b=0, a=0)], "recent": collections.OrderedDict(b=0, a=0, c=0)}
+        self.state = {1e-5: [collections.OrderedDict(b=0, a=0)], "recent": collections.OrderedDict(b=0, a=0, c=0)}
 
     def apply(self, step):
         self.state["recent"].move_to_end("ba"[step % 2])
@@ -607,7 +607,7 @@ class Caches:
         self.state = state
 
     def orders(self):
-        return repr([list(each) for each in (self.state[None][0], self.state["recent"], self.state["late"])])
+        return repr([list(each) for each in (self.state[1e-5][0], self.state["recent"], self.state["late"])])
 
 
 def use_caches(until, is_dict):
