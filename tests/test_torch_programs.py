@@ -651,3 +651,15 @@ def test_a_thaw_that_may_be_a_line_of_the_setup_is_refused(cluster):
     for epochs in 1, 2:
         cluster.host(thaw_until_refused, 1, {"epochs": epochs}, dir=cluster.dir / "job").wait()
     assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]
+
+
+class ClippingInScratch(Program):
+    def compute(self, step):
+        self.model.bias.grad = torch.ones(4)
+        torch.compile(lambda: nn.utils.clip_grad_norm_([self.model.bias], 1.0), backend="eager", fullgraph=True)()
+        nn.utils.clip_grad_norm_([self.model.bias], 0.1)
+        self.model.bias.grad = self.model.bias.grad * 2
+
+
+def test_a_loop_may_clip_a_gradient_that_it_replaces_and_may_compile_that():
+    assert run(ClippingInScratch()) == ClippingInScratch().plain_result()

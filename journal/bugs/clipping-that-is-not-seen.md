@@ -18,5 +18,7 @@ One over micro-batches of unequal weight still needs `local_edits=True`.
 
 **Assigned gradients.** `clip_grad_norm_` and `clip_grad_value_` are wrapped while the job is open. A call that changes such a gradient is an error in `advance`, and `test_so_is_clipping_gradients_that_the_loop_has_assigned` fails without that.
 
-**Left.** Clipping them by hand is not seen, nor is `clip_grad_value_` if it was imported by name before `join`. `test_clipping_assigned_gradients_by_hand_is_an_error` is expected to fail.
+An independent review found that this refused a whole compiled graph, and a loop that clips each example in `.grad` and then assigns the sum. Both are allowed again.
+
+**Left.** Clipping them by hand or in compiled code is not seen, nor is `clip_grad_value_` if it was imported by name before `join`. `test_clipping_assigned_gradients_by_hand_is_an_error` is expected to fail.
 No complete fix is possible: the loop may as well clip a tensor before it assigns it, and that looks like any other way to compute a gradient.

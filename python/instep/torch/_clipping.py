@@ -28,6 +28,9 @@ class Clipping:
     def _wrap(self, original: Callable[..., Any]) -> Callable[..., Any]:
         @wraps(original)
         def clip(parameters: Any, *args: Any, **options: Any) -> Any:
+            # Dynamo can't trace the check.
+            if torch.compiler.is_compiling():
+                return original(parameters, *args, **options)
             listed = [parameters] if isinstance(parameters, torch.Tensor) else list(parameters)
             with self._watching(listed):
                 return original(listed, *args, **options)

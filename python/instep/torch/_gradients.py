@@ -43,7 +43,8 @@ class _Gradient:
     checksum: torch.Tensor | None = None
     """Taken at each hook that may be the last. A write through `.data` changes no version."""
     is_changed_between_passes: bool = False
-    is_assigned_and_clipped: bool = False
+    clipped: torch.Tensor | None = None
+    """An assigned gradient that the loop has clipped. It may assign another afterwards."""
     is_unjudged: bool = False
     """It was edited between two passes, and there was no checksum to judge the edit by."""
 
@@ -131,7 +132,8 @@ class Gradients:
             gradient.parameter.grad = None
             gradient.firings, gradient.sent = 0, False
             gradient.last_seen = gradient.checksum = None
-            gradient.is_changed_between_passes = gradient.is_assigned_and_clipped = gradient.is_unjudged = False
+            gradient.is_changed_between_passes = gradient.is_unjudged = False
+            gradient.clipped = None
 
     def has_any(self) -> bool:
         """Whether the loop has left a gradient other than zeros in any parameter."""
@@ -187,7 +189,8 @@ class Gradients:
             elif not (self._local_edits or gradient.checksum is None or gradient.is_only_divided(divisors)):
                 raise _edit_error(gradient)
         for gradient in self._all:
-            if gradient.is_changed_between_passes or gradient.is_assigned_and_clipped:
+            is_clipped = gradient.clipped is not None and gradient.clipped is gradient.parameter.grad
+            if gradient.is_changed_between_passes or is_clipped:
                 raise _edit_error(gradient)
         if self._checks_passes:
             self._passes.check(self._thawed())
@@ -237,7 +240,7 @@ class Gradients:
         for gradient, tensor, checksum in before:
             # If it is not finite, every worker skips the step.
             if not torch.equal(_checksum(tensor), checksum) and tensor.to_dense().isfinite().all() and tensor.any():
-                gradient.is_assigned_and_clipped = True
+                gradient.clipped = tensor
 
     def _on_gradient(self, gradient: _Gradient, parameter: torch.Tensor) -> None:
         step = self._step
