@@ -28,3 +28,26 @@ Where a row doesn't say otherwise there was one worker, so its hashes were compa
 | `11b34c45` | Two teachers that average an integer buffer | One is right. The other is refused, as it was by the old package. |
 
 **Only read:** `f2aa7480`, `fefe025b`, `d32552a0`, `ca5998e0`, `56008554`, `8360e214`, `8fc0e91d` and `84b9b963`. The later runs above had them in place, but none was aimed at them.
+
+## A later reading: the fixes up to `59f5ae8d`
+
+Another independent tester of the clients attacked the fixes that followed, in the same way. Each program ran once under `instep run` unless a count is given.
+
+| commit | change of a test | verdict |
+| --- | --- | --- |
+| `2f439aed` | Deleting the store's objects tolerates one that is already gone | Accepted. The race was in the test's own code. Every listed object is still gone, and no assertion has changed. One of the three tests that use it was run, and passed. |
+| `f5cce7d8` | The coordinator is started with the store that it is to give up | Accepted for `tests/test_operations.py`. The old test demanded that a store be given up unasked, which can lose steps. The new one keeps its fault and its assertions, also checks the refusal, and passed. The simulator's three scripts were not judged. |
+
+| commit | attacked with | result |
+| --- | --- | --- |
+| `8865c4ad` | A line after `join` that repeats a flag, a later freeze or thaw in a step, skipped epochs, and kills of one or both of two workers | **A regression:** a wrong model in five runs of five, after any kill in a later epoch. The old package is right. With `d87fb528`, three cases are right. The fourth, in which all workers restart exactly at an epoch's end, is refused, so **a loud regression remains.** |
+| The same | A layer that is trained in odd or in even epochs, or after a warm-up | Most cases are right. **A regression remains** for odd epochs, if all workers restart at epoch 2. The program is refused if it takes its epoch from `job.applied` (two of two). It trains a wrong model if it takes it from a scheduler (two of two, one with `d87fb528`). The README lists both, and the old package is right in both. |
+| `5227fd84` | A thread that loads data with NumPy's global generator | **A regression:** a wrong model without any fault, in both programs. In one, `on_apply` drew nothing, and only took the data set's length. `b19a4e6c` undid the fix, and both are right again. |
+| `830ce098` | An `OrderedDict` under 18 kinds of key or place, with and without a change of order, and a restart | **A loud regression** under the keys `1e-5` and `1e20`, which `d98f952c` has mended. NumPy integers beside tuples as keys raised `ValueError`; that case was not run again. The others are right. |
+| `bc49975d` | Clipping in compiled functions with the eager backend, and for each example | **Two loud regressions:** `fullgraph=True` failed, and clipping for each example was refused. Both are right with `59f5ae8d`. |
+| `9ae001c5` | A scheduler for another optimizer, and one that `on_apply` makes anew in each call | The first is right. **A loud regression remains** for the second, in two forms: it has no state to lose, but is refused while a variable holds it. |
+| `e105349c`, `ca5998e0`, `8fc0e91d` | Two workers and a kill: a running mean, borrowed weights put back by `.data =`, and a hook that swaps two buffers | All are right. |
+| `ed4eeaf3`, `56008554` | Two workers and a kill: an average of one layer that is saved as a module, saved as text, or not saved | The first two are right, and the third is refused. |
+| `5a2c3134`, `fefe025b`, `d32552a0`, `f2aa7480` | Two workers and a kill: one optimizer that is steered by a dict's view, a bound method and a list inside a tuple, and that prints times | It is right. |
+
+**Only read:** `08a575ff`, `84b9b963` and `8360e214`. From its code, `08a575ff` may thaw two layers instead of one if a refused step thaws a frozen layer at random. That was not tried.
