@@ -614,14 +614,18 @@ impl Record {
 
     /// Keeps the hashes of those of the `count` newest results that are older than step `before`, and then `last`.
     fn keep_hashes(&mut self, count: u64, before: Step, last: Option<ResultHash>) {
-        let newest_kept = self.farewell_hashes.back().map(|it| it.attempt.index);
         let earlier = (self.agreed.next().0.saturating_sub(count)..before.0).map(Step).filter_map(|step| {
             let of_snapshot = self.commit.snapshot.as_ref().filter(|it| it.step == step).map(|it| it.attempt);
             let attempt = self.step(step).map(|it| it.attempt).or(of_snapshot)?;
             Some(ResultHash { attempt, hash: self.hash_after(step)? })
         });
-        let new = Vec::from_iter(earlier.chain(last).filter(|it| Some(it.attempt.index) > newest_kept));
-        self.farewell_hashes.extend(new);
+        // A spare may be missed only after a member's removal has kept newer hashes than the one that it needs.
+        for new in Vec::from_iter(earlier.chain(last)) {
+            if let Err(position) = self.farewell_hashes.binary_search_by_key(&new.attempt.index, |it| it.attempt.index)
+            {
+                self.farewell_hashes.insert(position, new);
+            }
+        }
         self.farewell_hashes.drain(..self.farewell_hashes.len().saturating_sub(FAREWELLS));
     }
 

@@ -427,6 +427,39 @@ fn so_it_does_if_it_takes_a_lost_members_place_before_it_is_missed() {
     });
 }
 
+/// Loses a member `delay` after the spare is cut off, and all others once they have saved newer snapshots.
+fn expect_a_spare_that_is_behind_to_save(delay: Duration, timings: u64) {
+    Setup { spares: 1, compute: ms(10), state_bytes: 1 << 20, timings, ..six_hosts(Finish::Advance) }.play(|job| {
+        job.run_until("the spare follows closely", |job| {
+            job.applied_on(6).first().is_some_and(|step| step.0 > 8 && step.next() >= job.ledger().agreed)
+        });
+        let cut = job.cut_towards_host(6);
+        let step = job.applied_on(6)[0].0;
+        job.run_for(delay);
+        job.lose_disk(5);
+        await_newer_snapshots(job, 2);
+        (0..6).for_each(|host| job.lose_disk(host));
+        job.end(cut);
+        job.run_for(secs(25));
+        job.kill_host(6);
+        expect_recovery_from(job, step);
+    });
+}
+
+/// The member's removal has kept the hashes of two steps that are newer than the spare's.
+#[test]
+fn so_it_does_if_it_is_many_steps_behind_by_then() {
+    expect_a_spare_that_is_behind_to_save(ms(100), 2);
+    expect_a_spare_that_is_behind_to_save(ms(200), 1);
+}
+
+/// An open bug: journal/bugs/spare-whose-hash-was-not-kept.md. In the second timing the spare has yet to be removed.
+#[test]
+#[should_panic(expected = "is lost")]
+fn so_it_does_if_it_is_still_a_member_when_the_others_are_lost() {
+    expect_a_spare_that_is_behind_to_save(ms(200), 2);
+}
+
 /// The job goes on with a new ledger, and only then does the removed host come back.
 #[test]
 fn a_reserve_is_compared_although_the_ledger_was_lost_while_its_host_was_away() {
