@@ -9,8 +9,8 @@ and those restart 10 s later. That had been put down to a limit for which no fix
 The leader's belief was final, however. The first host that came back became the second disk for the drifted snapshot, a moment before the rest brought the log that could have checked it.
 
 **Fix** (`coordinator/result_hash.rs`, `returning_members.rs`). The leader stops believing the survivor once the disks have every piece again, and drops the snapshot that its hash has proved. The result is then checked as usual:
-by the replay of a restarted worker, or by the survivor's own. While a piece is missing, nothing is committed until 5 s after the last restart of a host that has saved data. Each disk counts once, so a crash loop does not prolong that.
-A new host ends the wait at once, as before, and so do two workers with the same hash.
+by the replay of a restarted worker, or by the survivor's own. While a piece is missing, nothing is committed until 5 s after the last restart of a host that has saved data, was a member in that step, or is a witness of the last commit. Each disk counts once, so a crash loop does not prolong that.
+A new host ends the wait at once, as before, and so does one that has lost its disk. So do two workers with the same hash.
 
 **Test.** `a_survivor_is_no_longer_believed_if_the_other_hosts_restart_within_seconds_of_each_other` in `crates/sim/tests/scripts/unconfirmed_results.rs` fails without the fix. The four scripts after it lose the survivor,
 its disk, the leader or the restarted hosts during the wait.
@@ -26,3 +26,7 @@ If a piece that has come back can't be read, the survivor is believed only after
 
 **Review.** An independent tester of the core tried this on real processes, on `7f509a9f`, also with a notice, a kill or a pause of the survivor and with a takeover. It found one gap there. A former member whose disk had no piece of the snapshot or the log
 was taken for a new host, and ended the wait at once. If it returned first, the drifted state became the job's, although all hosts were back within 4 s. That happened in 4 runs of 4, and in none of 4 in which a host with a piece returned first.
+
+**A fault of the first fix.** An independent tester found that it counted only the disks that have a piece. If the first host to return had none, as is common with small steps, it was taken for a new host, and the job
+ended with a wrong model in 4 of 4 runs of eight hosts. `nor_is_it_if_the_first_host_that_restarts_has_no_piece` fails without the second fix.
+A draft of that knew spares only from the ledger's listeners, and the script failed when a spare returned first. A spare that is no witness still counts as a new host, and one that was never away may cost 5 s once.

@@ -4,8 +4,8 @@
 //! A host that has just woken may be the second disk that a commit needs. So it is awaited from the moment that it is
 //! heard, until it says that it has no such hash to give. A spare that is about to hash its replay of the step is awaited too.
 //!
-//! A host that has restarted has no hash to give, but its disk has some of the saved data. Hosts that were lost together tend to
-//! come back together, and the first of them must not be the second disk for a state that all of them could have checked.
+//! A host that has restarted has no hash to give, and its disk may have none of the saved data. But hosts that were lost together
+//! tend to come back together, and the first of them must not be the second disk for a state that all of them could have checked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub struct ReturningMembers {
     /// Since when each host has been heard without having answered.
     since: BTreeMap<HostId, Time>,
     asked: Option<Time>,
-    /// When each disk with saved data was first heard of after a restart. A crash loop does not prolong the wait.
+    /// When each disk was first heard of after a restart. A crash loop does not prolong the wait.
     restarted: BTreeMap<DiskId, Time>,
 }
 
@@ -46,7 +46,7 @@ impl ReturningMembers {
         }
     }
 
-    /// Whether a host has only just come back with some of the saved data.
+    /// Whether a host has only just come back with its disk.
     pub fn are_hosts_restarting(&self, cx: &Context) -> bool {
         restarted_disks(cx).any(|disk| self.restarted.get(&disk).is_none_or(|since| cx.since(*since) < NEXT_RESTART))
     }
@@ -59,12 +59,21 @@ impl ReturningMembers {
     }
 }
 
-/// The disks that have saved data, and whose present hosts have written none of it.
+/// The disks that the job has known, and whose present hosts have neither taken part in the last step nor written saved data.
+/// A spare is known only as a witness, so one that has never been away may count too.
 fn restarted_disks(cx: &Context) -> impl Iterator<Item = DiskId> {
-    let writers: BTreeSet<HostId> = cx.record.commit.needed_replicas().flatten().copied().collect();
-    let disks: BTreeSet<DiskId> = writers.iter().map(|host| host.disk).collect();
-    let hosts = cx.fleet.heard(cx.now).map(|peer| peer.info().id);
-    hosts.filter(move |host| disks.contains(&host.disk) && !writers.contains(host)).map(|host| host.disk)
+    let record = &cx.record;
+    let writers = record.commit.needed_replicas().flatten().copied();
+    let members = record.membership.workers().filter(|it| !record.newcomers.contains(it)).map(|it| it.host);
+    let removed = record.farewells.iter().filter(|(_, last)| *last == record.last_agreed).map(|(host, _)| *host);
+    let known = BTreeSet::from_iter(writers.chain(members).chain(removed));
+    let present: BTreeSet<HostId> = cx.fleet.heard(cx.now).map(|peer| peer.info().id).collect();
+    let mut disks = BTreeSet::from_iter(cx.committed.quorums.all().flatten().copied());
+    for host in known.intersection(&present) {
+        disks.remove(&host.disk);
+    }
+    disks.extend(known.difference(&present).map(|host| host.disk));
+    present.into_iter().map(|host| host.disk).filter(move |disk| disks.contains(disk))
 }
 
 fn unanswered(cx: &Context) -> impl Iterator<Item = HostId> {

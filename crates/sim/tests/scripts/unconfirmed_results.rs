@@ -874,6 +874,28 @@ fn a_survivor_is_no_longer_believed_if_the_other_hosts_restart_within_seconds_of
     }
 }
 
+/// Host 8 is a spare. With steps this small, some of the members have no piece either.
+#[test]
+fn nor_is_it_if_the_first_host_that_restarts_has_no_piece() {
+    for setup in jobs_that_lack_a_piece().filter(|setup| setup.hosts == 8) {
+        for first in 1..9 {
+            Setup { spares: 1, ..setup.clone() }.play(|job| {
+                job.run_until_committed(5);
+                let pause = job.pause_worker(8, 0);
+                apply_unconfirmed(job, true);
+                kill_the_others(job, 9);
+                job.end(pause);
+                job.run_for(secs(10));
+                assert!(job.has_logged(BELIEVED));
+                job.start_host(first);
+                job.run_for(secs(3));
+                job.start_all();
+                expect_healing(job);
+            });
+        }
+    }
+}
+
 #[test]
 fn nor_is_it_if_it_or_the_leader_is_lost_while_they_restart() {
     let losses: [fn(&mut Script); 3] =
