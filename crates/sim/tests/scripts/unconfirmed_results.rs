@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use instep_protocol::Step;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind, ToHost, ToLeader};
 use instep_sim::script::{Ongoing, Request, Route, Script, Setup, ms, secs};
@@ -385,6 +386,21 @@ fn a_spare_whose_host_gets_a_notice_does_not_end_its_loop_with_a_state_that_has_
         job.give_notice(2);
         job.run_for(secs(10));
     });
+}
+
+#[test]
+fn an_evicted_member_does_not_end_its_loop_with_a_state_that_has_drifted() {
+    for (store, finish) in [(true, Finish::Commit), (true, Finish::Advance), (false, Finish::Commit)] {
+        Setup { store, finish, last_step: Some(6), ..with_store(3) }.play(|job| {
+            job.hold(|request| matches!(request, Request::Fetch { host: 0 }));
+            apply_unconfirmed(job, true);
+            job.run_until_committed(6);
+            kill_the_others(job, 3);
+            job.run_for(secs(2));
+            job.command(Command::Evict("m0/a0".into()));
+            job.expect_within(secs(30), "the evicted worker has left", |job| job.applied_on(0) != [Step(6)]);
+        });
+    }
 }
 
 #[test]

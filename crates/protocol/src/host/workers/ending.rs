@@ -71,9 +71,12 @@ impl Worker {
         }
     }
 
-    /// Whether a notice keeps it from waiting for the hash or the snapshot that would have checked its replay.
+    /// Whether a notice or an eviction keeps it from waiting for the hash or the snapshot that would have checked its state.
     fn leaves_unchecked(&self, cx: &Context) -> bool {
-        self.going && !self.checks.is_checked_at(self.reached) && cx.record.hash_after(self.reached).is_none()
+        let has_ended_last = self.rest == Some(Rest::Ended) && self.reached == cx.record.agreed;
+        let awaits_others = has_ended_last && cx.record.had_several_members();
+        let is_unchecked = awaits_others || !self.checks.is_checked_at(self.reached);
+        self.going && is_unchecked && cx.record.hash_after(self.reached).is_none()
     }
 
     /// A worker that was started after an early stop may be the first of another run. The others get nearly all of its
