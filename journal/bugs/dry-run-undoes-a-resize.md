@@ -12,3 +12,5 @@ the same `instep run` had 3 workers again.
 **Test.** `test_a_dry_run_on_a_directory_leaves_a_resize_alone` in `tests/test_recover.py` fails without the fix. The tester's case now keeps its limit.
 
 **Cost.** None.
+
+**Review.** An independent tester tried this on `31042c7f`, on real processes. The original case kept its limit.

@@ -13,3 +13,5 @@ The command itself is unchanged: it doesn't give up a store that answers, and wa
 **Test.** `test_a_dry_run_does_not_say_that_an_emptied_store_has_the_data` in `tests/test_store_change.py`.
 
 **Cost.** None.
+
+**Review.** An independent tester tried this on `31042c7f`, on real processes. The dry run on an emptied bucket failed and named `instep recover`. Dry runs on sound stores still succeeded, for running, evaluating and stopped jobs, and one on a deleted directory still printed the loss.

@@ -25,3 +25,6 @@ There was no time to try a wait that ends by itself.
 **Success with one copy.** The simulator showed that this needed neither attempt, if the job had been killed before it saved its last step's snapshot. The first host to return saved it alone, and the command succeeded.
 The command now waits for two copies, unless members are running or the job asks for only one (`stays_on_one_disk`). Only its answer waits, so the workers still leave, and it then ends at its `--timeout` as for any finished job.
 `a_job_that_was_killed_before_its_last_snapshot_does_not_leave_its_store_for_one_disk` fails without that.
+
+**Review.** An independent tester tried `stays_on_one_disk` on `31042c7f`, on real processes. `instep store --none` returned at once for a running job with one host or two.
+During an evaluation after the loop it waited until its timeout, and lost nothing, while a move to a store succeeded. A job that was killed before its last snapshot was not tried.

@@ -25,3 +25,6 @@ A second run loaded the state from the hosts' disks, ended as finished, and save
 
 **Review.** An independent tester tried this on `d8fc1151`, on real processes. A second run replaced a deleted snapshot under the old leader and a new one, after a stop, with a shorter loop, with an empty host, and below `--min-workers`.
 With a sound store, or one that was down, such a run took about a second. But on that commit a snapshot that was **damaged** was not replaced, in two runs of two, since a job without members read no objects.
+
+Another independent tester tried the fix in the same run on `31042c7f`. During an evaluation, slices that were deleted, cut short or overwritten came back in a directory and in a bucket, and new hosts resumed from them.
+They also came back after a restart of the leader, without one host, and with two of three disks damaged. With all three damaged, or a read-only store, `instep status` said `AT RISK`, and the hosts exited with 0 after 10 s, as listed above.

@@ -14,3 +14,5 @@ that loss says that an earlier leader may have, and after which step (`describe_
 **Test.** `a_command_whose_leader_restarts_just_after_the_loss_does_not_say_that_nothing_is_lost` in `crates/sim/tests/scripts/recover.rs` fails without the fix.
 
 **Cost.** The line says "may". It also appears if the job accepted a loss long ago, and the data that this command would have given up has come back.
+
+**Review.** An independent tester read the fix, and found no fault. On `31042c7f`, no report of a sound move or of a store that was given up was seen to have the new line. No leader was killed between a loss and its report.

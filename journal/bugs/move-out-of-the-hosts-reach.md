@@ -19,3 +19,5 @@ objects that B never had from ones that it has lost. There was no time to make a
 
 **Tests.** The two scripts `..._name_the_way_back` in `crates/sim/tests/scripts/store_targets.rs` fail without the advice.
 The expected failure is `one_command_corrects_a_move_to_a_store_that_the_hosts_cannot_use`.
+
+**Review.** An independent tester tried this on `31042c7f`, on real processes. After a move out of reach of replaced hosts, the old URL took the job back with every step. The two new hints were only read.

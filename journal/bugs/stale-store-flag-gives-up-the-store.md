@@ -19,3 +19,6 @@ coordinator's own, as after a move by hand, and the store that a closing record 
 **Cost.** If the job's store is really gone and the coordinator has another, the operator must restart it once more.
 
 **Limit.** If the ledger is from before the move, the old store is gone, and no host knows of the move, nothing names the new store. The command then gives up the old one as before.
+
+**Review.** An independent tester tried this on `31042c7f`, on real processes. Both original cases were refused, and named the right `--store`. A store that was moved by hand was still accepted, also with new hosts, an empty ledger or both, and on one machine.
+A coordinator with the job's own lost store still gave it up with every step kept. [The replaced tests](../second-readings-testers-store.md) were accepted.

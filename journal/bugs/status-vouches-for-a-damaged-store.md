@@ -14,3 +14,5 @@ and two lines below that "the store has every committed step". An operator who b
 **Cost.** One more field in a message of version 4, and one read of the object.
 
 **Limit.** Damage that keeps an object's size is known only once someone has read the object under the present leader.
+
+**Review.** An independent tester tried this on `31042c7f`, on real processes. In the original case, `instep status` now says `AT RISK`, and that the store has lost part of what is committed.
