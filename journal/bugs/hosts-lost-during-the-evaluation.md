@@ -19,5 +19,5 @@ an ordinary end copies nothing. If hosts have left in good order, it needs `--co
 **Limits.** A slice whose copies are all lost within that second and the time of one copy is gone, although the members have a state. A job without members replaces no copy, as before.
 
 **Review.** An independent tester tried this on `31042c7f`, on real processes. The export succeeded after mixed losses, restarts and orderly exits, in three runs of three. But the fix had a cost in plain use on that commit. If the programs of a sound job exited 2 s apart,
-each exit started a repair, and only the last `--copies` hosts remained witnesses. Under a new leader, a later run without one of the last two, or two of the last three, then waited for `instep recover --accept-data-loss`, in five runs of five.
+each exit started a repair, and only the last `--copies` hosts remained witnesses. Under a new leader, a later run without one of the last two, or two of the last three, then waited for `instep recover --accept-data-loss`, in three runs of three, and in two of six with random gaps.
 No step was lost. `d8fc1151` resumed by itself in three runs of three, and so did this commit if the programs exited together.

@@ -24,5 +24,5 @@ which is a change of the format, and there was no time for it. The expected fail
 a store that was given up. The new `is_left` is not applied by `--accept-data-loss` when the job's own store is lost, since a copy of the job's store that was made by hand must be accepted there.
 The expected failure is `another_runs_store_is_refused_although_the_job_has_given_a_store_up_since`.
 
-**Review.** An independent tester tried this on `31042c7f`, on real processes. The first form was refused. In a fleet and on one machine, 15 sound moves each were accepted, among two directories, a bucket and no store, also back to stores that the job had closed or given up.
+**Review.** An independent tester tried this on `31042c7f`, on real processes. The first form was refused. In a fleet and on one machine, 14 sound moves each were accepted, among two directories, a bucket and no store, also back to stores that the job had closed or given up.
 Three random sequences of moves and faults lost no step. The race and the third form were only read.
