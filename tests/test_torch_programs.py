@@ -663,3 +663,104 @@ class ClippingInScratch(Program):
 
 def test_a_loop_may_clip_a_gradient_that_it_replaces_and_may_compile_that():
     assert run(ClippingInScratch()) == ClippingInScratch().plain_result()
+
+
+def train_alternating_by_a_counter(epochs, loop_end):
+    """The bias is trained in odd epochs, and the first epoch comes from a scheduler's saved count of steps."""
+    program = Alternating(is_first_thawed=False)
+    counter = torch.optim.lr_scheduler.ExponentialLR(program.optimizer, 1.0)
+    try:
+        with program.join(scheduler=counter) as job:
+            for epoch in range(counter.last_epoch // 2, epochs):
+                program.begin_epoch(epoch)
+                until = job.applied + 2 if loop_end == "relative" else 2 * epoch + 2
+                for step in job.steps(None if loop_end == "break" else until):
+                    program.compute(step.number)
+                    step.commit()
+                    if loop_end == "break" and step.number == until:
+                        break
+    except instep.UsageError as error:
+        log("refused", text=str(error))
+    else:
+        log("ended", result=program.result())
+
+
+def resume_alternating_by_a_counter(cluster, loop_end):
+    for epochs in 2, 3:
+        args = {"epochs": epochs, "loop_end": loop_end}
+        cluster.host(train_alternating_by_a_counter, 1, args, dir=cluster.dir / "job").wait()
+
+
+def test_an_ambiguous_change_is_refused_also_if_the_epoch_comes_from_a_counter(cluster):
+    resume_alternating_by_a_counter(cluster, "absolute")
+    assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]
+    assert [event.result for event in cluster.events("ended")] == [plain_alternating(False, 2)]
+
+
+@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
+@pytest.mark.parametrize("loop_end", ["absolute", "relative", "break"])
+def test_a_program_that_counts_its_epochs_may_be_resumed_at_a_third_change(cluster, loop_end):
+    resume_alternating_by_a_counter(cluster, loop_end)
+    assert cluster.events("ended")[-1].result == plain_alternating(False, 3)
+
+
+def train_after_a_line_that_changes_nothing(epochs):
+    program = FreezingInAStep()
+    with program.join() as job:
+        first_epoch = job.applied // STOP
+        program.model.requires_grad_(True)
+        for epoch in range(first_epoch, epochs):
+            for step in job.steps((epoch + 1) * STOP):
+                program.compute(step.number)
+                step.commit()
+    log("ended", is_thawed=program.model.bias.requires_grad)
+
+
+@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
+def test_a_line_of_the_setup_may_follow_a_read_of_applied(cluster):
+    for epochs in 1, 2:
+        cluster.host(train_after_a_line_that_changes_nothing, 1, {"epochs": epochs}, dir=cluster.dir / "job").wait()
+    assert [event.is_thawed for event in cluster.events("ended")] == [False, False]
+
+
+class ThawingAtRandom(ThawingGradually):
+    def __init__(self):
+        super().__init__()
+        self.draws = iter([0, 0, 1, 0])
+
+    def thaw(self):
+        frozen = [each for each in self.model if not each.weight.requires_grad]
+        frozen[next(self.draws)].requires_grad_(True)
+
+
+@pytest.mark.xfail(reason="journal/bugs/refused-attempt-keeps-its-thaw.md", raises=AssertionError)
+def test_a_step_that_is_done_again_thaws_only_one_layer_that_it_draws():
+    program, is_first_attempt = ThawingAtRandom(), True
+    with program.join() as job:
+        for step in job.steps(END):
+            program.compute(step.number)
+            if step.number == 5 and is_first_attempt:
+                is_first_attempt = False
+                step._step.abort()
+            step.commit()
+    assert sum(layer.weight.requires_grad for layer in program.model[:3]) == 1
+
+
+class MakingASchedulerInEveryCall(Program):
+    def on_apply(self, step):
+        self.scheduler = torch.optim.lr_scheduler.LambdaLR(self.optimizer, lambda _: 0.9**step)
+
+
+class DroppingItsSchedulers(MakingASchedulerInEveryCall):
+    def on_apply(self, step):
+        super().on_apply(step)
+        del self.scheduler
+
+
+def test_on_apply_may_make_a_scheduler_that_it_does_not_keep():
+    assert run(DroppingItsSchedulers()) == DroppingItsSchedulers().plain_result()
+
+
+@pytest.mark.xfail(reason="journal/bugs/scheduler-made-after-join.md", raises=instep.UsageError)
+def test_on_apply_may_replace_its_scheduler_in_every_call():
+    assert run(MakingASchedulerInEveryCall()) == MakingASchedulerInEveryCall().plain_result()

@@ -15,6 +15,7 @@ makes at its start, or a new one for the next loop. It counts as made at the sta
 | It differs from the flags with which the process has joined and the job's first loop began. | new |
 | A member that knows its place in the program submits it with the next step. | new |
 | There is no such member, and it follows a read of `job.applied`. | an error, but see below |
+| There is none, the program has not read that, and the job's last change was outside the loops. | an error |
 
 One that repeats the job's first change, which a step has reversed since, is too common a start to be refused.
 """
@@ -116,8 +117,14 @@ class Freezing:
         # In the first process, setting the flag that it had at `join` would have left no trace.
         return flag not in (self._initial[name], self._history[name].first_loop_flag)
 
-    def _follows_reading(self, name: str, flag: bool) -> bool:
-        return self._before_reading is not None and self._before_reading[name] != flag
+    def _is_ambiguous(self, name: str, flag: bool) -> bool:
+        """Whether a change that no member can date is an error. Otherwise it counts as made at the start."""
+        was_last_changed_outside = self._history[name].was_last_changed_outside
+        if self._before_reading is None:
+            # The program has found its epoch in another way, and may have done so before the change.
+            return was_last_changed_outside
+        follows_reading = self._before_reading[name] != flag
+        return follows_reading and (was_last_changed_outside or flag == self._initial[name])
 
     def is_in_doubt(self, step: int) -> bool:
         """Whether this worker must see what the others submit before it may agree to the step."""
@@ -134,14 +141,13 @@ class Freezing:
                 self._outside[name] = self._in_doubt.pop(name)
                 self._follow([name])
                 must_redo = True
-            elif not has_sure_member and self._follows_reading(name, flag):
-                if self._history[name].was_last_changed_outside or flag == self._initial[name]:
-                    raise changed_state(
-                        f"requires_grad of {name} was set to {flag} before this process's first loop, and the job, "
-                        "which is between two loops, had reversed such a change. It may be meant for the next loop, "
-                        "or only for the first\nhint: run the loop of every epoch, since a finished one yields no "
-                        "steps. If it is meant only for the first, make the change before join()"
-                    )
+            elif not has_sure_member and self._is_ambiguous(name, flag):
+                raise changed_state(
+                    f"requires_grad of {name} was set to {flag} before this process's first loop, and the job, "
+                    "which is between two loops, had reversed such a change. It may be meant for the next loop, "
+                    "or only for the first\nhint: run the loop of every epoch, since a finished one yields no "
+                    "steps. If it is meant only for the first, make the change before join()"
+                )
         return must_redo
 
     def begin_step(self, step: int) -> None:
