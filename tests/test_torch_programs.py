@@ -13,6 +13,7 @@ from torch.nn.utils import prune
 
 import instep.torch
 from harness import first_to, log
+from instep.torch._freezing import Freezing
 
 STOP, KILL, END = 3, 6, 9
 
@@ -764,3 +765,11 @@ def test_on_apply_may_make_a_scheduler_that_it_does_not_keep():
 @pytest.mark.xfail(reason="journal/bugs/scheduler-made-after-join.md", raises=instep.UsageError)
 def test_on_apply_may_replace_its_scheduler_in_every_call():
     assert run(MakingASchedulerInEveryCall()) == MakingASchedulerInEveryCall().plain_result()
+
+
+def test_a_thaw_that_an_older_version_has_logged_keeps_its_date():
+    freezing = Freezing({"weight": nn.Parameter(torch.zeros(1))})
+    # A freeze and a thaw outside the loops, as a5b0a7f4 submitted them: without the last column.
+    freezing.apply(1, np.array([[1], [0]]))
+    freezing.apply(11, np.array([[0], [1]]))
+    assert freezing.state_dict() == {"weight": (True, 0)}

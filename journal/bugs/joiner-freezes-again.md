@@ -13,4 +13,6 @@ A worker that was restarted after that ran the freeze but not the thaw. It submi
 
 **Cost.** A program that skips finished epochs, and freezes, thaws and freezes again between its loops, now loses the third change if a worker is restarted exactly there. The test's third case shows that, and is expected to fail.
 The adapter sees the same in the first case and the third, so no rule suits both ([thaw](thaw-between-loops-is-undone.md)). The fix was kept, since the old bug took only one worker's restart at any time.
-The date is hashed, so a step with such a change can't be replayed across this fix.
+
+**Review.** The date is hashed, and an independent review found that a step of a5b0a7f4 with such a change could not be replayed. Such a step now keeps the old date, and with it the old bug until that flag next changes.
+`test_a_thaw_that_an_older_version_has_logged_keeps_its_date` fails without that.

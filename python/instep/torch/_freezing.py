@@ -224,6 +224,9 @@ class Freezing:
         One that reverses an earlier such change must win over a joiner's own, since the joiner may run only the earlier
         line. Any other counts as made at the start, so that a program resumed between two loops can reverse it.
         """
+        if self._is_at_loop_end is None:
+            # An older version has logged this step, and the date is part of the state that it has hashed.
+            return 0
         earlier = self._changes.get(name)
         return step - 1 if earlier is not None and earlier.step == 0 else 0
 
