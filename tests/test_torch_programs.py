@@ -773,3 +773,31 @@ def test_a_thaw_that_an_older_version_has_logged_keeps_its_date():
     freezing.apply(1, np.array([[1], [0]]))
     freezing.apply(11, np.array([[0], [1]]))
     assert freezing.state_dict() == {"weight": (True, 0)}
+
+
+class FreezingInEvenSteps(Program):
+    def compute(self, step):
+        self.model.bias.requires_grad_(step % 2 == 1)
+        super().compute(step)
+
+
+def thaw_before_each_epoch(epochs):
+    program = FreezingInEvenSteps()
+    with program.join() as job:
+        for epoch in range(job.applied // 2, epochs):
+            program.model.requires_grad_(True)
+            for step in job.steps(min(2 * epoch + 2, END)):
+                program.compute(step.number)
+                step.commit()
+    log("ended", result=program.result())
+
+
+def test_a_change_before_the_first_loop_is_not_refused_if_the_next_step_makes_it_too(cluster):
+    for epochs in 2, 5:
+        cluster.finish(cluster.host(thaw_before_each_epoch, 1, {"epochs": epochs}, dir=cluster.dir / "job"))
+    assert cluster.events("ended")[-1].result == FreezingInEvenSteps().plain_result()
+
+
+@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
+def test_a_line_of_the_setup_does_not_undo_a_change_between_loops(cluster):
+    test_a_resumed_program_has_the_last_change_between_loops(cluster, {"join": True, "1": False}, False)

@@ -18,6 +18,7 @@ makes at its start, or a new one for the next loop. It counts as made at the sta
 | There is none, the program has not read that, and the job's last change was outside the loops. | an error |
 
 One that repeats the job's first change, which a step has reversed since, is too common a start to be refused.
+Nor is one refused that reverses a change in a step, if the next step makes it too.
 """
 
 import contextlib
@@ -123,8 +124,11 @@ class Freezing:
         if self._before_reading is None:
             # The program has found its epoch in another way, and may have done so before the change.
             return was_last_changed_outside
-        follows_reading = self._before_reading[name] != flag
-        return follows_reading and (was_last_changed_outside or flag == self._initial[name])
+        if self._before_reading[name] == flag:
+            return False
+        # A step that makes the change itself, before it computes, is the same whichever was meant.
+        is_made_by_step = self._expected[name] == flag and name not in self._late
+        return was_last_changed_outside or (flag == self._initial[name] and not is_made_by_step)
 
     def is_in_doubt(self, step: int) -> bool:
         """Whether this worker must see what the others submit before it may agree to the step."""
