@@ -1,6 +1,6 @@
 # The last members left with every copy, although their replacements' hosts were connected
 
-**Status:** fixed, except for the two cases at the end.
+**Status:** fixed, except for a successor that was paused before the notice. See the end.
 
 **How it showed.** An independent tester of the core found it on `81625775`, on real processes. Three hosts of a job without a store got their notice together. Three new hosts had been connected for 10 s, and their programs were still starting.
 The old hosts exited with 0 after 0.4 s, their disks went with their machines, and **all 373 committed steps were lost.** That broke B3 and B19, in three runs of three.
@@ -27,5 +27,5 @@ Nothing is handed over while some piece is on no host that is heard, or between 
 **Review.** An independent tester tried this on `d8fc1151`, on real processes. It held with one to six leaving hosts, staggered notices, one to three copies, a copy of 21 s, a paused leader and a takeover.
 But on that commit **every step was lost** if, during the copy, the only successor was paused or restarted for 1 s, or cut from its sources for 15 s, or if the sources were paused for 2 s. Each happened twice.
 The leader forgot a silent host's orders, and then dismissed the sources. A successor that was paused for 15 s from just before the notice had the same effect with a small state.
-The leader now keeps the sources while a handover is due, and for 40 s if it loses a source or its successor. The scripts cover the pauses and the restart. A cut of more than 10 s is not covered, since the successor is then excused.
-Nor is a successor that has been silent since before the hosts said goodbye: they wait only until its link is dropped, after 10 s. `the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice` is expected to fail. Waiting for such a successor made `the_lone_hosts_own_notice_releases_nothing` fail, which allows 25 s. There was no time to try a fix for the cut.
+The leader now keeps the sources while a handover is due, and for 40 s if it loses a source or its successor. The scripts cover the pauses and the restart. [Four further faults](handover-ends-early.md) were fixed later.
+Still not covered is a successor that has been silent since before the hosts said goodbye: they wait only until its link is dropped, after 10 s. `the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice` is expected to fail. Waiting for such a successor made `the_lone_hosts_own_notice_releases_nothing` fail, which allows 25 s.

@@ -394,3 +394,104 @@ fn the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice() {
         assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
     });
 }
+
+/// The machines of hosts 0 to 2 go as these exit. The job must then go on from its last step on the new hosts.
+fn expect_handover(job: &mut Script, mut old_hosts: Vec<usize>, fetches: Hold) {
+    watch_them_leave(job, &mut old_hosts, secs(45), |job, host| job.lose_disk(host));
+    assert_eq!(old_hosts, [], "these hosts stay without need");
+    let step = job.committed();
+    job.release(fetches);
+    job.expect_within(secs(120), "the job goes on", |job| job.committed() > step + 3);
+    job.settle();
+}
+
+/// Lets the members leave, and stops the handover to host 3 before its first copy. Returns the holds on fetches and orders.
+fn begin_handover(job: &mut Script, do_workers_die: bool) -> (Hold, Hold) {
+    let fetches = start_hosts_without_the_state(job, 1);
+    job.run_for(secs(3));
+    // A learner would keep the old hosts for its own sake.
+    job.pause_worker(3, 0);
+    job.run_for(secs(45));
+    if do_workers_die {
+        kill_the_workers_at_their_notice(job, 0..3);
+    } else {
+        (0..3).for_each(|host| job.give_notice(host));
+        job.run_until("the members have left", |job| job.ledger().membership.is_empty());
+    }
+    (fetches, job.hold(|request| matches!(request, Request::ToHost { message: ToHost::Copy(_), .. })))
+}
+
+/// See journal/bugs/handover-ends-early.md, also for the next two scripts and the last.
+#[test]
+fn the_last_hosts_wait_for_a_successor_that_is_cut_off_from_them() {
+    for (do_workers_die, do_probes_pass) in [(false, false), (false, true), (true, false), (true, true)] {
+        Setup { late_hosts: 1, steady: true, timings: 3, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+            let (fetches, orders) = begin_handover(job, do_workers_die);
+            let mut old_hosts = vec![0, 1, 2];
+            watch_them_leave(job, &mut old_hosts, secs(2), |job, host| job.lose_disk(host));
+            if do_probes_pass {
+                job.lose_copies_towards(3);
+            } else {
+                job.cut(&[0, 1, 2].map(Node::Host), &[Node::Host(3)]);
+            }
+            job.release(orders);
+            watch_them_leave(job, &mut old_hosts, secs(25), |job, host| job.lose_disk(host));
+            assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
+            job.end_all_faults();
+            expect_handover(job, old_hosts, fetches);
+        });
+    }
+}
+
+#[test]
+fn a_new_leader_keeps_the_last_hosts_for_a_successor_that_is_late() {
+    for do_workers_die in [false, true] {
+        Setup { late_hosts: 1, steady: true, timings: 3, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+            let (fetches, orders) = begin_handover(job, do_workers_die);
+            let mut old_hosts = vec![0, 1, 2];
+            watch_them_leave(job, &mut old_hosts, secs(2), |job, host| job.lose_disk(host));
+            job.pause_host(3);
+            job.kill_coordinator(0);
+            job.discard(orders);
+            job.start_coordinator(0);
+            watch_them_leave(job, &mut old_hosts, secs(20), |job, host| job.lose_disk(host));
+            job.end_all_faults();
+            expect_handover(job, old_hosts, fetches);
+        });
+    }
+}
+
+#[test]
+fn the_last_hosts_wait_for_a_coordinator_that_dies_as_they_leave() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        for delay in [0, 20, 100, 300] {
+            Setup { late_hosts: 3, finish, steady: true, timings: 3, ..Setup::default() }.play(|job| {
+                let fetches = start_hosts_without_the_state(job, 3);
+                job.run_for(secs(3));
+                (0..3).for_each(|host| job.give_notice(host));
+                job.run_until("the loops have ended", |job| (0..3).all(|host| job.applied_on(host).is_empty()));
+                let orders = job.hold(|request| matches!(request, Request::ToHost { message: ToHost::Copy(_), .. }));
+                let mut old_hosts = vec![0, 1, 2];
+                watch_them_leave(job, &mut old_hosts, ms(delay), |job, host| job.lose_disk(host));
+                job.kill_coordinator(0);
+                job.discard(orders);
+                watch_them_leave(job, &mut old_hosts, secs(20), |job, host| job.lose_disk(host));
+                job.start_coordinator(0);
+                expect_handover(job, old_hosts, fetches);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_host_does_not_wait_to_hand_over_to_its_own_dead_predecessor() {
+    Setup { hosts: 1, finish: Finish::Advance, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.hold(|request| matches!(request, Request::Fetch { .. }));
+        job.power_off_host(0);
+        job.start_host(0);
+        job.run_for(secs(2));
+        job.give_notice(0);
+        job.expect_within(secs(15), "the host has left", |job| !job.is_running(0));
+    });
+}

@@ -33,7 +33,10 @@ pub fn is_handover_due(cx: &Context) -> bool {
 
 /// The connected hosts that stay and could keep a copy, perhaps only once they have settled or are heard again.
 pub fn successors(cx: &Context) -> impl Iterator<Item = &Peer> {
-    cx.fleet.iter().filter(|peer| !is_leaving(cx, peer.info().id) && !peer.beat.disk_failing)
+    // A member's host is remembered after its death, also when another process has its disk.
+    let is_heard = |peer: &Peer| cx.fleet.is_heard(cx.now, peer.info().id);
+    let is_replaced = move |peer: &Peer| !is_heard(peer) && cx.fleet.on_disk_of(peer.info().id).any(is_heard);
+    cx.fleet.iter().filter(move |peer| !is_leaving(cx, peer.info().id) && !peer.beat.disk_failing && !is_replaced(peer))
 }
 
 #[derive(Clone, Debug, Default)]

@@ -9,28 +9,33 @@
 //! | the only copy of the reserve, and a piece is lost | also between a copy that has failed and the next order |
 //! | said goodbye | while a handover is due and can succeed. Its `LINGER` begins after that |
 //! | the only copy of a piece that the job needs | while a learner makes progress, and a while longer: see [`LearnerReport::keeps_sources`] |
+//!
+//! Hosts are also [told in advance](LastSources::announce_handover) of a handover, in case the leader is lost before it begins.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::depends_on_disks;
 use super::disk_copies::last_copied;
 use super::failed_copies::is_excused;
 use super::handover::{is_handover_due, successors};
 use super::reserve_copies::{lacks_a_piece, stays, will_lack_a_piece};
 use super::snapshot_copies::SnapshotCopies;
+use super::{depends_on_disks, goes_on_from_disks};
 use crate::clock::ms;
 use crate::coordinator::fleet::Peer;
+use crate::coordinator::unconfirmed_result::is_leaving;
 use crate::coordinator::{Action, Context, PING_EVERY};
 use crate::message::ToHost;
 use crate::notice::COPY_STANDSTILL;
 use crate::piece::Replicas;
 use crate::saved::Manifest;
 use crate::transfer::STALL;
-use crate::{HostId, Time};
+use crate::{DiskId, HostId, Step, Time};
 
 /// A copy counts as moving for this long after its last byte. That is longer than the time between two reports of a host.
 const MOVING: Duration = ms(2_000);
+/// A departing host repeats its goodbye twice a second, so a new leader has heard it after this long.
+const GOODBYE_REPEATED: Duration = ms(2_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct LastSources {
@@ -38,6 +43,10 @@ pub struct LastSources {
     copy_reported: Option<Time>,
     learner_reported: Option<LearnerReport>,
     handover_reported: Option<HandoverReport>,
+    /// When the hosts with a notice were last told that a handover is to come, and the last agreed step at that time.
+    handover_announced: Option<(Time, Step)>,
+    /// When this term began, if a witness was missing then. It may be the successor in a handover that the last leader began.
+    began_without_witness: Option<Time>,
 }
 
 /// When the departing hosts were last told of a handover, and the last successor that was heard during it.
@@ -64,6 +73,14 @@ impl LearnerReport {
 }
 
 impl LastSources {
+    pub fn new(cx: &Context) -> Self {
+        let is_missing = |disk: &DiskId| {
+            !cx.fleet.has_departed(*disk) && cx.fleet.heard(cx.now).all(|it| it.info().id.disk != *disk)
+        };
+        let lacks_witness = cx.record.commit.quorums.all().flat_map(|set| set.iter()).any(is_missing);
+        Self { began_without_witness: lacks_witness.then_some(cx.now), ..Self::default() }
+    }
+
     /// Tells the hosts that have a snapshot how its `copies` go, if any is under way.
     pub fn report_copies(&mut self, cx: &mut Context, copies: &SnapshotCopies) {
         let is_due = self.copy_reported.is_none_or(|at| cx.since(at) >= PING_EVERY);
@@ -75,8 +92,24 @@ impl LastSources {
         cx.out.push_back(Action::Send(Vec::from_iter(sources), ToHost::BeingCopied { is_moving }));
     }
 
-    /// Tells the departing hosts how the `copiers` of a handover get on. They don't stay for a successor whose copies keep
-    /// failing, nor once one is a member that has the state and can save it.
+    /// Tells the hosts with a notice that they will be needed, if no member stays and another host does. They then wait for
+    /// the next leader if this one is lost. Each agreed step voids what they were told before.
+    pub fn announce_handover(&mut self, cx: &mut Context) {
+        let is_fresh = |(at, step): (Time, Step)| cx.since(at) < PING_EVERY && step == cx.record.agreed;
+        let do_all_leave = cx.record.membership.crews.iter().all(|crew| is_leaving(cx, crew.host.id));
+        if !do_all_leave || self.handover_announced.is_some_and(is_fresh) || !goes_on_from_disks(cx) {
+            return;
+        }
+        let before_goodbye = cx.fleet.iter().filter(|peer| peer.goodbye.is_none()).map(|peer| peer.info().id);
+        let leaving = Vec::from_iter(before_goodbye.filter(|host| is_leaving(cx, *host)));
+        if !leaving.is_empty() && successors(cx).any(|peer| cx.fleet.is_heard(cx.now, peer.info().id)) {
+            self.handover_announced = Some((cx.now, cx.record.agreed));
+            cx.out.push_back(Action::Send(leaving, ToHost::BeingCopied { is_moving: false }));
+        }
+    }
+
+    /// Tells the departing hosts how the `copiers` of a handover get on. They don't stay for a successor whose copies kept
+    /// failing even before the handover, nor once one is a member that has the state and can save it.
     pub fn report_handover(&mut self, cx: &mut Context, copiers: &BTreeSet<HostId>) {
         if self.handover_reported.is_some_and(|it| cx.since(it.at) < PING_EVERY) || !is_handover_due(cx) {
             return;
@@ -86,9 +119,10 @@ impl LastSources {
         if successors(cx).any(|peer| is_ready(peer) && cx.fleet.is_heard(cx.now, peer.info().id)) {
             return;
         }
-        let Some(successor) = successors(cx).filter(|it| !is_excused(cx, it)).max_by_key(|it| it.heard) else { return };
-        let heard = Some(successor.info().id).filter(|host| cx.fleet.is_heard(cx.now, *host));
         let earlier = self.handover_reported.filter(|it| cx.since(it.at) < COPY_STANDSTILL).and_then(|it| it.successor);
+        let may_succeed = |peer: &&Peer| !is_excused(cx, peer) || earlier == Some(peer.info().id);
+        let Some(successor) = successors(cx).filter(may_succeed).max_by_key(|it| it.heard) else { return };
+        let heard = Some(successor.info().id).filter(|host| cx.fleet.is_heard(cx.now, *host));
         self.handover_reported = Some(HandoverReport { at: cx.now, successor: heard.or(earlier) });
         let is_moving = is_any_moving(cx, copiers);
         let departing = cx.fleet.iter().filter(|peer| peer.goodbye.is_some()).map(|peer| peer.info().id).collect();
@@ -102,10 +136,20 @@ impl LastSources {
 
     /// Whether a handover has lost its successor or a source without a goodbye. That host may only be paused.
     pub fn is_handover_interrupted(&self, cx: &Context) -> bool {
+        if self.may_have_inherited_handover(cx) {
+            return true;
+        }
         let Some(HandoverReport { at, successor: Some(successor) }) = self.handover_reported else { return false };
         let is_away = cx.fleet.on_disk_of(successor).next().is_none();
         let is_interrupted = (is_away || lacks_a_piece(cx)) && !cx.fleet.has_departed(successor.disk);
         is_interrupted && cx.since(at) < COPY_STANDSTILL && depends_on_disks(cx) && will_lack_a_piece(cx)
+    }
+
+    /// Whether a host was already leaving with a last copy when this term began without a witness.
+    fn may_have_inherited_handover(&self, cx: &Context) -> bool {
+        let Some(began) = self.began_without_witness.filter(|at| cx.since(*at) < COPY_STANDSTILL) else { return false };
+        let was_leaving = cx.fleet.iter().filter_map(|peer| peer.goodbye).any(|at| at < began + GOODBYE_REPEATED);
+        was_leaving && depends_on_disks(cx) && will_lack_a_piece(cx)
     }
 
     /// The first two rows of the table.

@@ -113,7 +113,7 @@ impl Durability {
             snapshot_copies: SnapshotCopies::default(),
             handover: Handover::default(),
             reserve_copies: ReserveCopies::default(),
-            last_sources: LastSources::default(),
+            last_sources: LastSources::new(cx),
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
@@ -147,6 +147,7 @@ impl Durability {
 
     /// The step is in the ledger, and the hosts have been sent it.
     pub fn handle_agreed(&mut self, cx: &mut Context, step: &AgreedStep) {
+        self.last_sources.announce_handover(cx);
         self.window.push(cx.now, step);
         self.segments.advance(cx);
     }
@@ -328,6 +329,7 @@ impl Durability {
 
     pub fn handle_tick(&mut self, cx: &mut Context, snapshots: &mut Snapshots) {
         self.segments.advance(cx);
+        self.last_sources.announce_handover(cx);
         if cx.since(self.last_chores) < CHORES_EVERY {
             return;
         }
@@ -554,8 +556,13 @@ fn may_be_last_copy(cx: &Context) -> bool {
 
 /// Whether the job has a saved state and further steps to take, and would need a host's disk for that.
 pub fn depends_on_disks(cx: &Context) -> bool {
+    goes_on_from_disks(cx) && !super::Leader::has_state(cx)
+}
+
+/// Whether that would be so if no member had the state.
+fn goes_on_from_disks(cx: &Context) -> bool {
     let is_running = cx.record.commit.snapshot.is_some() && !cx.record.is_over() && !cx.record.has_ended();
-    cx.sink() == Sink::Disk && is_running && !super::Leader::has_state(cx)
+    cx.sink() == Sink::Disk && is_running
 }
 
 /// The copies of a new snapshot that no member could save again, or else those of the reserve.
