@@ -100,6 +100,7 @@ impl Admission {
         ending: bool,
     ) -> Option<Proposal> {
         self.swaps = 0;
+        let departures = proposal.leave.clone();
         self.add_operators(cx, &mut proposal);
         let due = !proposal.is_empty() || self.last_join.is_none_or(|at| cx.since(at) >= JOIN_EVERY);
         if due && !ending {
@@ -108,6 +109,13 @@ impl Admission {
             let follows =
                 |host: &HostInfo| record.listeners.contains(host) || record.membership.crew(host.id).is_some();
             self.add_joins(cx, liveness, &mut proposal, follows);
+        }
+        // Without a store, the last members leave as they do after a notice: they stay members, to save the last snapshot.
+        // One that has heard of its eviction too late for this step takes one more.
+        let is_emptied =
+            proposal.join.is_empty() && cx.record.membership.workers().all(|it| proposal.leave.contains(&it));
+        if is_emptied && cx.config.store.is_none() {
+            proposal.leave.retain(|it| departures.contains(it) || (!ending && cx.record.is_evicted(*it)));
         }
         (!proposal.is_empty()).then_some(proposal)
     }

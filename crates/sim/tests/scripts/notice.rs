@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_protocol::local::Finish;
-use instep_protocol::message::ToHost;
+use instep_protocol::message::{Command, ToHost};
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, Node, Request, Route, Script, Setup, ms, secs};
 
@@ -478,6 +478,25 @@ fn the_last_hosts_wait_for_a_coordinator_that_dies_as_they_leave() {
                 watch_them_leave(job, &mut old_hosts, secs(20), |job, host| job.lose_disk(host));
                 job.start_coordinator(0);
                 expect_handover(job, old_hosts, fetches);
+            });
+        }
+    }
+}
+
+/// See journal/bugs/evicted-members-save-no-snapshot.md.
+#[test]
+fn the_last_members_save_a_snapshot_when_they_are_evicted() {
+    for (hosts, finish) in [(1, Finish::Commit), (1, Finish::Advance), (3, Finish::Commit), (3, Finish::Advance)] {
+        for delay in [0, 30, 60, 90] {
+            Setup { hosts, finish, steady: true, timings: 3, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+                job.run_steps(3);
+                job.run_for(ms(delay));
+                for member in job.status().members {
+                    job.command(Command::Evict(member));
+                }
+                job.expect_within(secs(10), "the members have left", |job| job.ledger().membership.is_empty());
+                assert_eq!(job.snapshot(), Some(job.ledger().agreed.0), "no snapshot has the last step");
+                job.settle();
             });
         }
     }
