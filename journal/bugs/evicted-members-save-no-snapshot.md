@@ -10,7 +10,7 @@ The hosts exited at once, and **the committed steps were lost** with their disks
 **Fix.** [Handing over the log](last-members-leave-with-every-copy.md) ended the loss: both testers' scenarios held on `31042c7f`, in one run each.
 Now an eviction that would leave a job without a store with no member is also recorded without removing them (`Admission::at_commit`). They leave as after a notice, at most one step later.
 
-**Test.** `the_last_members_save_a_snapshot_when_they_are_evicted` in `crates/sim/tests/scripts/notice.rs` fails without the second part.
+**Test.** `the_last_members_save_a_snapshot_when_they_are_evicted` in `crates/sim/tests/scripts/notice.rs` fails without the second part. On real processes, the evicted only host now leaves a snapshot of its last step.
 
 **Cost.** `instep evict` of the last members may take one more step, and the time of a snapshot.
 

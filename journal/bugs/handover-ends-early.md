@@ -14,7 +14,9 @@ The rules are in `coordinator/durability/last_sources.rs` and `handover.rs`.
 **Tests.** In `crates/sim/tests/scripts/notice.rs`, each of these fails without its fix: `the_last_hosts_wait_for_a_coordinator_that_dies_as_they_leave`, `the_last_hosts_wait_for_a_successor_that_is_cut_off_from_them`,
 `a_new_leader_keeps_the_last_hosts_for_a_successor_that_is_late` and `a_host_does_not_wait_to_hand_over_to_its_own_dead_predecessor`.
 
-**A failed attempt.** The advance word was first sent with the leader's chores, every 50 ms. The members of a small job had left before that.
+The testers' three scenarios were run again on real processes, once each, and lost nothing.
+
+**A failed attempt.** The announcement was first sent with the leader's chores, every 50 ms. The members of a small job had left before that.
 
 **Cost.** The last hosts stay for up to 40 s if the coordinator or the successor never returns. A host that is leaving when a term begins stays for 13 s if a witness is missing and it was told of no copy. No message or format has changed.
 
