@@ -1,6 +1,6 @@
 # Without a store, hosts that were lost after the loop took the model along
 
-**Status:** fixed.
+**Status:** partly fixed. See the limits below.
 
 **How it showed.** An independent tester of the core let six hosts finish their loop and evaluate for 40 s inside `with`, and destroyed five of them, 6 s apart.
 `instep status` said "waiting for nothing", the last host exited with 0, and `instep export` found slices missing.
@@ -12,11 +12,18 @@ an ordinary end copies nothing. If hosts have left in good order, it needs `--co
 
 **A failed attempt.** At first this repair counted as a snapshot that members wait for. The leader then removed all members, which ended the repairs.
 
+**A regression.** The first version also replaced the copies of hosts that had left in good order. An independent tester of the store let the programs end 2 s apart. The snapshot and the witnesses shrank to the last `--copies` hosts,
+and a later run without one of them waited for `instep recover`. Those copies now count, so only a real loss starts a repair. `test_a_job_whose_programs_have_ended_seconds_apart_is_resumed_without_its_last_host` fails without that.
+
 **Test.** `tests/test_evaluation.py`, with hosts that are killed and hosts that fall silent.
 
-**Cost.** If hosts exit more than a second apart, those that stay may be given further copies of the snapshot, and become its witnesses.
+**Cost.** After a loss, the hosts that are still running are given further copies of the snapshot, and become its only witnesses.
 
 **Limits.** A slice whose copies are all lost within that second and the time of one copy is gone, although the members have a state. A job without members replaces no copy, as before.
+Nor is a lost copy replaced once hosts have left in good order and fewer than `--copies` stay, and the copies of those that have left are never replaced. A slice is then lost if all `--copies` disks that have it are.
+`test_lost_copies_are_replaced_although_fewer_hosts_stay_than_the_job_wants_copies` is expected to fail.
+An attempt without that condition passed the test. But the two hosts that stayed became the only witnesses, and a later run on three of the four disks then waited for `instep recover`. With the condition it went on by itself.
+Adding copies without changing the witnesses was not tried, for lack of time.
 
 **Review.** An independent tester tried this on `31042c7f`, on real processes. The export succeeded after mixed losses, restarts and orderly exits, in three runs of three. But the fix had a cost in plain use on that commit. If the programs of a sound job exited 2 s apart,
 each exit started a repair, and only the last `--copies` hosts remained witnesses. Under a new leader, a later run without one of the last two, or two of the last three, then waited for `instep recover --accept-data-loss`, in three runs of three, and in two of six with random gaps.

@@ -21,8 +21,9 @@ pub fn remains(cx: &Context) -> Option<Arc<Manifest>> {
 
 /// The same for a job that has finished, while its members are still running, as during an evaluation.
 ///
-/// No step will remove a silent member, so its copies don't count here. The new record names only the hosts that stay. If
-/// others have left in good order, their disks are part of the result, so it is written only if `--copies` hosts stay.
+/// No step will remove a silent member, so its copies don't count here. Those of a host that has left in good order do,
+/// since its disk is part of the result. The new record names only the hosts that stay, so after such an exit it is written
+/// only if `--copies` hosts stay.
 pub fn remains_after_finish(cx: &Context) -> Option<Arc<Manifest>> {
     let snapshot = cx.record.commit.snapshot.as_ref()?;
     let staying = Vec::from_iter(copies::replica_hosts(cx).filter(|peer| peer.goodbye.is_none()));
@@ -31,7 +32,7 @@ pub fn remains_after_finish(cx: &Context) -> Option<Arc<Manifest>> {
         return None;
     }
     let lacks_copies = |hosts: &Replicas| {
-        let left: Replicas = hosts.iter().copied().filter(|it| copies::counts(cx, *it) && !has_left(it)).collect();
+        let left: Replicas = hosts.iter().copied().filter(|it| copies::counts(cx, *it) || has_left(it)).collect();
         !copies::are_enough(cx.config.copies, &left, staying.iter().copied())
     };
     snapshot.replicas.iter().any(lacks_copies).then(|| with_copies_left(cx))?
