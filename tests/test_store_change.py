@@ -205,7 +205,6 @@ def test_a_finished_job_that_is_run_again_replaces_a_snapshot_that_its_store_has
     assert_exports_five(cluster, "--store", store)
 
 
-@pytest.mark.xfail(reason="journal/bugs/last-snapshot-lost-by-the-store.md", strict=False)
 def test_a_finished_job_that_is_run_again_replaces_a_snapshot_that_its_store_has_damaged(cluster):
     (store,) = stores(cluster, "store")
     first = cluster.host(count_to_five, store=store)

@@ -19,9 +19,9 @@ A second run loaded the state from the hosts' disks, ended as finished, and save
 
 **What is left.** In each of these cases the hosts still exit with 0.
 - If the disks that kept a slice have lost it too, it is not replaced, although workers may still have the state. There was no time to have them prove that by its hash. `a_slice_that_the_disks_have_lost_too_is_replaced` is expected to fail.
-- The leader lists the store every 2 s, so it misses a loss just before the hosts leave. Nor do they stay for an upload that ends more than 10 s after their programs. A second run on the same disks repairs both.
-- A job without members reads no object, so a second run misses damage that keeps an object's size. There was no time to have it read the whole snapshot first. `test_a_finished_job_that_is_run_again_replaces_a_snapshot_that_its_store_has_damaged` is expected to fail.
-- Only slices are put back. Lost objects of the log are not, which matters if the job has ended without a snapshot of its last step.
+- The leader lists the store every 2 s, so it misses a loss just before the hosts leave (`a_loss_just_before_the_hosts_leave_is_repaired` is expected to fail). No complete fix is possible: one more listing would shorten that time, but a loss can always follow the last one. Nor do the hosts stay for an upload that ends more than 10 s after their programs. A second run on the same disks repairs both.
+
+Damage that keeps an object's size, and lost objects of the log, have [an entry of their own](last-snapshot-damaged-by-the-store.md).
 
 **Review.** An independent tester tried this on `d8fc1151`, on real processes. A second run replaced a deleted snapshot under the old leader and a new one, after a stop, with a shorter loop, with an empty host, and below `--min-workers`.
 With a sound store, or one that was down, such a run took about a second. But on that commit a snapshot that was **damaged** was not replaced, in two runs of two, since a job without members read no objects.

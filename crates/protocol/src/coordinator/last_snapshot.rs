@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::Context;
-use super::durability::Snapshots;
+use super::durability::{Recheck, Snapshots};
 use super::leader::awaits_last_snapshot;
 use crate::Time;
 use crate::clock::ms;
@@ -26,7 +26,9 @@ impl LastSnapshot {
     /// `is_awaited`: workers whose loops have ended stay for it. `is_dispensable`: it lacks a copy that no host can
     /// make now, and the disks that are here have every committed step without it.
     pub fn handle_tick(&mut self, cx: &mut Context, is_awaited: bool, is_dispensable: bool) {
-        if is_awaited && is_snapshot_needless(cx) {
+        let is_needless = is_awaited && is_snapshot_needless(cx);
+        let is_rechecking = Recheck::advance(cx, is_needless);
+        if is_needless && !is_rechecking {
             cx.send_to_all(ToHost::SkipSnapshot(cx.record.agreed));
         }
         let is_saved = cx.committed.snapshot.as_ref().is_none_or(|snapshot| snapshot.step == cx.record.agreed);

@@ -1,6 +1,8 @@
 //! The store loses the last snapshot after the loops have ended, while the programs still run.
 
-use instep_sim::script::{Ongoing, Request, Script, Setup, secs};
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::piece::PieceKind;
+use instep_sim::script::{Hold, Ongoing, Request, Script, Setup, secs};
 
 fn setup() -> Setup {
     Setup { last_step: Some(10), store: true, state_bytes: 40 << 20, ..Setup::default() }
@@ -109,5 +111,97 @@ fn hosts_whose_disks_have_lost_it_too_leave_all_the_same() {
         job.run_for(secs(4));
         job.end_all_faults();
         run_until_the_hosts_have_left(job);
+    });
+}
+
+/// Known issue: journal/bugs/last-snapshot-lost-by-the-store.md. The loss comes after the leader's last listing.
+#[test]
+#[should_panic(expected = "the hosts have left a store without the snapshot")]
+fn a_loss_just_before_the_hosts_leave_is_repaired() {
+    setup().play(|job| {
+        job.run_until("the job has finished", |job| job.ledger().finished);
+        job.damage_store(|store| store.objects.clear());
+        run_until_the_hosts_have_left(job);
+        assert!(has_snapshot(job), "the hosts have left a store without the snapshot");
+    });
+}
+
+#[test]
+fn the_log_of_a_job_that_has_ended_without_a_last_snapshot_is_put_back() {
+    Setup { last_step: None, state_bytes: 1 << 30, ..setup() }.play(|job| {
+        job.run_steps(5);
+        let listing = job.hold(|request| matches!(request, Request::Store { request: StoreRequest::ListObjects, .. }));
+        job.run_until("a listing has begun", |job| job.is_holding(listing));
+        (0..3).for_each(|host| job.make_leave_with_borrowed_state(host, 0));
+        job.run_until("the members have left their loops", |job| job.ledger().deserted);
+        let commit = job.ledger().commit.clone();
+        let part = commit.needed().find(|piece| piece.key.kind == PieceKind::Shard).expect("there is a log");
+        job.damage_store(|store| drop(store.objects.remove(&part.object)));
+        job.release(listing);
+        job.run_until("the loss is found", |job| job.has_logged("are lost in the store"));
+        run_until_the_hosts_have_left(job);
+        assert!(job.store().objects.contains_key(&part.object), "the log is not back");
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.start_all();
+        job.expect_within(secs(60), "new hosts replay the log", |job| job.applied_on(0).contains(&commit.step));
+    });
+}
+
+/// Overwrites the last slice, while no host is there to put it back, and runs the job again.
+fn damage_and_run_again(job: &mut Script, restarts_coordinator: bool) {
+    job.run_until("the hosts have left", |job| (0..3).all(|host| !job.is_running(host)));
+    (0..3).for_each(|host| _ = job.isolate_host(host));
+    let last = job.ledger().commit.needed().last().expect("there is a snapshot").object;
+    job.damage_store(|store| store.objects.get_mut(&last).unwrap()[0].is_damaged = true);
+    job.run_for(secs(3));
+    (0..3).for_each(|host| job.kill_host(host));
+    job.end_all_faults();
+    if restarts_coordinator {
+        job.kill_coordinator(0);
+    }
+    job.start_all();
+}
+
+fn is_undamaged(job: &Script) -> bool {
+    let is_sound = |object| job.store().objects.get(&object).is_some_and(|it| it.iter().all(|it| !it.is_damaged));
+    job.ledger().commit.needed().all(|slice| is_sound(slice.object))
+}
+
+#[test]
+fn a_second_run_replaces_a_slice_that_is_damaged_and_has_its_size() {
+    for restarts_coordinator in [false, true] {
+        Setup { state_bytes: 400 << 20, ..setup() }.play(|job| {
+            damage_and_run_again(job, restarts_coordinator);
+            job.run_until("the hosts leave", |job| (0..3).all(|host| !job.is_running(host)));
+            assert!(is_undamaged(job), "a slice is still damaged");
+            assert_the_store_is_enough(job);
+        });
+    }
+}
+
+fn hold_reads(job: &mut Script) -> Hold {
+    job.hold(|request| matches!(request, Request::Store { request: StoreRequest::ReadObject(_), .. }))
+}
+
+#[test]
+fn a_second_run_ends_although_the_store_answers_no_read() {
+    setup().play(|job| {
+        hold_reads(job);
+        damage_and_run_again(job, true);
+        run_until_the_hosts_have_left(job);
+    });
+}
+
+/// Known issue: journal/bugs/last-snapshot-lost-by-the-store.md. The workers don't wait for a store that is silent.
+#[test]
+#[should_panic(expected = "a slice is still damaged")]
+fn a_second_run_replaces_a_damaged_slice_although_a_read_takes_long() {
+    setup().play(|job| {
+        let reads = hold_reads(job);
+        damage_and_run_again(job, true);
+        job.run_at_most(secs(15), |job| (0..3).all(|host| !job.is_running(host)));
+        job.release(reads);
+        run_until_the_hosts_have_left(job);
+        assert!(is_undamaged(job), "a slice is still damaged");
     });
 }

@@ -3,6 +3,7 @@
 //! The usual repair is a new snapshot. Workers whose loops have ended can save none, since the program may have changed
 //! the state, for instance by loading its best weights. But some hosts have kept each slice on their disks, and the
 //! commit record has its checksum. So it is written again under its own name, and counts once the scrub has listed it.
+//! A part of the log is put back in the same way, for a job that has ended without a snapshot of its last step.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use crate::coordinator::fleet::Peer;
 use crate::coordinator::{Context, finish};
 use crate::membership::HostInfo;
 use crate::message::{CopiedPiece, CopyId, CopyOrder, Sink, StoredAt, ToHost};
-use crate::piece::{Location, ObjectName, PieceKind};
+use crate::piece::{Location, ObjectName};
 use crate::{HostId, Time};
 
 /// The pause before a slice is tried again.
@@ -53,23 +54,23 @@ impl Restoring {
         if cx.store_health.damaged.is_empty() || is_replacing || !have_loops_ended(cx) {
             return;
         }
-        let Some(snapshot) = cx.committed.snapshot.clone() else { return };
-        for slice in snapshot.locations() {
-            let is_due = match self.uploads.get(&slice.object).map(|upload| upload.stage) {
-                None => cx.store_health.damaged.contains(&slice.object),
+        for (object, pieces) in damaged_objects(cx) {
+            let is_due = match self.uploads.get(&object).map(|upload| upload.stage) {
+                None => true,
                 Some(Stage::Failed(at)) => cx.since(at) >= AFTER_FAILURE,
                 Some(_) => false,
             };
             if is_due {
-                self.order(cx, &slice);
+                self.order(cx, object, &pieces);
             }
         }
     }
 
     /// A host that has the slice is asked first. If it can't write to the store, any other fetches the slice from it.
-    fn order(&mut self, cx: &mut Context, slice: &Location) {
-        let is_retry = self.uploads.contains_key(&slice.object);
-        let has_slice = |host: HostId| slice.replicas.iter().any(|replica| replica.disk == host.disk);
+    fn order(&mut self, cx: &mut Context, object: ObjectName, pieces: &[Location]) {
+        let Some(first) = pieces.first() else { return };
+        let is_retry = self.uploads.contains_key(&object);
+        let has_slice = |host: HostId| first.replicas.iter().any(|replica| replica.disk == host.disk);
         let heard = || cx.fleet.heard(cx.now);
         let sources: Vec<HostInfo> = heard().map(Peer::info).filter(|host| has_slice(host.id)).cloned().collect();
         let writers: Vec<HostId> = heard().filter(|peer| peer.can_write(Sink::Store)).map(|it| it.info().id).collect();
@@ -80,12 +81,19 @@ impl Restoring {
             Some(holder) if !is_retry => *holder,
             _ => writers[(cx.random() % writers.len() as u64) as usize],
         };
-        let &Location { key, len, hash, object, offset, .. } = slice;
-        let id = CopyId { kind: PieceKind::Slice, of: *self.id.get_or_insert_with(|| cx.random()), part: key.index };
+        // Parts of different segments have the same index, but the lower bits of their ids are random.
+        let part = object.index ^ object.id as u32;
+        let id = CopyId { kind: first.key.kind, of: *self.id.get_or_insert_with(|| cx.random()), part };
         let upload =
             Upload { writer, sources: sources.iter().map(|host| host.id).collect(), stage: Stage::Ordered(id) };
         self.uploads.insert(object, upload);
-        let pieces = vec![CopiedPiece { key, len, hash, stored: Some(StoredAt { object, offset }) }];
+        let copied = |&Location { key, len, hash, offset, .. }: &Location| CopiedPiece {
+            key,
+            len,
+            hash,
+            stored: Some(StoredAt { object, offset }),
+        };
+        let pieces = pieces.iter().map(copied).collect();
         cx.send(writer, ToHost::Copy(CopyOrder { id, pieces, sources, to_store: Some(object) }));
     }
 
@@ -133,7 +141,7 @@ impl Restoring {
             false
         });
         if restored > 0 {
-            cx.note(format!("the hosts have put {restored} slice(s) of the snapshot back in the store"));
+            cx.note(format!("the hosts have put {restored} object(s) of committed steps back in the store"));
         }
         restored > 0
     }
@@ -142,6 +150,17 @@ impl Restoring {
     pub fn awaited(&self) -> impl Iterator<Item = HostId> {
         self.uploads.values().flat_map(|upload| upload.sources.iter().copied().chain([upload.writer]))
     }
+}
+
+/// The pieces of each damaged object, in order. A part of the log includes its steps from before the snapshot.
+fn damaged_objects(cx: &Context) -> BTreeMap<ObjectName, Vec<Location>> {
+    let slices = cx.committed.snapshot.iter().flat_map(|snapshot| snapshot.locations());
+    let log = cx.committed.log_since_snapshot().flat_map(|segment| segment.locations());
+    let mut objects = BTreeMap::<_, Vec<_>>::new();
+    for piece in slices.chain(log).filter(|piece| cx.store_health.damaged.contains(&piece.object)) {
+        objects.entry(piece.object).or_default().push(piece);
+    }
+    objects
 }
 
 /// Whether programs have left their loops, and no member is there to save a new snapshot.

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::recheck::Recheck;
 use super::restoring::Restoring;
 use super::scrub_reads::{ScrubReads, Suspect};
 use crate::Time;
@@ -32,6 +33,7 @@ pub struct StoreHealth {
     /// Lost, damaged or unreadable.
     pub damaged: BTreeSet<ObjectName>,
     pub suspect: Option<Suspect>,
+    pub recheck: Option<Recheck>,
 }
 
 impl StoreHealth {

@@ -13,6 +13,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::recheck::Recheck;
 use super::scrub::report_damage;
 use crate::clock::ms;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
@@ -61,7 +62,7 @@ pub struct ScrubReads {
 
 impl ScrubReads {
     pub fn handle_tick(&mut self, cx: &mut Context, url: &str) {
-        if self.reading.is_some() || cx.now < self.next_read {
+        if self.reading.is_some() || (cx.now < self.next_read && Recheck::next_slice(cx).is_none()) {
             return;
         }
         for _ in 0..3 {
@@ -81,6 +82,7 @@ impl ScrubReads {
         let suspect = cx.store_health.suspect.as_ref().map(|suspect| suspect.object);
         let (kind, last) = match self.turn {
             Turn::Suspect => return suspect,
+            Turn::Snapshot if let Some(slice) = Recheck::next_slice(cx) => return Some(slice),
             // Only members can repair anything, so an idle job is not read over and over.
             _ if cx.record.membership.is_empty() => return None,
             Turn::Snapshot => (PieceKind::Slice, self.last_slice),
@@ -100,6 +102,7 @@ impl ScrubReads {
         if self.reading.take_if(|reading| *reading == object).is_none() {
             return;
         }
+        Recheck::handle_read(cx, object, &answer);
         let needed: Vec<_> = cx.committed.needed().filter(|location| location.object == object).collect();
         self.next_read = cx.now + if cx.record.membership.is_empty() { IDLE_PAUSE } else { PAUSE.0 };
         match answer {

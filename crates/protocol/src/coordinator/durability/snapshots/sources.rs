@@ -169,7 +169,7 @@ pub fn lacks_newest(cx: &Context) -> bool {
 }
 
 /// Whether some member's host is heard. The members of a run that has ended may never have been removed.
-fn hears_a_member(cx: &Context) -> bool {
+pub fn hears_a_member(cx: &Context) -> bool {
     cx.record.membership.crews.iter().any(|crew| cx.fleet.is_heard(cx.now, crew.host.id))
 }
 
