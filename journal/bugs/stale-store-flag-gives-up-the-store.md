@@ -1,6 +1,6 @@
 # A coordinator with a stale `--store` gave up the job's working store
 
-**Status:** fixed.
+**Status:** fixed, unless nothing is left that knows of the move.
 
 **How it showed.** An independent tester of the operator's tools moved a job from store A to store B, switched A's server off, lost the hosts, and restarted the coordinator
 with its old `--store A`. `instep status` said only that A was failing, and advised `instep store`, which advised `--accept-data-loss`. That command gave up every
@@ -19,6 +19,8 @@ coordinator's own, as after a move by hand, and the store that a closing record 
 **Cost.** If the job's store is really gone and the coordinator has another, the operator must restart it once more.
 
 **Limit.** If the ledger is from before the move, the old store is gone, and no host knows of the move, nothing names the new store. The command then gives up the old one as before.
+No fix is possible: the ledger, the hosts and the store look exactly as they do in a job that has never moved and has lost its store, which this command exists for. `nor_if_nothing_is_left_that_knows_of_the_move` is expected to fail.
+If the coordinator is started with the new store instead, it finds every step (`a_coordinator_with_the_new_store_then_finds_every_step`).
 
 **Review.** An independent tester tried this on `31042c7f`, on real processes. Both original cases were refused, and named the right `--store`. A store that was moved by hand was still accepted, also with new hosts, an empty ledger or both, and on one machine.
 A coordinator with the job's own lost store still gave it up with every step kept. [The replaced tests](../second-readings-testers-store.md) were accepted.

@@ -424,3 +424,43 @@ fn nor_for_the_store_that_the_job_has_left_or_for_an_old_copy() {
         });
     }
 }
+
+/// Leaves a coordinator whose ledger is from before a move, and whose store is gone. Returns the store with the steps.
+fn lose_every_trace_of_a_move(job: &mut Script) -> StoreId {
+    job.run_steps(3);
+    let ledger = job.back_up_ledger();
+    let old = move_and_lose_all_hosts(job);
+    let new = job.store_id();
+    job.kill_coordinator(0);
+    job.restore_ledger(ledger);
+    job.edit_other_store(old, |store| *store = Default::default());
+    job.set_store_flag(Some(old));
+    job.start_coordinator(0);
+    job.run_for(secs(20));
+    new
+}
+
+/// Known issue: journal/bugs/stale-store-flag-gives-up-the-store.md. It looks like a job that has never moved.
+#[test]
+#[should_panic(expected = "the steps in the new store are given up")]
+fn nor_if_nothing_is_left_that_knows_of_the_move() {
+    with_a_store().play(|job| {
+        lose_every_trace_of_a_move(job);
+        let wanted = job.new_store();
+        let answer = job.ask_what_changing_store_loses(Some(wanted.url()));
+        assert!(matches!(answer, Answer::Refused(_)), "the steps in the new store are given up: {answer:?}");
+    });
+}
+
+#[test]
+fn a_coordinator_with_the_new_store_then_finds_every_step() {
+    with_a_store().play(|job| {
+        let new = lose_every_trace_of_a_move(job);
+        let committed = job.committed();
+        job.kill_coordinator(0);
+        job.set_store_flag(Some(new));
+        job.start_all();
+        job.run_until_committed(committed + 3);
+        job.settle();
+    });
+}
