@@ -20,4 +20,6 @@ The testers' three scenarios were run again on real processes, once each, and lo
 
 **Cost.** The last hosts stay for up to 40 s if the coordinator or the successor never returns. A host that is leaving when a term begins stays for 13 s if a witness is missing and it was told of no copy. No message or format has changed.
 
-**What is not covered.** The hosts wait for 40 s after the last byte or the last word of a leader, and no longer. No independent tester has tried these fixes.
+**What is not covered.** The hosts wait for 40 s after the last byte or the last word of a leader, and no longer.
+
+**Review.** An independent tester reran the takeover with a late successor and the loss of the coordinator on real processes, and both held ([details](../second-readings-testers-handover.md)). The other two fixes were only read.

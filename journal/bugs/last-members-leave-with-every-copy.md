@@ -29,3 +29,5 @@ But on that commit **every step was lost** if, during the copy, the only success
 The leader forgot a silent host's orders, and then dismissed the sources. A successor that was paused for 15 s from just before the notice had the same effect with a small state.
 The leader now keeps the sources while a handover is due, and for 40 s if it loses a source or its successor. The scripts cover the pauses and the restart. [Four further faults](handover-ends-early.md) were fixed later.
 Still not covered is a successor that has been silent since before the hosts said goodbye: they wait only until its link is dropped, after 10 s. `the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice` is expected to fail. Waiting for such a successor made `the_lone_hosts_own_notice_releases_nothing` fail, which allows 25 s.
+
+**Review.** Another independent tester tried the log's handover on `31042c7f` and `636d8caa`, on real processes, and found no regression ([details](../second-readings-testers-handover.md)). **The steps are still lost if the only successors restart just as the notice comes,** even for 1 s, since the hosts leave before the leader has noted a successor.

@@ -24,3 +24,5 @@ The spare was then more than two steps behind. The member's removal had kept two
 the only member. The leader then orders a snapshot of the newest step, which that worker can't reach, and never one of the state that it has. If its host is killed too, `instep recover` gives up every step.
 `so_it_does_if_it_is_still_a_member_when_the_others_are_lost` is expected to fail. One attempt let such a member offer its older state as a stranded spare does, and left it out of the members that
 a snapshot is copied from. The script still failed, and there was no time to find out why, so the attempt was undone. A fix is probably possible.
+
+**Review.** An independent tester reran the last case of the table on real processes, on `636d8caa`, and it held in 4 of 4 runs ([details](../second-readings-testers-handover.md)).
