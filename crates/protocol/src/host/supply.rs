@@ -27,6 +27,8 @@ const STALLED: Duration = ms(1_000);
 const ASKED_MEMBERS: usize = 3;
 /// After this many requests in vain, hosts outside the membership are asked too.
 const MISSES_AT_MEMBERS: u32 = 8;
+/// After this many, those have been asked several times as well, and the step is taken to be in nobody's memory.
+const MISSES_EVERYWHERE: u32 = 8 * MISSES_AT_MEMBERS;
 /// After this many failed fetches, hosts that are not a piece's replica hosts are asked too.
 const ASK_EVERYONE_AFTER: u32 = 2;
 
@@ -107,6 +109,25 @@ impl Supply {
         self.tries > ASK_EVERYONE_AFTER && (lacks_image || !self.interrupted.is_empty())
     }
 
+    /// Whether a worker with the state after `state` is behind, and can get its next step from nowhere.
+    pub fn strands(&self, cx: &Context, state: Option<Step>) -> bool {
+        state < Some(cx.released())
+            && (self.is_failing() || state.is_some_and(|it| self.is_out_of_reach(cx, it.next())))
+    }
+
+    /// Whether this step can't be had while the newest commit record, which covers it, waits for its witnesses. No download
+    /// fails meanwhile: the step is sought only in memory, and not at all if that record's snapshot has released it.
+    fn is_out_of_reach(&self, cx: &Context, step: Step) -> bool {
+        let awaits_commit = cx.committed.step < step && step <= cx.record.commit.step;
+        let is_here = self.steps.get(&step).is_some_and(|(_, here)| *here);
+        let is_lost = cx.record.step(step).is_none() || self.misses >= MISSES_EVERYWHERE;
+        cx.record.commit.store.is_none() && awaits_commit && !is_here && is_lost && self.has_job_stalled(cx)
+    }
+
+    fn has_job_stalled(&self, cx: &Context) -> bool {
+        self.newest.0 == cx.record.last_agreed && cx.since(self.newest.1) >= STALLED
+    }
+
     /// Lets go of whatever a new leader's history doesn't share with the last one's.
     pub fn keep_shared(&mut self, shared: Shared) {
         self.steps.retain(|step, _| shared.includes(Some(*step)));
@@ -157,7 +178,7 @@ impl Supply {
 
     /// Fetches the step after `state` if its commit is long in coming, so that this host could save it.
     pub fn fetch_unsaved(&mut self, cx: &mut Context, state: Step) {
-        let is_stalled = self.newest.0 == cx.record.last_agreed && cx.since(self.newest.1) >= STALLED;
+        let is_stalled = self.has_job_stalled(cx);
         if let Some(step) = cx.record.step(state.next()).filter(|_| is_stalled).cloned() {
             self.need_step(cx, step);
         }

@@ -453,9 +453,8 @@ fn so_it_does_if_it_is_many_steps_behind_by_then() {
     expect_a_spare_that_is_behind_to_save(ms(200), 1);
 }
 
-/// An open bug: journal/bugs/spare-whose-hash-was-not-kept.md. In the second timing the spare has yet to be removed.
+/// In the second timing the spare has yet to be removed, and the newest commit record waits for a second host.
 #[test]
-#[should_panic(expected = "is lost")]
 fn so_it_does_if_it_is_still_a_member_when_the_others_are_lost() {
     expect_a_spare_that_is_behind_to_save(ms(200), 2);
 }

@@ -178,7 +178,7 @@ impl Host {
             // It may not be given the later steps yet, but its host may be the only one that can save them.
             supply.fetch_unsaved(cx, released);
         }
-        worker.is_stranded = worker.sent < Some(released) && supply.is_failing() && !member && !away;
+        worker.is_stranded = supply.strands(cx, worker.sent) && !member && !away;
         // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
         let behind = worker.last_to_replay(cx, serial).0.saturating_sub(worker.reached.0);
         let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));

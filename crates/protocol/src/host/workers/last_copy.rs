@@ -91,6 +91,13 @@ impl Worker {
         cx.record.hash_after(self.reached).or_else(|| self.applied_step()?.hash)
     }
 
+    /// Whether its state is older than the job's snapshot, and the job has kept the members' hash of it. The leader proves a
+    /// snapshot of such a state against that hash.
+    pub(super) fn has_kept_hash(&self, cx: &Context) -> bool {
+        let old = self.applied_step().filter(|it| cx.record.commit.has_snapshot_after(it.step));
+        old.is_some_and(|it| cx.record.hash_of_result(it.step, it.attempt).is_some())
+    }
+
     /// How long a worker with a notice stays in a flush that stands still.
     pub(super) fn flush_patience(&self, cx: &Context) -> Duration {
         patience(&cx.record) * if self.may_have_last_copy(cx) && !self.has_stayed { PATIENCES } else { 1 }

@@ -106,7 +106,7 @@ impl Host {
         let flushing = Vec::from_iter(flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))));
         let applied = flushing.iter().filter_map(|(serial, _)| self.workers.get(serial)?.applied_step());
         let old_state = applied.filter(|it| cx.record.commit.has_snapshot_after(it.step)).max_by_key(|it| it.step);
-        let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));
+        let is_stranded = |serial: &Serial| self.workers.get(serial).is_some_and(|it| self.supply.strands(cx, it.sent));
         let replay_limits = self.workers.values().filter_map(|worker| worker.checks.replay_limit());
         // A member that was admitted while it caught up may reach its loop's end, or a flush, before the job's newest
         // step. It can neither save that step nor finish the job, so it only steps aside.
@@ -127,7 +127,7 @@ impl Host {
             away: away.map(|(serial, _)| *serial).collect(),
             replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
             failed_replay: self.failed_replays.last(),
-            stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
+            stranded: crew.iter().copied().filter(is_stranded).collect(),
             flushing,
             old_state: old_state.cloned(),
             reserve: cx.kept_reserve.as_ref().map(|kept| kept.reserve.clone()),
