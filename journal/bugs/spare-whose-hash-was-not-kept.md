@@ -1,6 +1,6 @@
 # A spare saved no reserve, since the job had not kept the hash of its state
 
-**Status:** the causes below are fixed. A spare that is still a member when all others are lost saves nothing, for another reason.
+**Status:** fixed. The [last case](spare-left-as-the-only-member.md) has an entry of its own.
 
 **How it showed.** Without a store, a spare was out of touch while the members saved newer snapshots, and all members were then lost with their disks. The spare saved nothing, and `instep recover` gave up every step.
 An independent review found two such cases in 96 scripts, as it attacked the rule that [such a state needs the members' hash](drifted-reserve.md).
@@ -20,9 +20,6 @@ Each such snapshot adds up to 128 hashes, and one at most if a step takes more t
 **Review.** An independent tester tried the third case on `d8fc1151`, on real processes. It held if the member was lost at once, or 0.45 s or more after the cut. But with 0.2 or 0.3 s, `instep recover` **gave up every step** in five runs of five.
 The spare was then more than two steps behind. The member's removal had kept two hashes, and `keep_hashes` added none that was older than those.
 
-**What is left.** The script for the last row found this. A spare that was admitted while it was cut off is removed within about two seconds. If all other members are lost with their disks before that, it stays
-the only member. The leader then orders a snapshot of the newest step, which that worker can't reach, and never one of the state that it has. If its host is killed too, `instep recover` gives up every step.
-`so_it_does_if_it_is_still_a_member_when_the_others_are_lost` is expected to fail. One attempt let such a member offer its older state as a stranded spare does, and left it out of the members that
-a snapshot is copied from. The script still failed, and there was no time to find out why, so the attempt was undone. A fix is probably possible.
-
 **Review.** An independent tester reran the last case of the table on real processes, on `636d8caa`, and it held in 4 of 4 runs ([details](../second-readings-testers-handover.md)).
+
+The script for the last row found [another way to lose every step](spare-left-as-the-only-member.md).

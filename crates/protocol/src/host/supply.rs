@@ -460,6 +460,19 @@ mod tests {
     }
 
     #[test]
+    fn a_step_whose_record_awaits_its_commit_is_out_of_reach_once_it_is_released_or_missed_everywhere() {
+        let mut cx = context(&Arc::default(), 1..9, 8);
+        cx.record.commit = context(&Arc::default(), 18..21, 20).committed;
+        let mut supply = Supply::default();
+        let reach = |supply: &Supply, cx: &Context| [8, 16, 19, 21].map(|it| supply.is_out_of_reach(cx, Step(it)));
+        assert_eq!(reach(&supply, &cx), [false; 4]);
+        cx.now += STALLED;
+        assert_eq!(reach(&supply, &cx), [false, true, false, false]);
+        supply.misses = MISSES_EVERYWHERE;
+        assert_eq!(reach(&supply, &cx), [false, true, true, false]);
+    }
+
+    #[test]
     fn workers_far_apart_in_the_log_each_fetch_their_steps_once() {
         let mut cx = context(&Arc::default(), 1..101, 100);
         let mut supply = Supply::default();
