@@ -201,8 +201,8 @@ impl Worker {
     pub fn waits_at(&self, cx: &Context) -> Option<Step> {
         let is_waiting = self.waits_for_commit() || self.stays_for_snapshot(cx) || self.offers_last_copy(cx);
         // It may have stopped before the step that checks its replay. A saved hash then tests the snapshot itself.
-        let has_saved_hash = || self.sent.is_some() && self.saved_hash(cx).is_some();
-        (is_waiting && (has_saved_hash() || self.is_sound() || self.has_kept_hash(cx))).then_some(self.reached)
+        let has_saved_hash = || self.sent.is_some() && (self.saved_hash(cx).is_some() || self.has_kept_hash(cx));
+        (is_waiting && (has_saved_hash() || self.is_sound())).then_some(self.reached)
     }
 
     /// Whether it is in a flush that has yet to return.
