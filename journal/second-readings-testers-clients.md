@@ -51,3 +51,26 @@ Another independent tester of the clients attacked the fixes that followed, in t
 | `5a2c3134`, `fefe025b`, `d32552a0`, `f2aa7480` | Two workers and a kill: one optimizer that is steered by a dict's view, a bound method and a list inside a tuple, and that prints times | It is right. |
 
 **Only read:** `08a575ff`, `84b9b963` and `8360e214`. From its code, `08a575ff` may thaw two layers instead of one if a refused step thaws a frozen layer at random. That was not tried.
+
+## A third reading: `requires_grad`, up to `4b72f73c`
+
+A third independent tester of the clients ran models of independent layers on two workers under `instep run`, and compared each layer with one plain process.
+Each layer had its own way to freeze and thaw: up to 47 written by hand, or 150 drawn at random. The faults were a kill of one or both workers, a live joiner, and a clean end followed by a longer run. Each case ran once unless a count is given.
+
+| commit | change of a test | verdict |
+| --- | --- | --- |
+| `d87fb528` | The test that a program may thaw before its first loop is expected to fail again | Accepted as the record of an open bug, and not as a fix. Its body is unchanged, and it fails with the new refusal. The new test demands that refusal, which the mark alone would not tell from a wrong model. |
+| `b19a4e6c` | The test that replays draws from a global generator is expected to fail | Accepted in the same way, since the fix was undone. Its body is unchanged, and both cases fail with `StateMismatch`. |
+| `d98f952c` | The key `None` is replaced by `1e-5` | Accepted, with a reservation. The assertion is unchanged, and the test fails without the fix. But the old key was not wrong, and this test no longer covers it. It still passed by hand. |
+
+| commit | attacked with | result |
+| --- | --- | --- |
+| `d87fb528`, `2abe46ce`, `4b72f73c` | Programs that run every epoch's loop, or have one loop | All are right. |
+| `d87fb528` | Skipped epochs, a line after `join` that repeats a flag, and a later change between two loops | **A wrong model** after a kill of one worker or both, as with the old package. [The entry](bugs/thaw-between-loops-is-undone.md) has the details. |
+| The same | Skipped epochs, and a GAN that thaws everything before each epoch | **A loud regression** after a clean end. `4b72f73c` has mended it for alternate steps. It remains if each step thaws a layer and freezes it again. |
+| `4b72f73c` | Skipped epochs, a thaw before each epoch, and steps that invert the flag | A wrong model after a clean end, as with the old package. |
+| `d87fb528` | 300 random layers with the epoch from a scheduler, under both packages | About twenty are wrong under both, some because they skip a line that they need. The new package mends nine. One is newly wrong: its third change between loops, which `2abe46ce` is meant to refuse. |
+| `1deb773d` | Jobs that the old package had saved, with and without a log to replay | Before it, **a loud regression:** a freeze after `join` and a thaw between two loops could not be replayed, in four runs of four. With it, all are replayed, and those that run every epoch's loop are right. |
+
+**Only read:** the code of `b19a4e6c`, `d98f952c` and `59f5ae8d`. From its code, `59f5ae8d` no longer sees an assigned gradient that is clipped and then replaced by a multiple of itself.
+Loops that end by `break` were not judged, since the tester's program for them was itself unsound after a replay.
