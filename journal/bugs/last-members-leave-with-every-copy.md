@@ -1,6 +1,6 @@
 # The last members left with every copy, although their replacements' hosts were connected
 
-**Status:** fixed, except for a successor that was paused before the notice. See the end.
+**Status:** fixed, except for a successor that was paused before the notice, or was restarting. See the end.
 
 **How it showed.** An independent tester of the core found it on `81625775`, on real processes. Three hosts of a job without a store got their notice together. Three new hosts had been connected for 10 s, and their programs were still starting.
 The old hosts exited with 0 after 0.4 s, their disks went with their machines, and **all 373 committed steps were lost.** That broke B3 and B19, in three runs of three.
@@ -31,3 +31,5 @@ The leader now keeps the sources while a handover is due, and for 40 s if it los
 Still not covered is a successor that has been silent since before the hosts said goodbye: they wait only until its link is dropped, after 10 s. `the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice` is expected to fail. Waiting for such a successor made `the_lone_hosts_own_notice_releases_nothing` fail, which allows 25 s.
 
 **Review.** Another independent tester tried the log's handover on `31042c7f` and `636d8caa`, on real processes, and found no regression ([details](../second-readings-testers-handover.md)). **The steps are still lost if the only successors restart just as the notice comes,** even for 1 s, since the hosts leave before the leader has noted a successor.
+`the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes` is expected to fail. There was no time to try a fix, such as counting a host that was connected within the last 10 s as a successor.
+The hosts that have left also remain witnesses, so a coordinator that restarts before a new worker has joined often waits for `instep recover --accept-data-loss`, which gives up nothing.

@@ -395,6 +395,22 @@ fn the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice() {
     });
 }
 
+/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+#[test]
+#[should_panic(expected = "the hosts have left with the last copies")]
+fn the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes() {
+    Setup { late_hosts: 1, steady: true, timings: 1, ..Setup::default() }.play(|job| {
+        start_hosts_without_the_state(job, 1);
+        job.run_for(secs(3));
+        job.kill_host(3);
+        job.run_for(ms(200));
+        (0..3).for_each(|host| job.give_notice(host));
+        let mut old_hosts = vec![0, 1, 2];
+        watch_them_leave(job, &mut old_hosts, secs(3), |_, _| {});
+        assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
+    });
+}
+
 /// The machines of hosts 0 to 2 go as these exit. The job must then go on from its last step on the new hosts.
 fn expect_handover(job: &mut Script, mut old_hosts: Vec<usize>, fetches: Hold) {
     watch_them_leave(job, &mut old_hosts, secs(45), |job, host| job.lose_disk(host));

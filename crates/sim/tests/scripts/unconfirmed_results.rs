@@ -388,6 +388,27 @@ fn a_spare_whose_host_gets_a_notice_does_not_end_its_loop_with_a_state_that_has_
     });
 }
 
+/// A small state is hashed before every step, which does not check the last step's result.
+#[test]
+fn nor_does_a_spare_with_a_small_state_beside_a_single_member() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { finish, spares: 1, last_step: Some(6), state_bytes: 1 << 10, ..with_store(1) }.play(|job| {
+            job.run_until_committed(5);
+            job.run_for(ms(100));
+            job.make_drift(1, 0);
+            job.hold(|request| {
+                matches!(request, Request::ToCoordinator { host: 0, message: ToLeader::Hashed { .. }, .. })
+            });
+            job.run_until("the last step is agreed", |job| job.ledger().agreed == Step(6));
+            job.pause_worker(0, 0);
+            job.run_until("the spare has applied it", |job| job.applied_on(1) == [Step(6)]);
+            job.run_for(ms(100));
+            job.give_notice(1);
+            job.expect_within(secs(30), "the spare has left", |job| job.applied_on(1) != [Step(6)]);
+        });
+    }
+}
+
 #[test]
 fn an_evicted_member_does_not_end_its_loop_with_a_state_that_has_drifted() {
     for (store, finish) in [(true, Finish::Commit), (true, Finish::Advance), (false, Finish::Commit)] {

@@ -74,7 +74,7 @@ impl Worker {
     /// Whether a notice or an eviction keeps it from waiting for the hash or the snapshot that would have checked its state.
     fn leaves_unchecked(&self, cx: &Context) -> bool {
         let has_ended_last = self.rest == Some(Rest::Ended) && self.reached == cx.record.agreed;
-        let awaits_others = has_ended_last && cx.record.had_several_members();
+        let awaits_others = has_ended_last && (cx.record.had_several_members() || self.checks.has_replayed());
         let is_unchecked = awaits_others || !self.checks.is_checked_at(self.reached);
         self.going && is_unchecked && cx.record.hash_after(self.reached).is_none()
     }
