@@ -33,3 +33,4 @@ Still not covered is a successor that has been silent since before the hosts sai
 **Review.** Another independent tester tried the log's handover on `31042c7f` and `636d8caa`, on real processes, and found no regression ([details](../second-readings-testers-handover.md)). **The steps are still lost if the only successors restart just as the notice comes,** even for 1 s, since the hosts leave before the leader has noted a successor.
 `the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes` is expected to fail. There was no time to try a fix, such as counting a host that was connected within the last 10 s as a successor.
 The hosts that have left also remain witnesses, so a coordinator that restarts before a new worker has joined often waits for `instep recover --accept-data-loss`, which gives up nothing.
+`a_coordinator_that_restarts_after_a_handover_needs_no_operator` is expected to fail.

@@ -411,6 +411,23 @@ fn the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes(
     });
 }
 
+/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+#[test]
+#[should_panic(expected = "the job goes on")]
+fn a_coordinator_that_restarts_after_a_handover_needs_no_operator() {
+    Setup { late_hosts: 1, steady: true, timings: 1, ..Setup::default() }.play(|job| {
+        let fetches = start_hosts_without_the_state(job, 1);
+        job.run_for(secs(3));
+        (0..3).for_each(|host| job.give_notice(host));
+        watch_them_leave(job, &mut vec![0, 1, 2], secs(45), |job, host| job.lose_disk(host));
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.release(fetches);
+        let step = job.committed();
+        job.expect_within(secs(120), "the job goes on", |job| job.committed() > step + 3);
+    });
+}
+
 /// The machines of hosts 0 to 2 go as these exit. The job must then go on from its last step on the new hosts.
 fn expect_handover(job: &mut Script, mut old_hosts: Vec<usize>, fetches: Hold) {
     watch_them_leave(job, &mut old_hosts, secs(45), |job, host| job.lose_disk(host));
