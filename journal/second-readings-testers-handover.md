@@ -20,3 +20,21 @@ Their seeds were run again once the script allowed for that, two of them with ot
 **A cost.** The hosts that have left remain witnesses. If the coordinator restarts before a successor's worker has joined, the job often waits for `instep recover --accept-data-loss`, although that command then loses nothing.
 
 **Not explained.** After a pause or a restart of a few seconds, the copy of 21 s took up to 82 s. That is longer than many notices.
+
+## The last fixes
+
+Another independent tester ran `a3e4464c` on real processes, for about five minutes on a very busy machine. Each case ran once unless a count is given.
+
+| commit | attacked with | result |
+| --- | --- | --- |
+| `a3e4464c` | A spare that drifts in the last step and gets a notice or is evicted, beside one member or two, with and without a store, and after a resume | It ended as `"preempted"` in 5 runs. Without a notice it reloaded, and finished with the right state. |
+| the same | The case that first showed the bug: no store, the single member is killed in its last `apply`, and the spare's notice comes 50 ms later | **The spare still ended as `"finished"` with the wrong state.** It had been admitted before its notice, and no member had reported a hash. That is the case that [L16](bugs/l16-result-of-the-last-step.md) leaves open, so the fix does not cover it. |
+| the same | Sound single members and spares, with a notice in the last step or none, also after a resume | The member ended as `"finished"` in all 6 runs. The spare ended as `"preempted"` in two, in which both had a notice and the member was slow. |
+| `0ae2c4cf`, `63ced5bc` | 17 runs in which a spare is cut off, a member is killed, and the others are lost with their disks 0.3 to 4 s later | In 12 the job went on from the spare's state, and in two it lost nothing. **In three, every step was given up,** which is [a new bug](bugs/no-reserve-after-a-lone-member.md) in code that these commits did not change, if its cause was read rightly. |
+| `8c667d6e`, `fea10c2f` | A coordinator that is killed just after the notices (2 runs), and the eviction of the last members, also with one paused or with a spare that stays (3 runs) | All held. |
+| `a4c9476f` | A finished job that is run again after its store's data was overwritten (twice) or deleted (4 times) | The store was repaired each time, and the export had the last step. |
+
+**What these runs do not show.** The spare was no member when the others were lost, so the very case of `0ae2c4cf` has still run only in the simulator.
+Two runs were to make that spare drift, but the fault never struck. `05e1dbdf` was only read, and so was the part of `a4c9476f` that puts the log back.
+
+**A failed run that was the tester's own.** The last script went on to delete the store's records too. The leader then waited and named the command to run, as it should. The script did not run that command, and was ended at its time limit.

@@ -51,6 +51,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A load parted a list that an optimizer's entry held in two places](shared-list-in-an-optimizers-entry.md) (partly fixed)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md) (open)
 - [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md) (partly fixed)
+- [A spare's snapshot does not survive a restart if the last member had committed alone](no-reserve-after-a-lone-member.md) (open)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md) (open)
 - [A restart undid a thaw between two loops, if the program skips finished epochs](thaw-between-loops-is-undone.md) (partly fixed)
 - [Three wrong PyTorch loops look like sound ones](torch-loops-that-look-sound.md) (open)
