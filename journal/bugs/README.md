@@ -20,6 +20,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md) (partly fixed)
 - [A survivor's drift becomes the job's state if the others die before they apply that step](drift-that-nobody-else-has-hashed.md) (partly fixed)
 - [A duration in a hand-written optimizer was hashed](duration-in-an-optimizer.md) (partly fixed)
+- [Five seeds of the last sweeps fail](failing-seeds.md) (open)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md) (partly fixed)
 - [A resumed job went on from a first value that `apply` changes in place](first-value-changed-in-place.md) (partly fixed)
 - [A step that a worker was told is given up gets a receipt](given-up-before-the-fence-is-synced.md) (partly fixed)
@@ -43,6 +44,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md) (partly fixed)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md) (open)
 - [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md) (open)
+- [A spare's snapshot does not survive a restart if the last member had committed alone](no-reserve-after-a-lone-member.md) (open)
 - [An optimizer's state in global containers was not saved](optimizer-state-in-globals.md) (partly fixed)
 - [An `OrderedDict` in the state lost its order in a load](order-of-an-ordered-dict.md) (partly fixed)
 - [A step that was done again thawed a second layer](refused-attempt-keeps-its-thaw.md) (partly fixed)
@@ -51,7 +53,6 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A load parted a list that an optimizer's entry held in two places](shared-list-in-an-optimizers-entry.md) (partly fixed)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md) (open)
 - [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md) (partly fixed)
-- [A spare's snapshot does not survive a restart if the last member had committed alone](no-reserve-after-a-lone-member.md) (open)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md) (open)
 - [A restart undid a thaw between two loops, if the program skips finished epochs](thaw-between-loops-is-undone.md) (partly fixed)
 - [Three wrong PyTorch loops look like sound ones](torch-loops-that-look-sound.md) (open)

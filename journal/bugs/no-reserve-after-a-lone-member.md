@@ -1,6 +1,6 @@
 # A spare's snapshot does not survive a restart if the last member had committed alone
 
-**Status:** open. An independent tester found it on `a3e4464c`, and there was no time for a fix. It has no test.
+**Status:** open. An independent tester found it on `a3e4464c`, and there was no time for a fix. `so_it_does_if_the_last_member_has_committed_alone` in `crates/sim/tests/scripts/removed_member.rs` is expected to fail.
 
 **How it showed.** A job without a store had three members and a spare, as real processes.
 

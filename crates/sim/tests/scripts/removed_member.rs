@@ -459,6 +459,29 @@ fn so_it_does_if_it_is_still_a_member_when_the_others_are_lost() {
     expect_a_spare_that_is_behind_to_save(ms(200), 2);
 }
 
+/// An open bug: journal/bugs/no-reserve-after-a-lone-member.md.
+#[test]
+#[should_panic(expected = "is lost")]
+fn so_it_does_if_the_last_member_has_committed_alone() {
+    let setup = Setup { spares: 1, state_bytes: 64 << 20, steady: true, timings: 2, ..Setup::default() };
+    setup.play(|job| {
+        job.run_steps(8);
+        job.run_until("the spare has the newest step", |job| job.applied_on(3) == [job.ledger().agreed]);
+        let cut = job.cut_towards_host(3);
+        let step = job.applied_on(3)[0].0;
+        job.run_for(ms(200));
+        job.lose_disk(2);
+        job.give_notice(1);
+        job.run_until("the second member has left", |job| !job.is_running(1));
+        job.run_steps(5);
+        (0..2).for_each(|host| job.lose_disk(host));
+        job.end(cut);
+        job.run_for(secs(25));
+        job.kill_host(3);
+        expect_recovery_from(job, step);
+    });
+}
+
 /// The job goes on with a new ledger, and only then does the removed host come back.
 #[test]
 fn a_reserve_is_compared_although_the_ledger_was_lost_while_its_host_was_away() {
