@@ -12,7 +12,7 @@ import chronicle
 import instep
 from chronicle import kill, stop_and_check
 from harness import await_flag, flagged, host_name, local_rank, log, wait_until
-from harness.obstacles import fill_disk, survive_full_disks
+from harness.obstacles import SURVIVE_FULL_DISKS, fill_disk
 from instep._replica import Replica
 from scenario import assert_waits_for, lose, newest, with_store
 
@@ -61,11 +61,8 @@ def worker(gated=False, at_ahead=None, mixed=False, **options):
 def start(cluster, hosts=2, workers=2, args=None, **options):
     """A job whose first step has all its workers, and which may shrink later. Options are the coordinator's."""
     cluster.coordinator(min_workers=hosts * workers, **options)
-    started = [cluster.host(worker, workers, args) for _ in range(hosts)]
-    if "store" not in options:
-        for host in started:
-            survive_full_disks(host)
-    return started
+    wrapper = () if "store" in options else SURVIVE_FULL_DISKS
+    return [cluster.host(worker, workers, args, wrapper=wrapper) for _ in range(hosts)]
 
 
 def allow_shrinking(cluster) -> None:

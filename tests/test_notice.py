@@ -9,15 +9,13 @@ import exact_sums
 import instep
 from harness import INSTEP, await_flag, log, wait_until
 from harness.cluster import command_for
-from harness.obstacles import fill_disk, frozen_thread, survive_full_disks
+from harness.obstacles import SURVIVE_FULL_DISKS, fill_disk, frozen_thread
 
 
 @pytest.mark.parametrize("obstacle", ["full disks", "no store"])
 def test_notice_is_obeyed_while_nothing_can_be_saved(cluster, obstacle):
     cluster.coordinator(min_workers=2, patience=30, store=cluster.store() if obstacle == "no store" else None)
-    hosts = [cluster.host(exact_sums.train, workers=2) for _ in range(2)]
-    for host in hosts:
-        survive_full_disks(host)
+    hosts = [cluster.host(exact_sums.train, workers=2, wrapper=SURVIVE_FULL_DISKS) for _ in range(2)]
     cluster.wait_committed(cluster.wait_members(4)["committed"] + 5)
 
     def obstruct(on: bool) -> None:

@@ -122,6 +122,7 @@ class Cluster:
         args: dict | None = None,
         env: dict[str, str] | None = None,
         cwd: Path | None = None,
+        wrapper: tuple[str, ...] = (),
         **options,
     ) -> Process:
         """`instep run`: a host with an address of its own, or a whole embedded job if there is no coordinator."""
@@ -130,6 +131,7 @@ class Cluster:
         if self.coordinators:
             defaults |= {"join": self.addresses(), "listen": f"{self._subnet}.{len(self.hosts) % 250 + 2}"}
         command = [
+            *wrapper,
             INSTEP,
             "run",
             *self.connection_flags,

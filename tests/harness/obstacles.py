@@ -71,11 +71,8 @@ def _split(address: str) -> tuple[str, int]:
     return host, int(port)
 
 
-def survive_full_disks(host) -> None:
-    """Starts it again with SIGXFSZ ignored, so that a write beyond its limit fails instead of killing it."""
-    host.kill()
-    host.command = ["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", *host.command]
-    host.start()
+# A host's `wrapper` that ignores SIGXFSZ, so that a write beyond its limit fails instead of killing it.
+SURVIVE_FULL_DISKS = ("sh", "-c", 'trap "" XFSZ; exec "$@"', "sh")
 
 
 def fill_disk(host, full: bool) -> None:
