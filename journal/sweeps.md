@@ -1,7 +1,20 @@
 # Long sweeps
 
 A seed shows its failure only on the commit of its sweep, since almost any change gives it another run. [The README](../README.md#known-issues) lists what is open.
-The sections after the first five are history: "open" there means that a seed had not been traced at the time.
+The sections after the first six are history: "open" there means that a seed had not been traced at the time.
+
+## On `005b9ed6`
+100,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
+**Three failed in the everyday sweep, from 920,000,000, and two in the full one, from 921,000,000.** None gave a wrong answer, and the traces show no committed step that the runtime lost.
+None is fixed or has a script, and none was tried on real processes or on an earlier commit.
+
+| seed (920… are everyday) | what happens | state |
+| --- | --- | --- |
+| 920053667 | **Hosts don't exit.** There is no store. The only member's machine is killed after the last step is committed, and restarts. Its new worker loads that step and ends. More than 20 s later the job is not finished, and still waits for a sign of life from the dead process. | Not traced. It is not known whether the wait ends. |
+| 921053277 | **A lost copy is not replaced in time.** There is no store. A member's host comes back with an old disk. Nearly 5 s later a piece of the log still has one copy, although three hosts are connected and the job takes steps. The oracle calls that a lost step, but that copy remains. | Not traced. |
+| 920019314 | A finished job without a store is run again. A host whose workers have ended is told that its snapshot is being copied. The copy ends at once, but the host is still there 21 s later, and `status` gives no reason. | By reading, it leaves after 40 s. Why the leader does not dismiss it was not traced. |
+| 920019250 | A finished job with 6.4 GB of state is run again. Its workers wait while the leader reads the whole snapshot from the store, and `status` gives no reason. The read had nearly ended at the oracle's limit of 20 s. | The wait is [a recorded cost](bugs/last-snapshot-damaged-by-the-store.md), which the oracle does not allow for. |
+| 921041158 | A needed object is unreadable in the store. `instep recover --accept-data-loss` takes 23 s to refuse, so no loss is named in time. | Not traced. It resembles 119668602 below. |
 
 ## On `ab7adf36` and `377fcc33`
 On `ab7adf36`, 50,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
