@@ -14,3 +14,6 @@ and the new one must be as strict. The old forms of the first three were also pu
 
 **A fault in a set-up.** With `INSTEP_SIM_TIMINGS=60`, `nor_does_it_if_its_loop_ends_just_as_the_survivor_is_removed` panics in `apply_with_hashes_of`, because host 0 has no worker left to look at.
 The oracle does not object, and the usual timings pass.
+
+**`fdb37528`, hosts that must survive full disks are started that way: accepted, from reading the change and the failure's logs.** The old set-up was wrong: its restart of host 2 came after step 20, so the disks were filled before the new workers attached, and the file size limit that imitates a full disk also forbids sizing a worker's shared memory (`ftruncate` on a memfd), which a real full disk does not; the agent turned both workers away (that cause is inferred from the code, since its own warning is missing from the log), and the job rightly waited with 4 of at least 6 members.
+The new set-up is as strict, since the intended faults, limits and assertions are unchanged and the same hosts ignore SIGXFSZ; it drops only the restarts, which usually came before the job began and which no assertion was about.
