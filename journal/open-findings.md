@@ -19,7 +19,7 @@ Each of these leaves less slack, so that a further fault costs more.
 ## Waits and lost time
 
 ### Seeds that fail on `005b9ed6`
-[The sweeps](sweeps.md#on-005b9ed6) have the details. None has a test that is expected to fail.
+[The sweeps](sweeps.md#on-005b9ed6) have the details, and [a test](bugs/failing-seeds.md) that runs all five is expected to fail.
 - Everyday seed 920053667: without a store, the only member's machine restarts after the last step. The job keeps waiting for the dead process, and the hosts have not exited 20 s later.
 - Full seed 921053277: without a store, a copy that was lost with a disk has not been replaced after nearly 5 s, so one more lost disk would lose steps.
 - Everyday seed 920019314: when a finished job is run again, a host stays for over 20 s after its snapshot has been copied.

@@ -6,7 +6,7 @@ The sections after the first six are history: "open" there means that a seed had
 ## On `005b9ed6`
 100,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
 **Three failed in the everyday sweep, from 920,000,000, and two in the full one, from 921,000,000.** None gave a wrong answer, and the traces show no committed step that the runtime lost.
-None is fixed or has a script, and none was tried on real processes or on an earlier commit.
+None is fixed, and [a test](bugs/failing-seeds.md) that runs them is expected to fail. None was tried on real processes or on an earlier commit.
 
 | seed (920… are everyday) | what happens | state |
 | --- | --- | --- |
