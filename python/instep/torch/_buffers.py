@@ -2,12 +2,12 @@
 
 The state holds a shadow of each. The model's own are scratch: submitted at the step's end, then reset from the shadows.
 
-A forward pass between two steps moves the statistics of normalisation, and the next step begins with those, as in plain
-PyTorch. They are estimates, so a worker that missed that pass does no harm. Any other such change is an error.
+A change between two steps is an error, also one to the statistics of normalisation by an evaluation in training mode.
+No step has it, so a restart would lose it.
 """
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 import numpy as np
@@ -17,6 +17,7 @@ from .._errors import changed_state
 from .._replica import Update
 from .._step import Step
 from .._tensors import Layout
+from ._modules import ModuleTree
 from ._wire import BUFFER, CHANGED, tensor_like
 
 _LEAST = torch.iinfo(torch.int64).min
@@ -27,8 +28,9 @@ _FINAL_SHAPE = "hint: give it a tensor of its final shape and type before join()
 
 
 class Buffers:
-    def __init__(self, model: torch.nn.Module) -> None:
-        self._model = model
+    def __init__(self, tree: ModuleTree) -> None:
+        self._tree = tree
+        self._model = model = tree.model
         saved = {id(value) for value in model.state_dict(keep_vars=True).values()}
         parameters = [Layout.of(parameter) for parameter in model.parameters() if _has_memory(parameter)]
         # A view of a parameter follows the optimizer, and resetting it from a shadow would undo every step.
@@ -37,13 +39,11 @@ class Buffers:
             for name, live in sorted(model.named_buffers(), key=lambda item: item[0])
             if id(live) in saved and not _overlaps(live, parameters)
         }
-        self._saved_count = _count_saved(model)
+        self._saved_count = len(tree.saved_buffers)
         self._own = {name: self._live(name) for name in self._shadows}
         """The tensors that may be written to. One that a module has put in their place may be part of the data."""
         self._statistics = {name for name in self._shadows if name.rpartition(".")[2] in _STATISTICS}
         self._singular_vectors = {name for name in self._statistics if _is_singular_vector(model, name)}
-        self._carried: dict[str, torch.Tensor] = {}
-        """Statistics that have moved since the last step. They hold until the state changes."""
 
     def _live(self, name: str) -> torch.Tensor:
         # Looked up each time, since a module may replace a buffer instead of writing to it.
@@ -60,11 +60,8 @@ class Buffers:
                 state[key] = shadow_of.get(id(value), value).detach()
         return state
 
-    def adopt(self, *, is_load: bool) -> None:
+    def adopt(self) -> None:
         """Makes the model's buffers the state."""
-        for name in list(self._carried):
-            if is_load or _differ(self._live(name), self._shadows[name]):
-                del self._carried[name]
         for name in self._shadows:
             self._keep(name)
 
@@ -76,30 +73,30 @@ class Buffers:
             raise changed_state(f"the buffer {name} was given values that {shadow.dtype} can't hold\n{_FINAL_SHAPE}")
         shadow.copy_(live)
 
-    def keep_changes(self) -> None:
+    def keep_changes(self, *, drops_singular_vectors: bool) -> None:
         """Makes whatever has changed since `reset` part of the state.
 
         Merely reading a spectrally normalised weight moves its singular vectors, and one worker alone may do that for a
-        report. They are therefore carried over to its next step, as after an evaluation.
+        report. That is an error, except in a step of format 4, whose result left the move out.
         """
         outdated = {}
         for name, shadow in self._shadows.items():
             live = self._live(name)
-            is_carried = name in self._singular_vectors and _differ(live, shadow)
-            if is_carried:
-                self._carried[name] = live.detach().clone()
-            else:
+            is_dropped = name in self._singular_vectors and _differ(live, shadow)
+            if not is_dropped:
                 self._keep(name)
-            if is_carried or live is not self._own[name]:
+            elif not drops_singular_vectors:
+                raise changed_state(
+                    f"an optimizer or its hook has moved the buffer {name}, by reading a spectrally normalised weight "
+                    "in training mode\nhint: read it inside `with job.evaluation():`, which puts the buffers back"
+                )
+            if is_dropped or live is not self._own[name]:
                 outdated[name] = shadow
         # All are read first, since one buffer may have been given another's tensor.
         self._write(outdated)
 
     def reset(self) -> None:
         self._write(self._shadows)
-
-    def begin_step(self) -> None:
-        self._write(self._shadows | self._carried)
 
     def _write(self, values: dict[str, torch.Tensor]) -> None:
         for name, value in values.items():
@@ -119,28 +116,25 @@ class Buffers:
         finally:
             self._write(values)
 
-    def carry_over(self) -> None:
-        """Called between steps. Keeps the statistics for the next one, and raises `UsageError` for any other change."""
-        self._carried |= {name: self._live(name).detach().clone() for name in self._moved_statistics(self._shadows)}
+    def check_between_steps(self) -> None:
+        """Raises `UsageError` if any buffer is not the job's."""
+        self.put_back(self._shadows, may_move=())
 
-    def put_back(self, values: dict[str, torch.Tensor]) -> None:
-        """Gives the statistics these values again, and raises `UsageError` if any other buffer differs."""
-        self._write({name: values[name] for name in self._moved_statistics(values)})
-
-    def _moved_statistics(self, values: dict[str, torch.Tensor]) -> list[str]:
-        changed = [name for name, value in values.items() if _differ(self._live(name), value)]
+    def put_back(self, values: dict[str, torch.Tensor], may_move: Container[str] | None = None) -> None:
+        """Gives the statistics, or `may_move`, these values again. Raises `UsageError` if any other buffer differs."""
+        changed = {name: value for name, value in values.items() if _differ(self._live(name), value)}
         for name in changed:
-            if name not in self._statistics:
+            if name not in (self._statistics if may_move is None else may_move):
                 raise changed_state(
-                    f"the buffer {name} was changed outside a step, where the next step would undo it\n"
-                    "hint: change it before join(), inside a step or in on_apply=. To evaluate, call model.eval(), "
-                    "or use `with job.evaluation():`, which puts the buffers back"
+                    f"the buffer {name} was changed outside a step, where a restart would lose that\n"
+                    "hint: to evaluate, call model.eval(), or use `with job.evaluation():`, which puts the buffers "
+                    "back. To keep the change, make it before join(), inside a step or in on_apply="
                 )
-        return changed
+        self._write(changed)
 
     def check_step(self) -> None:
         """Raises `UsageError` if the buffers can't be submitted as the step has left them."""
-        if _count_saved(self._model) != self._saved_count:
+        if len(self._tree.current().saved_buffers) != self._saved_count:
             raise changed_state(f"a buffer was added to the model or removed since join()\n{_FINAL_SHAPE}")
         for name, shadow in self._shadows.items():
             if (self._live(name).shape, self._live(name).dtype) != (shadow.shape, shadow.dtype):
@@ -173,8 +167,6 @@ class Buffers:
             values = tensor_like(_real(shadow), update[BUFFER + name])
             if not (is_skipped and _has_overflowed(values)):
                 _real(shadow).copy_(values)
-        if not is_skipped:
-            self._carried.clear()
         self.reset()
 
 
@@ -211,14 +203,6 @@ def _differ(live: torch.Tensor, shadow: torch.Tensor) -> bool:
         return False
     # A NaN is not equal to itself.
     return live.shape != shadow.shape or bool(((live != shadow) & ~(live.isnan() & shadow.isnan())).any())
-
-
-def _count_saved(model: torch.nn.Module) -> int:
-    return sum(
-        buffer is not None and name not in module._non_persistent_buffers_set
-        for module in model.modules()
-        for name, buffer in module._buffers.items()
-    )
 
 
 def _has_memory(tensor: torch.Tensor) -> bool:

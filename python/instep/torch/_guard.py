@@ -9,48 +9,51 @@ Copying or hashing every parameter would be exact, and as slow as a step. Four c
 | a few elements of every parameter | writes to most elements, as an optimizer makes | sparse writes, such as a clamp |
 | a window that moves over all parameters | nothing, but in time any change that recurs | a single sparse write |
 
-Of an optimizer, it compares the settings, and the identities and version counters of its tensors. Of the schedulers,
-the scaler and the extra state, it compares every plain value and a few elements of every array.
+Of the other parts of the state it compares every plain value, and a few elements of every array. Of the tensors in an
+optimizer's `state` it compares only the identities and version counters.
 
 Before long work between steps there is time for a checksum of every parameter. A version counter may then move, as it
 does in `load_state_dict`, as long as the same bits are put back.
 """
 
+import operator
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple, NoReturn
+from collections.abc import Container, Iterator, Mapping, Sequence
+from typing import Any, NoReturn
 
 import numpy as np
 import torch
 from torch.amp.grad_scaler import GradScaler
 
 from .._errors import changed_state
-from .._replica import Stateful
+from ._attributes import Saved, first_difference
+from ._modules import ModuleTree
+from ._state import State
+from ._trees import leaves
 
 _SAMPLED_ELEMENTS = 16
 _WINDOW_ELEMENTS = 1 << 16
-
-
-class _Place(NamedTuple):
-    kind: tuple[object, ...]
-    """The parameter's identity, type and layout."""
-    address: int
+_VERSION = operator.attrgetter("_version")
+_FORM = operator.attrgetter("dtype", "shape")
 
 
 class Guard:
     def __init__(
-        self, model: torch.nn.Module, optimizers: Sequence[torch.optim.Optimizer], parts: Mapping[str, Stateful]
+        self,
+        tree: ModuleTree,
+        optimizers: Sequence[torch.optim.Optimizer],
+        scaler: GradScaler | None,
+        state: State,
+        local_names: Container[str],
     ) -> None:
-        self._parts = parts
-        self._with_extra_state = {
-            name: module
-            for name, module in model.named_modules()
-            if type(module).get_extra_state is not torch.nn.Module.get_extra_state
-        }
-        self._model = model
+        self._tree = tree
         self._optimizers = optimizers
-        self._places: dict[str, _Place] | None = None
+        self._scaler = scaler
+        self._state = state
+        self._local_names = local_names
+        self._weights = _Views()
+        self._others = _Views()
         self._windows: Iterator[tuple[str, int]] = iter(())
         self.remember()
 
@@ -58,16 +61,18 @@ class Guard:
         """Takes the present values for the job's."""
         self.is_suspended = False
         self._checksums: dict[str, int] = {}
-        self._parameters = dict(self._model.named_parameters())
-        self._versions = [parameter._version for parameter in self._parameters.values()]
+        self._parameters = self._tree.current().parameters
+        self._versions = list(map(_VERSION, self._parameters.values()))
         self._settings = self._read_settings()
-        self._optimizer_states = self._read_optimizer_states()
-        self._part_values, samples = self._read_parts()
-        self._part_samples = _Samples(samples)
-        if (places := self._read_places()) != self._places:
-            self._places = places
-            self._make_views()
-        self._samples = _Samples(self._sample_views)
+        self._objects = self._state.objects.save()
+        arrays = self._objects.arrays
+        self._sampled = {name: it for name, it in arrays.items() if "/state/" not in name or name.startswith("extra/")}
+        self._counted = _Versions(arrays)
+        self._part_values, tensors = self._read_parts()
+        self._others.follow(tensors)
+        self._part_samples = self._others.copy()
+        self._follow_weights()
+        self._samples = self._weights.copy()
         window = next(self._windows, None)
         self._window = None if window is None else (*window, self._read_window(*window))
 
@@ -91,40 +96,65 @@ class Guard:
         """Raises `UsageError` if it sees a change since `remember`."""
         if self.is_suspended:
             return
-        for index, (name, parameter) in enumerate(self._parameters.items()):
-            if parameter._version != self._versions[index]:
-                if name not in self._checksums or self._checksums[name] != _checksum(parameter):
-                    _complain(name)
-                self._versions[index] = parameter._version
-        self._follow_moves()
+        self._check_versions()
+        self._check_places()
         _compare(self._read_settings(), self._settings)
-        self._samples.compare(self._sample_views)
-        _compare(self._read_optimizer_states(), self._optimizer_states)
-        values, samples = self._read_parts()
+        _complain_of_any(self._weights.differing(self._samples))
+        self._check_objects()
+        values, tensors = self._read_parts()
         _compare(values, self._part_values)
-        self._part_samples.compare(samples)
+        _complain_of_any(self._others.follow(tensors) or self._others.differing(self._part_samples))
         if self._window is not None:
             name, start, copied = self._window
             if not torch.equal(self._read_window(name, start), copied):
                 _complain(name)
 
+    def has_changed(self, owner: str, parameters: Container[int]) -> bool:
+        """Whether an optimizer's saved attributes, or the parameters with these identities, differ from before."""
+        now = self._state.objects.save()
+        if now.texts[owner] != self._objects.texts[owner]:
+            return True
+        replaced = [name for name, array in now.arrays.items() if array is not self._objects.arrays.get(name)]
+        if any(name.startswith(f"{owner}/") for name in (*replaced, *self._counted.differing())):
+            return True
+        self._follow_weights()
+        return any(id(self._parameters[name]) in parameters for name in self._weights.differing(self._samples))
+
+    def _check_versions(self) -> None:
+        if (versions := list(map(_VERSION, self._parameters.values()))) == self._versions:
+            return
+        for (name, parameter), now, before in zip(self._parameters.items(), versions, self._versions, strict=True):
+            if now != before and (name not in self._checksums or self._checksums[name] != _checksum(parameter)):
+                _complain(name)
+        self._versions = versions
+
+    def _check_places(self) -> None:
+        """A parameter may move to other memory with its values, as in an LSTM's `flatten_parameters`."""
+        if (parameters := self._tree.current().parameters) is not self._parameters:
+            _compare(*({name: id(it) for name, it in each.items()} for each in (parameters, self._parameters)))
+        _complain_of_any(self._follow_weights())
+
+    def _follow_weights(self) -> list[str]:
+        flats, reshaped = self._weights.flats, self._weights.follow(self._parameters)
+        if self._weights.flats is not flats:
+            self._windows = _windows(self._weights.flats)
+        return reshaped
+
+    def _check_objects(self) -> None:
+        now = self._state.objects.save()
+        changed = [name for name in self._counted.differing() if name not in self._sampled]
+        if now is not self._objects:
+            changed += filter(None, [first_difference(self._objects, now)])
+            changed += _replaced(self._objects, now)
+        for name in changed:
+            for number, optimizer in enumerate(self._optimizers):
+                if f"{name}/".startswith(f"{self._objects.paths.get(id(getattr(optimizer, 'state', None)))}/"):
+                    _complain(f"the state of optimizer {number}")
+            _complain(name)
+
     def _read_window(self, name: str, start: int) -> torch.Tensor:
         """Looked up each time, since `weight.data = backup` leaves borrowed values behind in the old memory."""
-        return _bits([self._flats[name][start : start + _WINDOW_ELEMENTS]])
-
-    def _follow_moves(self) -> None:
-        """A parameter may move to other memory with its values, as in an LSTM's `flatten_parameters`."""
-        places, before = self._read_places(), self._places or {}
-        if places != before:
-            _compare(*({name: place.kind for name, place in each.items()} for each in (places, before)))
-            self._places = places
-            self._make_views()
-
-    def _read_places(self) -> dict[str, _Place]:
-        return {
-            name: _Place((id(each), each.dtype, each.shape, each.stride(), each.device), each.data_ptr())
-            for name, each in self._model.named_parameters()
-        }
+        return _bits([self._weights.flats[name][start : start + _WINDOW_ELEMENTS]])
 
     def _read_settings(self) -> dict[str, Any]:
         settings = {}
@@ -132,70 +162,106 @@ class Guard:
             for index, group in enumerate(optimizer.param_groups):
                 for key, value in group.items():
                     name = f"{key!r} of group {index} of optimizer {number}"
+                    if key in self._local_names:
+                        continue
                     if key == "params":
                         settings[name] = repr(len(value))
                     elif isinstance(value, torch.Tensor):
                         settings[name] = repr(value.tolist())
-                    elif isinstance(value, int | float | str | tuple | list | np.generic | np.ndarray | None):
+                    elif isinstance(value, int | float | str | tuple | np.generic | None):
                         settings[name] = repr(value)
         return settings
 
-    def _read_optimizer_states(self) -> dict[str, tuple[object, ...]]:
-        def describe(value: object) -> object:
-            if isinstance(value, torch.Tensor):
-                return id(value), value._version
-            return repr(value) if isinstance(value, int | float) else id(value)
-
-        return {
-            f"the state of optimizer {number}": tuple(
-                describe(value) for entry in optimizer.state.values() for value in _values_of(entry)
-            )
-            for number, optimizer in enumerate(self._optimizers)
-        }
-
     def _read_parts(self) -> tuple[dict[str, object], dict[str, torch.Tensor]]:
-        """Their plain values, and views of a few elements of their tensors. `state_dict` may copy those."""
+        """The plain values and the tensors of all but the weights and the optimizers' `state`."""
+        modules = self._tree.with_extra_state.items()
+        trees = self._sampled | {f"{name}.get_extra_state()": each.get_extra_state() for name, each in modules}
+        tensors: dict[str, torch.Tensor] = {}
+        for name, part in self._state.jobs_extras().items():
+            trees[name], own = part.read_quickly()
+            tensors |= own
         values: dict[str, object] = {}
-        samples = {}
-        trees = {f"{name}.get_extra_state()": each.get_extra_state() for name, each in self._with_extra_state.items()}
-        for part_name, part in self._parts.items():
-            if isinstance(part, GradScaler):
-                # `unscale_` and `step` leave their mark only here. The gradients would be unscaled a second time.
-                values[part_name] = len(getattr(part, "_per_optimizer_states", ()))
-            trees[part_name] = part.state_dict()
+        if self._scaler is not None:
+            # `unscale_` and `step` leave their mark only here. The gradients would be unscaled a second time.
+            values["scaler"] = len(getattr(self._scaler, "_per_optimizer_states", ()))
+            trees["scaler"] = self._scaler.state_dict()
         for part_name, tree in trees.items():
             for name, leaf in leaves(part_name, tree):
                 if isinstance(leaf, torch.Tensor):
-                    values[name] = leaf.dtype, leaf.shape, leaf.device
-                    if leaf.numel() and leaf.layout == torch.strided:
-                        samples[name] = _sample(_flat(leaf))
+                    if leaf.layout == torch.strided:
+                        tensors[name] = leaf
                 elif isinstance(leaf, np.ndarray):
                     values[name] = leaf.flat[:: leaf.size // _SAMPLED_ELEMENTS | 1].tobytes()
                 else:
                     values[name] = repr(leaf)
-        return values, samples
-
-    def _make_views(self) -> None:
-        self._flats = {name: _flat(parameter) for name, parameter in self._parameters.items() if parameter.numel()}
-        self._sample_views = {name: _sample(flat) for name, flat in self._flats.items()}
-        self._windows = _windows(self._flats)
+        return values, tensors
 
 
-class _Samples:
-    """Copies of small tensors. Those of one device and type are compared in one operation."""
+class _Versions:
+    """The version counters of the tensors among some arrays."""
 
-    def __init__(self, views: dict[str, torch.Tensor]) -> None:
-        self._groups: dict[object, list[str]] = defaultdict(list)
-        for name, view in views.items():
-            self._groups[view.device, view.dtype].append(name)
-        self._copies = [_bits([views[name] for name in names]) for names in self._groups.values()]
+    def __init__(self, arrays: dict[str, Any]) -> None:
+        if set(map(type, arrays.values())) - {torch.Tensor}:
+            arrays = {name: each for name, each in arrays.items() if isinstance(each, torch.Tensor)}
+        self._tensors = arrays
+        self._versions = list(map(_VERSION, arrays.values()))
 
-    def compare(self, views: dict[str, torch.Tensor]) -> None:
-        for names, copy in zip(self._groups.values(), self._copies, strict=True):
-            if not torch.equal(_bits([views[name] for name in names]), copy):
-                for name, piece in zip(names, torch.split(copy, [views[name].nbytes for name in names]), strict=True):
-                    if not torch.equal(_bits([views[name]]), piece):
-                        _complain(name)
+    def differing(self) -> list[str]:
+        if (versions := list(map(_VERSION, self._tensors.values()))) == self._versions:
+            return []
+        return [name for name, *pair in zip(self._tensors, versions, self._versions, strict=True) if pair[0] != pair[1]]
+
+
+class _Views:
+    """Views of a few elements of each tensor. Those of one device and type are compared in one operation."""
+
+    def __init__(self) -> None:
+        self._names: list[str] = []
+        self._addresses: list[int] = []
+        self._forms: list[object] = []
+        self.flats: dict[str, torch.Tensor] = {}
+        self._groups: list[dict[str, torch.Tensor]] = []
+
+    def follow(self, tensors: Mapping[str, torch.Tensor]) -> list[str]:
+        """Makes new views if any tensor lies elsewhere now. Returns those that are new, gone or of another form."""
+        names, addresses = list(tensors), list(map(torch.Tensor.data_ptr, tensors.values()))
+        strides = map(torch.Tensor.stride, tensors.values())
+        forms: list[object] = list(zip(map(_FORM, tensors.values()), strides, strict=True))
+        if (names, addresses, forms) == (self._names, self._addresses, self._forms):
+            return []
+        odd = set(zip(names, forms, strict=True)) ^ set(zip(self._names, self._forms, strict=True))
+        moved = [name for name, flat in self.flats.items() if name in tensors and tensors[name].device != flat.device]
+        self._names, self._addresses, self._forms = names, addresses, forms
+        self.flats = {name: _flat(tensor) for name, tensor in tensors.items() if tensor.numel()}
+        groups: dict[object, dict[str, torch.Tensor]] = defaultdict(dict)
+        for name, flat in self.flats.items():
+            groups[flat.device, flat.dtype][name] = _sample(flat)
+        self._groups = list(groups.values())
+        return sorted(name for name, _ in odd) + moved
+
+    def copy(self) -> list[torch.Tensor]:
+        return [_bits(list(views.values())) for views in self._groups]
+
+    def differing(self, copies: list[torch.Tensor]) -> list[str]:
+        """The tensors whose elements are not those of an earlier `copy`."""
+        names = []
+        for views, now, copy in zip(self._groups, self.copy(), copies, strict=True):
+            if not torch.equal(now, copy):
+                pieces = zip(views, torch.split(copy, [view.nbytes for view in views.values()]), strict=True)
+                names += [name for name, piece in pieces if not torch.equal(_bits([views[name]]), piece)]
+        return names
+
+
+def _replaced(before: Saved, now: Saved) -> list[str]:
+    """The state of a generator is a new array each time, and so may be a NumPy scalar."""
+    new = {name: array for name, array in now.arrays.items() if array is not before.arrays.get(name, array)}
+    return [name for name, array in new.items() if not _is_equal(array, before.arrays[name])]
+
+
+def _is_equal(one: Any, other: Any) -> bool:
+    if isinstance(one, torch.Tensor) and isinstance(other, torch.Tensor):
+        return (one.dtype, one.device) == (other.dtype, other.device) and torch.equal(one, other)
+    return type(one) is type(other) and np.asarray(one).tobytes() == np.asarray(other).tobytes()
 
 
 def _compare(now: Mapping[str, object], before: Mapping[str, object]) -> None:
@@ -203,16 +269,9 @@ def _compare(now: Mapping[str, object], before: Mapping[str, object]) -> None:
         _complain(min(name for name, _ in now.items() ^ before.items()))
 
 
-def _values_of(entry: object) -> Iterable[object]:
-    return entry.values() if isinstance(entry, dict) else [entry]
-
-
-def leaves(name: str, tree: object) -> Iterator[tuple[str, object]]:
-    if isinstance(tree, dict | list | tuple):
-        for key, value in tree.items() if isinstance(tree, dict) else enumerate(tree):
-            yield from leaves(f"{name}/{key}", value)
-    else:
-        yield name, tree
+def _complain_of_any(names: Sequence[str]) -> None:
+    if names:
+        _complain(names[0])
 
 
 def _sample(flat: torch.Tensor) -> torch.Tensor:

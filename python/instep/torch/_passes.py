@@ -146,6 +146,25 @@ class Passes:
                     f"{min(others[0])} has also added to its gradients\n{_HINT}"
                 )
 
+    def check_none_is_shared(self) -> None:
+        """Raises `UsageError` if one pass has given gradients to several optimizers.
+
+        A GAN that neither freezes nor detaches has the same passes as a model with an optimizer for each kind of layer.
+        """
+        trained: dict[int, set[int]] = defaultdict(set)
+        for parameter, numbers in self._added.items():
+            for number in numbers:
+                trained[number].add(self._owners[parameter])
+        for first, *others in map(sorted, trained.values()):
+            if others:
+                raise wrong_program(
+                    f"one backward() has given gradients to optimizers {first} and {others[0]}, and all are stepped in "
+                    "advance()\nhint: if they train parts of one model on the same losses, as Muon and AdamW do, pass "
+                    "shared_losses=False to join(). If one also has a loss of its own, pass shared_losses=True. In a "
+                    "GAN, detach the generator's output for the discriminator's loss, and freeze the discriminator "
+                    "for the generator's"
+                )
+
     def to_submit(self, thawed: list[bool]) -> Array:
         """Two rows with an entry for each parameter, as in `_Summary`. They are zeros if there has been no pass."""
         rows = np.zeros((2, len(thawed)), np.int32)

@@ -19,6 +19,8 @@ class Usage:
     def __init__(self, parameters: int) -> None:
         self._last_step = np.zeros(parameters, np.int64)
         self.passes = History()
+        self.has_stepped = False
+        """Whether the optimizers have, in a step that is not of format 4."""
 
     def record(self, step: int, used: Array) -> None:
         self._last_step[used != 0] = step
@@ -33,8 +35,10 @@ class Usage:
 
     def state_dict(self) -> dict[str, Any]:
         passes = self.passes.state_dict()
-        return {"last_step": self._last_step} | ({"passes": passes} if passes.size else {})
+        state: dict[str, Any] = {"last_step": self._last_step} | ({"passes": passes} if passes.size else {})
+        return state | ({"has_stepped": True} if self.has_stepped else {})
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._last_step = state["last_step"]
+        self.has_stepped = state.get("has_stepped", False)
         self.passes.load_state_dict(state.get("passes", np.empty(0)))

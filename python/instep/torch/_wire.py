@@ -10,11 +10,14 @@ BUFFER = "torch/buffer/"
 USED = "torch/used"
 """Three flags a parameter, in rows: some worker has a gradient for it, some has frozen it, and some has thawed it.
 
-With several optimizers, the two rows of `Passes.to_submit` follow. The last column is that of `Freezing.to_submit`, and
-is missing in steps that older versions have logged.
+With several optimizers, the two rows of `Passes.to_submit` follow.
 """
 CHANGED = "torch/changed"
 """One flag a buffer: some worker's forward pass changed it."""
+LEFT = "torch/left"
+"""The codes of `Leftovers.end_step`. Steps of format 4 lack it."""
+AMENDMENT = "torch/amendment"
+"""Only in a step that changes what the job saves. See `_amendments.py`."""
 
 
 def gradient_type(parameter: torch.Tensor) -> torch.dtype:

@@ -1,0 +1,128 @@
+"""Undoes `encode.py`, refilling the containers and objects that existed at `join`."""
+
+import json
+from collections import defaultdict, deque
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+
+from ..._classes import find_member
+from ..._errors import StateMismatch
+from ..._names import find_named
+from ..._objects import load_generator, refill, set_attributes
+from .known import Known, own_attributes
+from .values import BASES, VALUES
+
+
+class Decoder:
+    def __init__(self, known: Known, texts: Mapping[str, str], arrays: Mapping[str, Any]) -> None:
+        self._known = known
+        self._texts = texts
+        self._arrays = arrays
+        self._made: dict[str, Any] = {}
+
+    def decode_text(self, name: str) -> Any:
+        return self._decode(json.loads(self._texts[name]))
+
+    def _decode(self, node: Any) -> Any:
+        match node:
+            case ["id", path]:
+                return id(self._find(path))
+            case ["referred", path]:
+                return self._find(path)
+            case ["same", path]:
+                return self._made[path]
+            case ["array", path]:
+                return self._made.setdefault(path, self._arrays[path])
+            case ["tensor", path, *form]:
+                return self._made.setdefault(path, self._tensor(self._arrays[path], *form))
+            case ["member", kind, name]:
+                return find_member(kind, name, None)
+            case ["tuple", kind, items]:
+                return _tuple(self._decode(kind) or tuple, list(map(self._decode, items)))
+            case ["value", name, items]:
+                return VALUES[name].make(*map(self._decode, items))
+            case ["named", name]:
+                return find_named(name)
+            case ["device", is_the_models]:
+                return self._known.device if is_the_models else torch.device("cpu")
+            case ["method", owner, name]:
+                return getattr(self._decode(owner), name)
+            case ["generator", path, origin, kind, state]:
+                old = self._known.by_path.get(origin)
+                return self._note(load_generator(kind, self._decode(state), old), path, origin)
+            case ["holder", path, origin, maker, attributes, items]:
+                is_new = maker is not None and origin not in self._known.by_path
+                holder = self._note(self._make(*maker) if is_new else self._find(origin), path, origin)
+                self._fill(holder, attributes, items)
+                return holder
+        return node
+
+    def _find(self, path: str) -> Any:
+        if path not in self._known.by_path:
+            raise missing_object(path)
+        return self._known.by_path[path]
+
+    def _note(self, holder: object, path: str, origin: str | None) -> Any:
+        self._made[path] = holder
+        if origin is not None:
+            self._known.by_path[origin], self._known.containers[id(holder)] = holder, origin
+        return holder
+
+    def _tensor(
+        self,
+        tensor: torch.Tensor,
+        is_with_model: bool,
+        strides: list[int] | None,
+        is_parameter: bool,
+        requires_grad: bool,
+    ) -> torch.Tensor:
+        tensor = tensor.to(self._known.device if is_with_model else "cpu")
+        if strides and list(tensor.stride()) != strides:
+            tensor.data = tensor.data.as_strided(tensor.shape, strides)
+        if is_parameter and not isinstance(tensor, torch.nn.Parameter):
+            tensor = torch.nn.Parameter(tensor, requires_grad=False)
+        return tensor.requires_grad_(requires_grad) if tensor.is_leaf else tensor
+
+    def _make(self, base_name: str, own_class: Any, argument: Any) -> Any:
+        base: Any = BASES[base_name]
+        holder, argument = base.__new__(self._decode(own_class) or base), self._decode(argument)
+        if base is defaultdict:
+            holder.default_factory = argument
+        elif base is deque:
+            deque.__init__(holder, (), argument)
+        return holder
+
+    def _fill(self, holder: Any, attributes: dict[str, Any], items: list[Any] | None) -> None:
+        known, old = self._known, own_attributes(holder)
+        loaded = {name: self._decode(node) for name, node in attributes.items()}
+        if retired := {name: loaded.pop(name) for name in list(loaded) if known.is_local(name, old.get(name))}:
+            known.retired[id(holder)] = holder, retired
+        set_attributes(holder, loaded, known.saved_fields(holder, old).keys() - loaded.keys())
+        if isinstance(holder, dict):
+            self._fill_dict(holder, {self._decode(key): self._decode(item) for key, item in items or ()})
+        elif items is not None:
+            refill(holder, list(map(self._decode, items)))
+
+    def _fill_dict(self, holder: dict[Any, Any], loaded: dict[Any, Any]) -> None:
+        known = self._known
+        own = {key: item for key, item in holder.items() if known.is_local(key, item)}
+        jobs = {key: item for key, item in loaded.items() if not known.is_local(key, holder.get(key))}
+        if len(jobs) < len(loaded):
+            known.retired[id(holder)] = holder, {key: None if key in jobs else item for key, item in loaded.items()}
+        refill(holder, list((jobs | own).items()))
+
+
+def _tuple(kind: Any, items: list[Any]) -> Any:
+    if kind is frozenset or kind.__module__ == "torch.return_types":
+        return kind(items)
+    return tuple.__new__(kind, items)
+
+
+def missing_object(path: str) -> StateMismatch:
+    return StateMismatch(
+        f"the job's first worker had an object as {path} at join(), and this worker has none\n"
+        "hint: run the same program on every worker. If only some need that attribute, pass its name to join() in "
+        "local=[...]"
+    )

@@ -1,0 +1,64 @@
+"""Optimizers that wrap another, and may decide not to step it for a reason that no other worker knows."""
+
+import sys
+from typing import Any, TypeVar
+
+import torch
+
+from .._errors import UsageError, changed_state
+from ._optimizers import inner_optimizers
+
+T = TypeVar("T")
+
+_OF_ACCELERATE = {"optimizer": "AcceleratedOptimizer", "scheduler": "AcceleratedScheduler"}
+"""These step only if the loop's count of micro-batches says so, which a resize changes and a replay never has."""
+
+
+def unwrapped(part: T) -> T:
+    """The optimizer or the scheduler inside what `accelerator.prepare` has returned. Anything else stays as it is."""
+    for attribute, name in _OF_ACCELERATE.items():
+        if isinstance(part, getattr(sys.modules.get(f"accelerate.{attribute}"), name, ())):
+            inner: T = getattr(part, attribute)
+            return unwrapped(inner)
+    return part
+
+
+def check_is_unwrapped(name: str, part: object) -> None:
+    """`on_apply` would call the wrapper itself."""
+    if unwrapped(part) is not part:
+        raise UsageError(
+            f"extra_state[{name!r}] is from accelerator.prepare(), so it would skip steps after a resize\n"
+            "hint: leave it out of prepare(), or pass it as scheduler="
+        )
+
+
+class Wrapper:
+    """Notes whether any optimizer inside a wrapper has stepped."""
+
+    def __init__(self, optimizer: torch.optim.Optimizer) -> None:
+        self._optimizer = optimizer
+        self._innermost = [each for each in inner_optimizers(optimizer) if not inner_optimizers(each)]
+        can_be_watched = all(hasattr(each, "_optimizer_step_post_hooks") for each in self._innermost)
+        self._hooks = [each.register_step_post_hook(self) for each in self._innermost if can_be_watched]
+        self._has_stepped = False
+
+    def __call__(self, *_: Any) -> None:
+        self._has_stepped = True
+
+    def step(self) -> bool:
+        """Steps the optimizer. Returns `False` if it has left out all those that it wraps."""
+        self._has_stepped = not self._hooks
+        self._optimizer.step()
+        return self._has_stepped
+
+    def skipping_error(self, step: int) -> UsageError:
+        return changed_state(
+            f"{type(self._optimizer).__name__} did not step its {type(self._innermost[0]).__name__} in step {step}, "
+            "and nothing in its state says why, so the step would be lost or could not be replayed\n"
+            "hint: give join() the optimizer inside it, and accumulate gradients within one step. If it skips a step "
+            "because of its gradients, count such steps in an attribute"
+        )
+
+    def close(self) -> None:
+        for hook in self._hooks:
+            hook.remove()
