@@ -1,0 +1,128 @@
+"""The jobs in `data/format-4`, and their programs. `data/make_released_jobs.py` runs these on the released version.
+
+The saved hashes depend on every line here that touches a state. So a program may change only under `if upgraded`, and
+only as the changelog tells users to change theirs.
+"""
+
+import hashlib
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+import instep
+from harness import log
+
+FINISHED, COMMITTED = 8, 13
+"""Each job finished at the first of these steps, was run again, and was killed with a log up to the second."""
+WORKERS, BATCH = 2, 4
+STORE = "s3://bucket/job"
+"""A job remembers the URL of its store, and that of a directory would differ from test to test."""
+ENVIRONMENT = {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE"}
+"""With these, PyTorch rounds alike on every CPU."""
+
+
+def train(job, compute: Callable, until: int, hang: bool) -> None:
+    with job:
+        for step in job.steps(until + 1 if hang else until):
+            log("offered", step=step.number)
+            compute(step)
+            step.advance()
+            if hang and job.applied == until:
+                job.flush()
+                log("saved")
+                time.sleep(3600)
+
+
+def shares(until: int):
+    """For each step, the samples of each worker."""
+    each = BATCH // WORKERS
+    for first in range(0, until * BATCH, BATCH):
+        yield [range(start, start + each) for start in range(first, first + BATCH, each)]
+
+
+def digest(*values) -> str:
+    return hashlib.sha256(b"".join(np.asarray(value).tobytes() for value in values)).hexdigest()
+
+
+def arrays(until: int, hang: bool = False, upgraded: bool = True, factor: int = 3) -> None:
+    """A state with a view, a list in two places, an array that `apply` replaces, and entries that it adds."""
+
+    def build():
+        weights, seen = np.arange(300), []
+        state = {"w": weights, "head": weights[:7], "average": np.zeros(300), "seen": seen, "again": {"seen": seen}}
+
+        def apply(update):
+            state["w"][:] = (factor * state["w"] + update["w"]) % 1_000_003
+            state["average"] = 0.5 * state["average"] + 0.5 * state["w"]
+            state["seen"].append(int(state["head"].sum()))
+            state["last"] = (len(state["seen"]), "steps", None, np.float32(state["average"][3]))
+
+        return state, apply
+
+    def gradient(state, samples):
+        return sum((state["w"] + sample) % 1009 for sample in samples)
+
+    def summary(state):
+        return digest(state["w"], state["head"], state["average"], state["again"]["seen"], repr(state["last"]))
+
+    state, apply = build()
+    job = instep.join(state, apply, global_batch=BATCH)
+    train(job, lambda step: step.submit("w", gradient(state, step.samples), "sum"), until, hang)
+    plain, apply_plain = build()
+    for step in shares(until):
+        apply_plain({"w": sum(gradient(plain, samples) for samples in step)})
+    log("result", state=summary(state), plain=summary(plain))
+
+
+def adamw(until: int, hang: bool = False, upgraded: bool = True) -> None:
+    from released_torch import run, stock
+
+    run(stock, until, hang, upgraded)
+
+
+def inferred(until: int, hang: bool = False, upgraded: bool = True) -> None:
+    from released_torch import hand_written, run
+
+    run(hand_written, until, hang, upgraded)
+
+
+class Job(NamedTuple):
+    program: Callable
+    is_fleet: bool = False
+    has_store: bool = False
+    has_etcd: bool = False
+
+
+JOBS = {
+    "one-machine": Job(arrays),
+    "fleet": Job(arrays, is_fleet=True),
+    "store": Job(arrays, is_fleet=True, has_store=True),
+    "etcd": Job(arrays, is_fleet=True, has_etcd=True),
+    "torch": Job(adamw),
+    "torch-inferred": Job(inferred),
+}
+
+
+def start(cluster, job: Job, etcd: str | None = None, init: bool = False, **args) -> None:
+    """Starts the whole job in the cluster's first directories, after killing any earlier run of it."""
+    kill(cluster)
+    cluster.coordinators.clear()
+    cluster.hosts.clear()
+    cluster.env |= ENVIRONMENT
+    options = {"min_workers": WORKERS, "patience": 60, "store": STORE if job.has_store else None}
+    if job.is_fleet:
+        cluster.coordinator(init=init, etcd=etcd, **options)
+        for _ in range(WORKERS):
+            cluster.host(job.program, args=args)
+    else:
+        cluster.host(job.program, WORKERS, args, **options)
+
+
+def kill(cluster) -> None:
+    """All at once, so that no process has the time to save a snapshot."""
+    for process in cluster.coordinators + cluster.hosts:
+        process.pause_parent()
+    for process in cluster.coordinators + cluster.hosts:
+        process.kill()

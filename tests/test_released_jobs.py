@@ -1,0 +1,63 @@
+"""Jobs that a released version saved go on, to the bit, from a snapshot and a log."""
+
+import json
+import tarfile
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from released_jobs import COMMITTED, JOBS, WORKERS, start
+
+
+def put(etcd: str, row: dict) -> bool:
+    body = json.dumps({"key": row["key"], "value": row.get("value", "")}).encode()
+    try:
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{etcd}/v3/kv/put", body).close()
+    except urllib.error.URLError:
+        return False
+    return True
+
+
+def unpack(cluster, name: str) -> str | None:
+    """Puts the job's directories, store and etcd in place. Returns the address of etcd, if the job uses it."""
+    if JOBS[name].has_store:
+        cluster.s3()
+    with tarfile.open(Path(__file__).parent / f"data/format-4/{name}.tar.xz") as archive:
+        archive.extractall(cluster.dir, filter="data")
+    if not JOBS[name].has_etcd:
+        return None
+    etcd = cluster.etcd(1)
+    wait_until(lambda: put(etcd, {"key": "AQ=="}), "etcd")
+    for row in json.loads((cluster.dir / "etcd.json").read_text()):
+        # The ledger's length is the number of times that one of its keys was written.
+        assert all(put(etcd, row) for _ in range(int(row["version"])))
+    return etcd
+
+
+def assert_exact(cluster, last: int) -> None:
+    assert {offer.step for offer in cluster.events("offered")} == set(range(COMMITTED + 1, last + 1))
+    assert [result.state == result.plain for result in cluster.events("result")] == [True] * WORKERS
+
+
+@pytest.mark.parametrize("name", JOBS)
+def test_a_released_job_goes_on_and_survives_another_kill(cluster, name):
+    etcd = unpack(cluster, name)
+    start(cluster, JOBS[name], etcd, until=COMMITTED + 2, hang=True)
+    wait_until(lambda: cluster.events("saved") or not all(host.running for host in cluster.hosts), "two steps", 120)
+    assert cluster.events("saved")
+    start(cluster, JOBS[name], etcd, until=COMMITTED + 6)
+    cluster.finish()
+    assert_exact(cluster, COMMITTED + 6)
+
+
+@pytest.mark.parametrize("name, lost", [("fleet", ["coordinator-0"]), ("store", ["coordinator-0", "host-0", "host-1"])])
+def test_it_goes_on_from_the_disks_alone_and_from_the_store_alone(cluster, name, lost):
+    unpack(cluster, name)
+    for folder in lost:
+        (cluster.dir / folder).rename(cluster.dir / f"lost-{folder}")
+    start(cluster, JOBS[name], until=COMMITTED + 3)
+    cluster.finish()
+    assert_exact(cluster, COMMITTED + 3)
