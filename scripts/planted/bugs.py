@@ -14,9 +14,9 @@ from .transfers import TRANSFERS
 SUM = "reduce/src/sum.rs"
 EXCHANGE = "reduce/src/exchange/mod.rs"
 COORDINATOR = "protocol/src/coordinator/mod.rs"
-SEGMENTS = "protocol/src/coordinator/durability/segments.rs"
-COPIES = "protocol/src/coordinator/durability/copies.rs"
-DISK_COPIES = "protocol/src/coordinator/durability/disk_copies.rs"
+SEGMENTS = "protocol/src/coordinator/durability/log/segments.rs"
+COPIES = "protocol/src/coordinator/durability/replication/copies.rs"
+DISK_COPIES = "protocol/src/coordinator/durability/replication/disk_copies.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
 AUDIT = "protocol/src/audit.rs"
 WORKERS = "protocol/src/host/workers/mod.rs"
@@ -29,7 +29,7 @@ DROPPED = [Edit(SUM, "|&(_, weight)| weight > 0", "|&(who, weight)| weight > 0 &
 TWICE = [Edit(SUM, "sources.extend(partials.iter()", "sources.extend(partials.iter().chain(partials.get(1))")]
 
 OLD_CHUNK = [
-    Edit("agent/src/exchange.rs", ".filter(|_| head.attempt == self.attempt)", ""),
+    Edit("agent/src/collective/all_reduce.rs", ".filter(|_| head.attempt == self.attempt)", ""),
     never(EXCHANGE, "head.attempt != self.team.attempt"),
 ]
 # An old chunk takes the place of the true one, which then looks like a duplicate and may void the attempt in time.
@@ -68,7 +68,7 @@ NO_DIRECT_WRITES = [Edit("storage/src/disk/writer.rs", "direct::enable(&file);",
 NO_FENCING = [
     never(COORDINATOR, "!landed"),
     Edit(
-        "protocol/src/coordinator/reading.rs",
+        "protocol/src/coordinator/election/reading.rs",
         "self.check_office(from, &page);",
         "self.cx.out.push_back(Action::Pulse);",
     ),
@@ -153,7 +153,7 @@ SPARE_FINISHES = [
         "current && (cx.record.finished || cx.record.cursor.is_exhausted(worker.introduction.pace))",
     )
 ]
-LEAVING_FINISHES = [Edit("protocol/src/coordinator/finish.rs", "rest == Rest::Ended)", "rest != Rest::Aside)")]
+LEAVING_FINISHES = [Edit("protocol/src/coordinator/ending/finish.rs", "rest == Rest::Ended)", "rest != Rest::Aside)")]
 
 # The members of the last step outweigh all others, even if they are one host that had the job to itself.
 NO_SENIORITY = [never("protocol/src/mismatch/seniority.rs", "hosts.len() == 1 && predecessors.contains(&true)")]
@@ -168,7 +168,7 @@ ENDLESS_RELOADS = [
         "{ worker.forget_state(); }",
     ),
     Edit(
-        "protocol/src/host/state_checks.rs",
+        "protocol/src/host/integrity/state_checks.rs",
         "pub fn is_deferred(",
         "pub fn has_drifted(&self) -> bool { self.drifts > 0 } pub fn is_deferred(",
     ),
@@ -181,14 +181,14 @@ EVERY_PAIR_TIES = [
 
 # A tie counts as a drift for both members.
 TIE_CHARGES_BOTH = [
-    Edit("protocol/src/host/state_checks.rs", "if saved != tie.hash {", "if saved != tie.hash || true {")
+    Edit("protocol/src/host/integrity/state_checks.rs", "if saved != tie.hash {", "if saved != tie.hash || true {")
 ]
 
-FIRST_ABORT_FAILS = [Edit("protocol/src/host/aborts.rs", "self.count >= MOST_IN_A_ROW && lasted >= LEAST_TIME", "true")]
+FIRST_ABORT_FAILS = [Edit("protocol/src/host/attempt/aborts.rs", "self.count >= MOST_IN_A_ROW && lasted >= LEAST_TIME", "true")]
 
-ABORTS_UNCOUNTED = [Edit("protocol/src/coordinator/aborts.rs", ".or_default() += 1;", ".or_default() += 0;")]
-NO_ERROR_FOR_ABORTS = [Edit("protocol/src/host/aborts.rs", "self.count += 1;", "")]
-NO_MISSED_END = [never("protocol/src/host/missed_end.rs", "cx.activity.has_stalled(Flow::Fetch, since, cx.now)")]
+ABORTS_UNCOUNTED = [Edit("protocol/src/coordinator/step/aborts.rs", ".or_default() += 1;", ".or_default() += 0;")]
+NO_ERROR_FOR_ABORTS = [Edit("protocol/src/host/attempt/aborts.rs", "self.count += 1;", "")]
+NO_MISSED_END = [never("protocol/src/host/workers/missed_end.rs", "cx.activity.has_stalled(Flow::Fetch, since, cx.now)")]
 
 NO_LAST_CHECK = [Edit(ENDING, "let has_result = self", "let has_result = false && self")]
 
@@ -197,7 +197,7 @@ SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
 TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
 # Whatever was copied counts.
 UNPROVED_SNAPSHOT = [
-    Edit("protocol/src/coordinator/durability/proof.rs", "if hash == result =>", "if hash == result || true =>"),
+    Edit("protocol/src/coordinator/durability/snapshots/proof.rs", "if hash == result =>", "if hash == result || true =>"),
     never(SNAPSHOTS, "next.is_some_and(|next| next.state_hash != manifest.state_hash)"),
 ]
 LOOP_NEVER_HELD = [Edit(SNAPSHOTS, "let hold = self.holds_loop ||", "let hold = false ||")]

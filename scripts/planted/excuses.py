@@ -34,7 +34,7 @@ EXCUSES = [
     ),
     scripted(
         "copies-at-half-the-rate",
-        [Edit("protocol/src/host/copying.rs", "MOST_BYTES: u64 = 128 << 20;", "MOST_BYTES: u64 = 64 << 20;")],
+        [Edit("protocol/src/host/persist/copying.rs", "MOST_BYTES: u64 = 128 << 20;", "MOST_BYTES: u64 = 64 << 20;")],
         "a_large_first_snapshot_may_take_as_long_as_its_bytes_need_and_no_longer",
     ),
     scripted(

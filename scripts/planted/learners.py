@@ -2,13 +2,13 @@
 
 from .edits import Edit, scripted
 
-ADMISSION = "protocol/src/coordinator/admission.rs"
+ADMISSION = "protocol/src/coordinator/membership/admission.rs"
 AGREED = "protocol/src/coordinator/recovery/agreed.rs"
-COPIES = "protocol/src/coordinator/durability/copies.rs"
+COPIES = "protocol/src/coordinator/durability/replication/copies.rs"
 LEADER = "protocol/src/coordinator/leader.rs"
-LIVENESS = "protocol/src/coordinator/liveness.rs"
-MOVING = "protocol/src/coordinator/moving.rs"
-SUPPLY = "protocol/src/host/supply.rs"
+LIVENESS = "protocol/src/coordinator/membership/failure_detector.rs"
+MOVING = "protocol/src/coordinator/operator/moving.rs"
+SUPPLY = "protocol/src/host/learning/supply.rs"
 TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
 WORKER = "protocol/src/worker/mod.rs"
 

@@ -9,7 +9,7 @@ LEAVING = [
         "neighbours-evicted",
         [
             Edit(
-                "protocol/src/coordinator/admission.rs",
+                "protocol/src/coordinator/membership/admission.rs",
                 "ToHost::Evict(vec![worker.serial])",
                 "ToHost::Evict(vec![worker.serial, worker.serial + 1])",
             )

@@ -7,7 +7,7 @@ OBJECTS = "protocol/src/coordinator/durability/retention/objects.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 FALLBACK = "protocol/src/coordinator/durability/retention/fallback.rs"
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
-WITNESS = "protocol/src/host/witness.rs"
+WITNESS = "protocol/src/host/persist/witness.rs"
 HOST = "protocol/src/host/mod.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 
@@ -22,7 +22,7 @@ RETENTION = [
         "hold-never-expires",
         [
             Edit(
-                "protocol/src/host/catch_up.rs",
+                "protocol/src/host/learning/catch_up.rs",
                 "cx.since(since) > self.time_allowed(cx)",
                 "cx.since(since) > 1000 * self.time_allowed(cx)",
             )
@@ -36,12 +36,12 @@ RETENTION = [
     ),
     scripted(
         "stalled-download-holds",
-        [Edit("protocol/src/host/supply.rs", "if wanted.is_none() {", "if wanted.is_none() || cx.now > Time::ZERO {")],
+        [Edit("protocol/src/host/learning/supply.rs", "if wanted.is_none() {", "if wanted.is_none() || cx.now > Time::ZERO {")],
         "a_learner_whose_download_stands_still_holds_nothing",
     ),
     scripted(
         "slow-load-repeated",
-        [Edit("protocol/src/host/supply.rs", "(may_skip && newest", "((may_skip || cx.now > Time::ZERO) && newest")],
+        [Edit("protocol/src/host/learning/supply.rs", "(may_skip && newest", "((may_skip || cx.now > Time::ZERO) && newest")],
         "a_learner_that_takes_several_snapshots_time_to_load_loads_only_once",
     ),
     scripted(

@@ -13,8 +13,8 @@ SEARCH = "protocol/src/coordinator/recovery/search.rs"
 DURABILITY = "protocol/src/coordinator/durability/mod.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
-ADMISSION = "protocol/src/coordinator/admission.rs"
-WITNESS = "protocol/src/host/witness.rs"
+ADMISSION = "protocol/src/coordinator/membership/admission.rs"
+WITNESS = "protocol/src/host/persist/witness.rs"
 WORKERS = "protocol/src/host/workers/mod.rs"
 FEEDING = "protocol/src/host/workers/feeding.rs"
 VERDICTS = "protocol/src/host/workers/verdicts.rs"
@@ -43,7 +43,7 @@ SCRIPTED = [
     ),
     scripted(
         "dispute-forgotten",
-        [Edit("protocol/src/record.rs", "Unconfirmed => self.veteran_count() < 2,", "Unconfirmed => false,")],
+        [Edit("protocol/src/job_state.rs", "Unconfirmed => self.veteran_count() < 2,", "Unconfirmed => false,")],
         "a_member_whose_result_another_has_disputed_is_not_believed_when_that_other_dies",
     ),
     scripted(
@@ -215,7 +215,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-hash-without-members",
-        [Edit("protocol/src/host/state_checks.rs", "!has_veterans || is_awaited ||", "is_awaited ||")],
+        [Edit("protocol/src/host/integrity/state_checks.rs", "!has_veterans || is_awaited ||", "is_awaited ||")],
         "a_learner_that_replays_the_newest_step_after_the_members_have_died_keeps_its_state",
     ),
     scripted(
@@ -244,7 +244,7 @@ SCRIPTED = [
     ),
     scripted(
         "flush-counts-as-late",
-        [Edit("protocol/src/coordinator/liveness.rs", "self.note_flushes(cx);", "")],
+        [Edit("protocol/src/coordinator/membership/failure_detector.rs", "self.note_flushes(cx);", "")],
         "a_member_that_waits_in_a_slow_flush_is_not_late",
     ),
     scripted(
@@ -270,7 +270,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-hash-on-admission",
-        [Edit("protocol/src/host/state_checks.rs", "|| is_awaited ||", "||")],
+        [Edit("protocol/src/host/integrity/state_checks.rs", "|| is_awaited ||", "||")],
         "a_learner_that_seldom_hashes_computes_at_once_when_it_is_admitted",
     ),
     scripted(
@@ -290,7 +290,7 @@ SCRIPTED = [
     ),
     scripted(
         "only-replicas-asked",
-        [Edit("protocol/src/host/supply.rs", "location.replicas.extend(others.collect::<Vec<_>>());", "drop(others);")],
+        [Edit("protocol/src/host/learning/supply.rs", "location.replicas.extend(others.collect::<Vec<_>>());", "drop(others);")],
         "a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it",
     ),
     scripted(
@@ -313,7 +313,7 @@ SCRIPTED = [
         "borrowed-state-believed",
         [
             Edit(
-                "protocol/src/coordinator/durability/proof.rs", "if !may_be_borrowed {", "if !may_be_borrowed || true {"
+                "protocol/src/coordinator/durability/snapshots/proof.rs", "if !may_be_borrowed {", "if !may_be_borrowed || true {"
             )
         ],
         "a_state_that_cannot_be_proved_at_a_break_is_copied_only_once",

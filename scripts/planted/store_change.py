@@ -2,10 +2,10 @@
 
 from .edits import Edit, never, scripted
 
-CHANGE = "protocol/src/coordinator/durability/store_change.rs"
-COPY = "protocol/src/coordinator/durability/store_copy.rs"
-SCRUB = "protocol/src/coordinator/durability/scrub.rs"
-DECISIONS = "protocol/src/coordinator/decisions.rs"
+CHANGE = "protocol/src/coordinator/durability/store/change.rs"
+COPY = "protocol/src/coordinator/durability/store/copy.rs"
+SCRUB = "protocol/src/coordinator/durability/store/scrub.rs"
+DECISIONS = "protocol/src/coordinator/operator/decisions.rs"
 PLAN = "protocol/src/coordinator/recovery/plan.rs"
 LEADER = "protocol/src/coordinator/leader.rs"
 COMMIT = "protocol/src/commit.rs"

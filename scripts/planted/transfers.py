@@ -2,7 +2,7 @@
 
 from .edits import Bug, Edit, scripted
 
-MOVING = "protocol/src/coordinator/moving.rs"
+MOVING = "protocol/src/coordinator/operator/moving.rs"
 STORE_CALLS = "protocol/src/coordinator/store_calls.rs"
 
 # A request gets a fixed time from its start, which assumes a speed.
@@ -15,7 +15,7 @@ MOVING_PUT_DOUBLED = [
 ]
 # A download that fails drops the slices that it has.
 DOWNLOAD_BEGINS_AGAIN = [
-    Edit("protocol/src/host/supply.rs", "self.image_failure = Some(failure.clone());", "self.image = None;")
+    Edit("protocol/src/host/learning/supply.rs", "self.image_failure = Some(failure.clone());", "self.image = None;")
 ]
 # An error in place of an answer counts as a sign that the piece is lost.
 ERROR_SHOWS_LOSS = [Edit("protocol/src/transfer/failure.rs", "&& self.error.is_none() ", "")]

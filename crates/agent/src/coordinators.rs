@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
 use crate::coordinator_list::{CoordinatorList, Dialled, Verdict};
-use crate::desk::{Desk, Event};
+use crate::event_sender::{Desk, Event};
 use crate::lock;
 
 const PING_EVERY: Duration = Duration::from_millis(500);

@@ -19,8 +19,8 @@ use instep_protocol::transfer::{Failure, Flow, STALL};
 use instep_protocol::{JobId, Step};
 use instep_storage::Disk;
 
-use crate::desk::{Desk, Event};
-use crate::gate::Gate;
+use crate::disk_scheduler::Gate;
+use crate::event_sender::{Desk, Event};
 use crate::lock;
 use crate::saver::{Piece, check_unchanged};
 use crate::traffic::Traffic;

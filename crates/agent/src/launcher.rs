@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
 use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verdict, judge_by_anonymous_worker};
-use crate::desk::{Desk, Event};
+use crate::event_sender::{Desk, Event};
 use crate::{Error, Options, Source, failed_to};
 
 /// How long a host that is interrupted before step 1 waits for the leader to record that.

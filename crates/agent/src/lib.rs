@@ -5,26 +5,22 @@
 //! threads sum, exchange and fetch. Four more write to the disk.
 
 mod child;
+mod collective;
 mod control;
 mod coordinator_list;
 mod coordinators;
-mod desk;
+mod disk_scheduler;
 mod disk_writer;
-mod door;
-mod exchange;
+mod event_sender;
 pub mod fetch;
-mod flow;
-mod gate;
-mod inbox;
 mod launcher;
-mod lines;
 mod locals;
 mod message;
-mod peers;
 mod restarts;
+mod result_buffers;
 mod saver;
-mod shelf;
 mod traffic;
+mod worker_listener;
 
 use std::ffi::OsString;
 use std::path::PathBuf;

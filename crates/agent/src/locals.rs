@@ -15,7 +15,7 @@ use instep_worker::shm::{Arena, split_submission};
 use instep_worker::status::StatusPage;
 use rustix::process::{Pid, Signal};
 
-use crate::shelf::Shelf;
+use crate::result_buffers::Shelf;
 
 /// A beat that is this overdue may only be waiting for a core, which the kernel is then asked.
 const OVERDUE: Duration = Duration::from_millis(130);

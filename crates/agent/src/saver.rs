@@ -15,7 +15,7 @@ use instep_worker::shm::{Arena, SLICES};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use crate::desk::{Desk, Event};
+use crate::event_sender::{Desk, Event};
 use crate::lock;
 use crate::traffic::Traffic;
 

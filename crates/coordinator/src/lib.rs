@@ -1,7 +1,7 @@
 //! The shell that runs the coordinator's machine: sockets, the ledger, the store and a clock. It decides nothing.
 
 mod client;
-mod desk;
+mod event_sender;
 mod figures;
 mod links;
 mod monitor;

@@ -7,7 +7,7 @@ use instep_protocol::message::Greeting;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::desk::{Desk, Event, Link};
+use crate::event_sender::{Desk, Event, Link};
 
 const GREETING: Duration = Duration::from_secs(10);
 

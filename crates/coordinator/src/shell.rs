@@ -8,8 +8,8 @@ use instep_net::{Frame, Listener};
 use instep_protocol::HostId;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK, Uptime};
 use instep_protocol::demand::Demand;
+use instep_protocol::job_state::Item;
 use instep_protocol::message::{Answer, Command, Identity};
-use instep_protocol::record::Item;
 use instep_protocol::transfer::FailureKind;
 use instep_storage::{Appended, Ledger, Store};
 use rustc_hash::FxHashMap;
@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::MissedTickBehavior;
 
-use crate::desk::{Desk, Event, Link};
+use crate::event_sender::{Desk, Event, Link};
 use crate::{Error, links};
 
 /// How long an operator is kept on the line while a demand is pending. Less than the client waits for one answer.

@@ -4,7 +4,6 @@
 //! The drill never tells the runtime about a fault, and the verdict comes from the workers' histories alone.
 
 mod args;
-mod conductor;
 mod cpu;
 mod folders;
 mod init;
@@ -15,10 +14,11 @@ mod progress;
 mod recorder;
 mod resume;
 mod rig;
+mod runner;
+mod settle;
 mod setup;
 mod store;
 mod unused_store;
-mod vigil;
 mod watch;
 
 use std::io::{Write, stderr, stdout};

@@ -11,9 +11,9 @@ use instep_check::history::{Follower, Record};
 use instep_workload::events::Event;
 use instep_workload::{Batch, Workload};
 
-use crate::conductor::{Clock, Conductor, Ending, GLANCE, WHILE_STARTING};
 use crate::news::News;
 use crate::plan::{Node, Order};
+use crate::runner::{Clock, Conductor, Ending, GLANCE, WHILE_STARTING};
 use crate::watch::Wish;
 
 const LABEL: &str = "resumed";

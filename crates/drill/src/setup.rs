@@ -8,17 +8,16 @@ use instep_workload::events::{EVENTS_FILE, Event, now_us};
 use instep_workload::{Do, Target, Workload};
 
 use crate::args::{Args, StandIn};
-use crate::conductor::{Clock, Conductor, Ending, State};
-use crate::folders;
 use crate::init::NewJob;
 use crate::layout::Layout;
 use crate::plan::{Agenda, Node, note_starting_hosts};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::{Commands, Janitor, Needs, Rig};
+use crate::runner::{Clock, Conductor, Ending, State};
 use crate::store::Store;
-use crate::unused_store::{self, Share};
-use crate::watch;
+use crate::unused_store::Share;
+use crate::{folders, unused_store, watch};
 
 /// Runs this machine's share of the drill. When it returns, nothing of the cluster is left.
 pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {

@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page};
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Command, Decision, DecisionKind, Hello, Inquiry, Report, ToHost, ToLeader};
-use instep_protocol::record::{Body, Item};
 use instep_protocol::{AttemptId, HostId, Time};
 
 use crate::PAIR;

@@ -1,7 +1,7 @@
 //! The ledger: compare-and-append, with appends that are on their way and may outlive their author.
 
 use instep_protocol::coordinator::Page;
-use instep_protocol::record::{Item, Record};
+use instep_protocol::job_state::{Item, Record};
 
 use crate::keyed::Keyed;
 

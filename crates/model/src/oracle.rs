@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use instep_protocol::commit::{CommitRecord, RecordId, Witnesses};
 use instep_protocol::cursor::{Cursor, Samples};
+use instep_protocol::job_state::{Body, Item, Record};
 use instep_protocol::piece::Location;
-use instep_protocol::record::{Body, Item, Record};
 use instep_protocol::saved::AgreedStep;
 use instep_protocol::{AttemptId, DiskId, HostId, Rank, Step};
 

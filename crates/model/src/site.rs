@@ -9,12 +9,12 @@ use std::sync::Arc;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::cursor::Pace;
 use instep_protocol::host::{Action, DiskContents, Host, Link, Source, Wanted, Write, WriteId};
+use instep_protocol::job_state::Dispute;
 use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{ARENA_TENSORS, Introduction};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Hello, Sink, ToHost, ToLeader};
 use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
-use instep_protocol::record::Dispute;
 use instep_protocol::tensor::{DType, Op, Shape, Signature};
 use instep_protocol::{AttemptId, HostId, JobId, Serial, Step, Time, encode};
 

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use instep_protocol::host::Link;
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Report, ToHost, ToLeader};
-use instep_protocol::record::{Body, Item};
 use instep_protocol::{HostId, Step};
 
 use crate::control::{self, Control};

@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::ms;
-use crate::record::{Cause, Record};
+use crate::job_state::{Cause, Record};
 use crate::saved::part_range;
 use crate::{HostId, Step, WorkerId};
 

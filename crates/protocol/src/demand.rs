@@ -5,8 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::job_state::Record;
 use crate::membership::Limits;
-use crate::record::Record;
 use crate::{Epoch, WorkerId};
 
 /// Names are resolved once, so asking again never evicts a host that has been started again since.

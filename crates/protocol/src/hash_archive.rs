@@ -9,7 +9,7 @@
 //! the archive has two entries for each fence too, under indices that no attempt has: see [`Descent`].
 //!
 //! Hosts and the leader each add to it from their own records. It is cut in pages, by which the leader and a host that it has
-//! welcomed give each other what they lack: see `coordinator/archive_copies.rs`.
+//! welcomed give each other what they lack: see `coordinator/integrity/archive_copies.rs`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::commit::{CommitRecord, ResultHash};
+use crate::job_state::Record;
 use crate::lineage::{Fence, Lineage};
-use crate::record::Record;
 use crate::{AttemptId, Step, encode};
 
 /// A page has the attempts of this many entries of the ledger, and so about 200 KB at most.

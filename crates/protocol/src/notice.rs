@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use crate::clock::ms;
-use crate::record::Record;
+use crate::job_state::Record;
 
 /// The longest that a leader keeps a departing host for the sake of its copies, unless they may be the last of the state.
 pub const LINGER: Duration = ms(10_000);

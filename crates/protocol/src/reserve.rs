@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::{CommitRecord, ResultHash};
 use crate::cursor::Cursor;
+use crate::job_state::{Dispute, Record};
 use crate::lineage::{Lineage, Shared};
-use crate::record::{Dispute, Record};
 use crate::saved::Manifest;
 use crate::{AttemptId, DiskId, Generation, Step};
 
@@ -201,7 +201,7 @@ fn newer_snapshots_attempt(commit: &CommitRecord, snapshot: &Manifest) -> Option
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::Body;
+    use crate::job_state::Body;
     use crate::saved::{AgreedStep, Segment};
 
     /// The attempt at a step on one of several histories.

@@ -10,11 +10,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::audit::BLOCK_BYTES;
 use crate::commit::ResultHash;
 use crate::cursor::{Cursor, Pace};
+use crate::job_state::Record;
 use crate::local::Finish;
 use crate::piece::{
     Buffer, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey, PieceKind, Replicas, SHARD_BYTES,
 };
-use crate::record::Record;
 use crate::{AttemptId, Epoch, Generation, Step};
 
 const PAGE: u64 = 4096;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::EpochNote;
+use crate::job_state::EpochNote;
 use crate::{Epoch, Generation, Rank, Step, Term};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

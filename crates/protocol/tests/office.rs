@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use instep_protocol::Term;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
+use instep_protocol::job_state::{Body, Item, Record};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Command, Decision, DecisionKind, Hello, Inventory, ToHost, ToLeader};
-use instep_protocol::record::{Body, Item, Record};
 
 #[test]
 fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::commit::StoreChange;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK, Uptime};
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Answer, Command, Decision, Hello, ToHost, ToLeader};
-use instep_protocol::record::{Body, Item};
 use instep_protocol::{HostId, Time, encode};
 
 use crate::ledger::{Call, Request};

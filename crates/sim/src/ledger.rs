@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{Page, Uptime};
-use instep_protocol::record::{Body, Item, Record};
+use instep_protocol::job_state::{Body, Item, Record};
 use instep_protocol::{Time, encode};
 use rustc_hash::FxHashSet;
 

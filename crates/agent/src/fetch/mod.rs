@@ -17,10 +17,10 @@ use instep_protocol::transfer::{FailureKind, FetchFailure, Flow};
 use instep_storage::{Disk, Store};
 
 use self::sources::Memory;
-use crate::gate::Gate;
+use crate::disk_scheduler::Gate;
 use crate::lock;
+use crate::result_buffers::{Parts, Shelf};
 use crate::saver::Piece;
-use crate::shelf::{Parts, Shelf};
 use crate::traffic::Traffic;
 
 /// Pieces of one step or snapshot that are fetched at a time.

@@ -18,9 +18,9 @@ use instep_storage::{Disk, Error, Store};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Fetcher;
+use crate::collective::peers::DIAL;
 use crate::lock;
 use crate::message::Purpose;
-use crate::peers::DIAL;
 
 /// How often a request that is under way is looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(50);

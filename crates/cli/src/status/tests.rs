@@ -1,6 +1,6 @@
 //! The screen, character for character. After a deliberate change, run these with `INSTA_UPDATE=always`.
 
-use instep_protocol::record::EpochNote;
+use instep_protocol::job_state::EpochNote;
 use instep_protocol::status::{LastMismatch, StepTimes};
 use instep_protocol::{Epoch, Generation, Step, Term};
 

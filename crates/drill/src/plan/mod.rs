@@ -3,7 +3,7 @@
 
 mod agenda;
 mod backlog;
-mod blows;
+mod faults;
 mod leaders;
 mod random;
 mod schedule;

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page};
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Answer, Command, Decision, DecisionKind, ToHost};
-use instep_protocol::record::{Body, Item};
 use instep_protocol::{Step, Time, decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

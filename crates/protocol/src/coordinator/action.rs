@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use crate::HostId;
 use crate::commit::CommitRecord;
+use crate::job_state::Item;
 use crate::membership::Limits;
 use crate::message::ToHost;
 use crate::piece::{ExportHold, ObjectName, PieceKey};
-use crate::record::Item;
 use crate::transfer::Failure;
 
 #[derive(Clone, Debug, Default)]

@@ -7,10 +7,10 @@ use super::Action;
 use super::durability::FailedCopies;
 use crate::clock::ms;
 use crate::commit::RecordId;
+use crate::job_state::Record;
 use crate::membership::HostInfo;
 use crate::message::{Heartbeat, Hello, Reachable, Roster, Sink};
 use crate::piece::ObjectName;
-use crate::record::Record;
 use crate::transfer::Activity;
 use crate::{DiskId, Epoch, HostId, Step, Time};
 

@@ -5,41 +5,42 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Context;
-use super::admission::{self, Admission};
-use super::archive_copies::ArchiveCopies;
-use super::changed_state::{self, ChangedState};
-use super::culprits::{Consequences, Culprits};
-use super::decisions;
-use super::durability::{
-    Durability, Protection, Snapshots, depends_on_disks, is_handover_due, lacks_a_piece, lone_disk,
-};
-use super::early_leavers::{self, EarlyLeavers};
-use super::finish;
+use super::durability::replication::lone_disk;
+use super::durability::{Durability, Protection, Snapshots, depends_on_disks, is_handover_due, lacks_a_piece};
+use super::ending::early_leavers::EarlyLeavers;
+use super::ending::last_snapshot::LastSnapshot;
+use super::ending::{early_leavers, finish};
 use super::fleet::Peer;
-use super::inquest::Inquest;
-use super::last_snapshot::LastSnapshot;
-use super::liveness::{self, Census, Liveness};
-use super::moving::FailedDownloads;
-use super::negotiation::Negotiation;
-use super::planner::Planner;
+use super::integrity::archive_copies::ArchiveCopies;
+use super::integrity::changed_state::ChangedState;
+use super::integrity::replays::Replays;
+use super::integrity::result_hash::ResultHashes;
+use super::integrity::{changed_state, replays};
+use super::membership::admission::Admission;
+use super::membership::failure_detector::{Census, Liveness};
+use super::membership::{admission, failure_detector};
+use super::operator::decisions;
+use super::operator::moving::FailedDownloads;
 use super::recovery::Start;
-use super::replays::{self, Replays};
-use super::result_hash::ResultHashes;
+use super::step::culprits::{Consequences, Culprits};
+use super::step::mismatch_check::Inquest;
+use super::step::negotiation::Negotiation;
+use super::step::planner::Planner;
+use super::step::retry_policy::Troubles;
 use super::store_calls::Answered;
-use super::troubles::Troubles;
 use crate::audit::Finding;
 use crate::catalogue::Catalogue;
 use crate::clock::ms;
+use crate::job_state::{Body, Cause, Entry};
 use crate::membership::Proposal;
 use crate::message::{Report, Rest, ToHost, ToLeader};
 use crate::mismatch::Mismatch;
 use crate::notice::LINGER;
 use crate::plan::Plan;
-use crate::record::{Body, Cause, Entry};
 use crate::saved::AgreedStep;
 use crate::status::StepTimes;
-use crate::trace::{self, Trace, Traces};
-use crate::{Epoch, HostId, Step, Time, WorkerId};
+use crate::trace::{Trace, Traces};
+use crate::{Epoch, HostId, Step, Time, WorkerId, trace};
 
 /// Steps whose times are kept for `instep status`.
 const RECENT_STEPS: usize = 64;
@@ -61,7 +62,7 @@ pub struct Leader {
     inquest: Inquest,
     pub result_hashes: ResultHashes,
     changed_state: ChangedState,
-    /// What [`crate::record::Record::must_replay`] said after the last entry.
+    /// What [`crate::job_state::Record::must_replay`] said after the last entry.
     must_replay: bool,
     pub replays: Replays,
     pub liveness: Liveness,
@@ -321,7 +322,7 @@ impl Leader {
     fn take_census(&self, cx: &Context) -> Census {
         let mut census = Census { is_broken: self.troubles.why_broken().is_some(), ..Census::default() };
         for crew in &cx.record.membership.crews {
-            census.resting += liveness::resting(cx, crew).count();
+            census.resting += failure_detector::resting(cx, crew).count();
             let (Some(negotiation), Some(peer)) = (&self.negotiation, cx.fleet.get(crew.host.id)) else { continue };
             if cx.since(peer.heard) > ms(400) {
                 continue;
@@ -577,7 +578,7 @@ impl Leader {
         let Consequences { mismatch, remove, suspect_hosts } =
             self.culprits.handle_mismatch(cx.now, &cx.record, mismatch, self.liveness.ready_learners(cx));
         // From its third strike on, a host waits ever longer before its workers are admitted.
-        suspect_hosts.into_iter().for_each(|host| self.liveness.strike(cx.now, liveness::whole(host)));
+        suspect_hosts.into_iter().for_each(|host| self.liveness.strike(cx.now, failure_detector::whole(host)));
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         for worker in remove {
             proposal.leave.insert(worker);
@@ -599,7 +600,8 @@ impl Leader {
         if members == 0 || self.census.resting < members {
             return None;
         }
-        let rests: Vec<_> = cx.record.membership.crews.iter().flat_map(|crew| liveness::resting(cx, crew)).collect();
+        let rests: Vec<_> =
+            cx.record.membership.crews.iter().flat_map(|crew| failure_detector::resting(cx, crew)).collect();
         if rests.len() < members || rests.iter().any(|(_, rest)| *rest == Rest::Aside) {
             return None;
         }

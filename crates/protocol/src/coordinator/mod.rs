@@ -3,60 +3,37 @@
 //! Events go in by `handle_*`, actions come out of [`Coordinator::poll`], and [`Coordinator::handle_tick`] is called
 //! every [`TICK`]. At most one append is in flight, and nobody is told of it until the ledger has taken it.
 
-mod aborts;
 mod action;
-mod admission;
-mod advancing;
-mod archive_copies;
-mod broken_links;
-mod changed_state;
 mod context;
-mod culprits;
-mod decisions;
 mod durability;
-mod early_leavers;
-mod explain;
-mod failing_samples;
-mod final_snapshot;
-mod finish;
-mod first_step;
+mod election;
+mod ending;
 mod fleet;
-mod handover;
-mod inquest;
-mod laggards;
-mod last_snapshot;
+mod integrity;
 mod leader;
-mod liveness;
-mod moving;
-mod negotiation;
-mod new_job;
-mod patience;
-mod planner;
-mod reading;
+mod membership;
+mod operator;
 mod recovery;
-mod replays;
-mod result_hash;
-mod returning_members;
-mod second_opinion;
+mod step;
 mod store_calls;
-mod store_scan;
-mod troubles;
-mod unconfirmed_result;
-mod uncut;
 
 use std::time::Duration;
 
 pub use self::action::{Action, Config, FILLERS, Page, StoreAnswer, StoreRequest, Uptime};
 use self::context::{Context, Restart};
-use self::durability::{lone_disk, retention};
+use self::durability::replication::lone_disk;
+use self::durability::retention;
+use self::election::leader_change::Handover;
+use self::election::{new_job, reading};
+use self::ending::finish;
 use self::fleet::Peer;
-use self::handover::Handover;
 use self::leader::Leader;
+use self::operator::{advancing, explain};
 use self::recovery::{Recovery, Start};
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
+use crate::job_state::{Body, Entry, Item, Record};
 use crate::message::{Answer, Command, Hello, ToHost, ToLeader};
-use crate::record::{Body, Entry, Item, Record};
 use crate::transfer::FailureKind;
 use crate::{HostId, Time};
 

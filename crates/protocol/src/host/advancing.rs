@@ -1,4 +1,4 @@
-//! Which of a host's bytes are progress for a worker's `timeout`. `coordinator/advancing.rs` says who waits for them.
+//! Which of a host's bytes are progress for a worker's `timeout`. `coordinator/operator/advancing.rs` says who waits for them.
 
 use std::collections::HashSet;
 use std::time::Duration;

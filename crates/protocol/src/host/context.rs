@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::action::{Action, Link, Write};
-use super::archive::UncomparedReserve;
-use super::disk::DiskHealth;
-use super::disk_snapshots::DiskSnapshots;
 use super::held_messages::HeldMessages;
+use super::integrity::archive::UncomparedReserve;
+use super::persist::disk::DiskHealth;
+use super::persist::disk_snapshots::DiskSnapshots;
 use crate::commit::CommitRecord;
+use crate::job_state::Record;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{Cadence, LastStep, Sink, ToLeader};
 use crate::piece::Buffer;
-use crate::record::Record;
 use crate::reserve::KeptReserve;
 use crate::saved::Manifest;
 use crate::transfer::{Activity, Backlog, Flow, Progress};
@@ -38,7 +38,7 @@ pub struct Context {
     pub seen_running_at: Option<Step>,
     /// The link of the starting leader that has the host's promise, and the job in its ledger, until the host is welcomed by a leader.
     pub starting_leader: Option<(Link, JobId)>,
-    /// See [`super::own_reserve`].
+    /// See [`super::persist::own_reserve`].
     pub kept_reserve: Option<KeptReserve>,
     pub uncompared_reserve: Option<UncomparedReserve>,
     pub disk: DiskHealth,

@@ -1,7 +1,7 @@
 //! Messages to workers that wait until the host has synced a new leader's fence.
 //!
 //! A worker hears that its steps are given up only once its host is a witness of that, for the reason in
-//! [`super::refusals`]. Later messages wait behind that one, so to the worker its agent is merely slow. The wait ends
+//! [`super::workers::refusals`]. Later messages wait behind that one, so to the worker its agent is merely slow. The wait ends
 //! with the write, or when the disk counts as failed. Buffers may be released meanwhile, so such a worker is given no
 //! state, step or attempt until then.
 

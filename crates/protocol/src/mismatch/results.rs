@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::{Kind, Mismatch};
-use crate::record::Record;
+use crate::job_state::Record;
 use crate::tensor::Signature;
 use crate::{HostId, Rank, WorkerId};
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::*;
 use crate::HostId;
+use crate::job_state::Record;
 use crate::membership::{Crew, HostInfo, Member};
-use crate::record::Record;
 use crate::tensor::{DType, Op};
 
 /// A job with one host for each letter. A small letter is a newcomer.

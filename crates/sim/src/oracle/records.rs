@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
+use instep_protocol::job_state::{Cause, Dispute, Record};
 use instep_protocol::lineage::Ballot;
-use instep_protocol::record::{Cause, Dispute, Record};
 use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step, Time, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 

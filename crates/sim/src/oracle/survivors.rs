@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
-use instep_protocol::record::Record;
+use instep_protocol::job_state::Record;
 use instep_protocol::{HostId, Step, Time};
 
 use super::receipts::Position;

@@ -28,7 +28,7 @@ mod users;
 
 use std::time::Duration;
 
-use instep_protocol::record::Record;
+use instep_protocol::job_state::Record;
 use instep_protocol::status::Status;
 use instep_protocol::{Step, Time};
 

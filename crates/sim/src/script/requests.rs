@@ -5,9 +5,9 @@ use std::time::Duration;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::host::WriteId;
+use instep_protocol::job_state::Item;
 use instep_protocol::message::{ToHost, ToLeader};
 use instep_protocol::piece::ObjectName;
-use instep_protocol::record::Item;
 
 use super::Script;
 use crate::agent::{self, Unsynced};

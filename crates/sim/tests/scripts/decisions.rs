@@ -2,9 +2,9 @@
 
 use instep_protocol::Step;
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::Body;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind, ToHost, ToLeader};
-use instep_protocol::record::Body;
 use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, StoreContents, ms, secs};
 
 /// The ledger is lost together with the coordinator and host 2, so the new leader waits for that host.

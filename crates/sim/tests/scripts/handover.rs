@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreRequest};
+use instep_protocol::job_state::Item;
 use instep_protocol::local::Finish;
 use instep_protocol::message::Command;
-use instep_protocol::record::Item;
 use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
 
 /// Shows a new coordinator the ledger's items, and returns the claim that it makes at once, if any.

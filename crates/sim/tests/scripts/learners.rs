@@ -1,9 +1,9 @@
 //! Learners that hold the only copy of a step, or that need what nobody has.
 
 use instep_protocol::Step;
+use instep_protocol::job_state::Item;
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToLeader;
-use instep_protocol::record::Item;
 use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
 
 /// Leaves a learner alone with an old snapshot. The newest snapshot is lost, and so is one step in the middle of the log.

@@ -1,8 +1,8 @@
 //! A job without a store in which only one host is left that can keep a copy.
 
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Node, Request, Script, Setup, secs};
 
 const SECOND_HOST: &str = "a second host, to keep a copy";

@@ -1,8 +1,8 @@
 //! Commit records that a store has lost or damaged, while the ledger and the hosts can't make up for them.
 
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn with_a_store() -> Setup {

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::DecisionKind;
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Node, Request, Setup, ms, secs};
 
 fn advancing() -> Setup {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use instep_protocol::job_state::Item;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_protocol::record::Item;
 use instep_sim::script::{Request, Script, Setup, secs};
 
 const WAIT: &str = "the ledger knows of none";

@@ -2,10 +2,10 @@
 
 use instep_protocol::Step;
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::DecisionKind;
 use instep_protocol::piece::ObjectName;
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Node, Request, Setup, ms, secs};
 
 #[test]

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, ToHost};
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, Node, Request, Route, Script, Setup, ms, secs};
 
 #[test]

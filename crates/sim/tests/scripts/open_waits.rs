@@ -1,9 +1,9 @@
 //! Bugs that cost time or a promise, and no committed step. The scripts of those that are open are expected to fail.
 
 use instep_protocol::Step;
+use instep_protocol::job_state::{Body, Cause, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
-use instep_protocol::record::{Body, Cause, Item};
 use instep_sim::script::{LedgerBackup, Node, Ongoing, Request, Script, Setup, ms, secs};
 
 /// The host whose worker has been dealt this sample.

@@ -1,8 +1,8 @@
 //! A ledger that is emptied, and then has another job or another generation than the hosts' disks.
 
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::DecisionKind;
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, secs};
 
 #[test]

@@ -1,10 +1,10 @@
 //! `instep recover`: what it finds, what it gives up, and that it ends.
 
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind};
 use instep_protocol::piece::ObjectName;
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
 
 /// A job with a store, whose state is so large that its first snapshot stays the only one for a while.

@@ -2,9 +2,9 @@
 
 use instep_protocol::Step;
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, Node, Ongoing, Request, Script, Setup, ms, secs};
 
 fn with_two_hosts() -> Setup {

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind, ToHost, ToLeader};
 use instep_protocol::piece::PieceKind;
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 /// Six members, of which no disk has every piece.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use instep_protocol::Step;
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind};
 use instep_protocol::piece::{ExportHold, ObjectName, PieceKind};
-use instep_protocol::record::{Body, Item};
 use instep_protocol::status::WorkerState;
 use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, ms, secs};
 

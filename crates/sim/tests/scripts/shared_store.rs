@@ -1,8 +1,8 @@
 //! Two leaders, or two jobs, in a store that has lost records.
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{DecisionKind, ToLeader};
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn with_a_store() -> Setup {

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::{Body, Entry, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{DecisionKind, ToHost, ToLeader};
-use instep_protocol::record::{Body, Entry, Item};
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 /// With a state this small, a snapshot is due every four seconds.

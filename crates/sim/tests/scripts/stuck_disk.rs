@@ -1,6 +1,6 @@
 //! One stuck disk must not hold up the snapshot that the job waits for.
 
-use instep_protocol::record::Item;
+use instep_protocol::job_state::Item;
 use instep_sim::script::{Request, Setup, ms, secs};
 
 #[test]

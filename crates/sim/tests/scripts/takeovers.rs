@@ -1,8 +1,8 @@
 //! Takeovers during which the store or the ledger loses something.
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Answer, DecisionKind, ToLeader};
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 /// A pause of a second or two is far shorter than a leader on another ledger would wait.

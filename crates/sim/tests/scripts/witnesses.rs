@@ -1,8 +1,8 @@
 //! Hosts as witnesses against a ledger or a store that has gone back. These are the B histories of docs/promises.md.
 
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 /// Kills these hosts. Their disks fill up first, since a host goes on alone only if it knows that no other can keep a

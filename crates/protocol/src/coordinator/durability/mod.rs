@@ -3,65 +3,47 @@
 //! Hosts write a step's results in a segment, a commit record names the segment, and the job's authority takes the
 //! record. Only then is anybody told.
 
-mod copies;
-mod disk_copies;
-mod failed_copies;
-mod handover;
-mod last_sources;
-mod late_copies;
-mod log_handover;
-pub mod lone_disk;
-mod placement;
-mod proof;
-mod read_back;
-mod recheck;
+mod log;
 mod records;
-mod reserve_copies;
-mod restoring;
+pub mod replication;
 pub mod retention;
-mod scrub;
-mod scrub_reads;
-mod segment_lookup;
-mod segments;
-mod snapshot_copies;
 mod snapshots;
-mod store_change;
-mod store_checks;
-mod store_copy;
-mod window;
+pub mod store;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::copies::{Protection, do_all_disks_fail};
-pub use self::failed_copies::FailedCopies;
-use self::handover::Handover;
-pub use self::handover::is_handover_due;
-pub use self::last_sources::LastSources;
-pub use self::recheck::Recheck;
+pub use self::log::segments::SegmentWriter;
+use self::log::window::Window;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
-pub use self::reserve_copies::{ReserveCopies, lacks_a_piece};
+pub use self::replication::copies::{Protection, do_all_disks_fail};
+pub use self::replication::failed_copies::FailedCopies;
+use self::replication::handover::Handover;
+pub use self::replication::handover::is_handover_due;
+pub use self::replication::last_sources::LastSources;
+pub use self::replication::reserve_copies::{ReserveCopies, lacks_a_piece};
+use self::replication::snapshot_copies::SnapshotCopies;
+use self::replication::{copies, failed_copies, lone_disk};
 use self::retention::Deleter;
-use self::scrub::Scrub;
-pub use self::scrub::StoreHealth;
-pub use self::scrub_reads::handle_failed_download;
-pub use self::segments::SegmentWriter;
-use self::snapshot_copies::SnapshotCopies;
 pub use self::snapshots::Snapshots;
-use self::store_change::PendingChange;
-use self::window::Window;
-use super::explain::{some_of, why_unprotected};
-use super::moving;
+use self::store::change::PendingChange;
+use self::store::checks;
+pub use self::store::recheck::Recheck;
+use self::store::scrub::Scrub;
+pub use self::store::scrub::StoreHealth;
+pub use self::store::scrub_reads::handle_failed_download;
+use super::operator::explain::{some_of, why_unprotected};
+use super::operator::moving;
 use super::recovery::{REDIAL, Start};
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
+use crate::job_state::Body;
 use crate::message::{Answer, Sink, ToHost, ToLeader};
 use crate::piece::PieceKind;
-use crate::record::Body;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, HostId, Step, Time};
 
@@ -200,7 +182,7 @@ impl Durability {
         self.handover.handle_reconnected(host);
         self.reserve_copies.handle_reconnected(host);
         self.scrub.restoring.handle_reconnected(host);
-        store_checks::handle_reconnected(cx, host);
+        checks::handle_reconnected(cx, host);
         if let Some(copier) = self.store_change.as_mut().and_then(PendingChange::disk_copier) {
             copier.handle_reconnected(host);
         }
@@ -254,7 +236,7 @@ impl Durability {
                     self.handle_committed(cx, &before);
                 }
             }
-            ToLeader::StoreChecked { probe, error } => store_checks::handle_checked(cx, host, probe, error),
+            ToLeader::StoreChecked { probe, error } => checks::handle_checked(cx, host, probe, error),
             _ => {}
         }
     }
@@ -264,7 +246,7 @@ impl Durability {
             return;
         }
         match (&answered.request, &answered.answer, &mut self.store_change) {
-            (StoreRequest::ReadObject(probe), answer, _) if store_checks::handle_read(cx, *probe, answer) => {}
+            (StoreRequest::ReadObject(probe), answer, _) if checks::handle_read(cx, *probe, answer) => {}
             (request, answer, _) if self.segments.has_asked(request) => self.segments.handle_found(cx, answer),
             (.., Some(change)) if Some(&answered.url) != cx.config.store.as_ref() => {
                 change.handle_store(cx, answered);
@@ -344,7 +326,7 @@ impl Durability {
         lone_disk::handle_tick(cx, snapshots.saved().is_some());
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
         self.store_change = change.and_then(|it| it.advance(cx));
-        store_checks::start_due(cx, self.scrub.fence().id);
+        checks::start_due(cx, self.scrub.fence().id);
         self.scrub.restoring.advance(cx, snapshots.is_taking());
         self.scrub.handle_tick(cx);
         self.deleter.handle_tick(cx, &self.ids_being_saved(snapshots));

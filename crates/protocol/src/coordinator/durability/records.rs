@@ -11,9 +11,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::copies::takes_part;
-use super::lone_disk;
-use super::read_back::ReadBack;
+use super::replication::copies::takes_part;
+use super::replication::lone_disk;
+use super::store::read_back::ReadBack;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, Quorums, RecordId, StoreChange, Witnesses};
 use crate::coordinator::fleet::Peer;

@@ -145,9 +145,9 @@ fn a_host_that_fails_its_checks_after_a_failed_put_is_logged_once() {
     for _ in 0..3 {
         cx.now += ms(1_000);
         cx.fleet.hear(cx.now, host(1).id);
-        store_checks::start_due(&mut cx, Default::default());
+        checks::start_due(&mut cx, Default::default());
         let StoreAccess::Checking { probe, .. } = cx.fleet.get(host(1).id).unwrap().store else { panic!("no check") };
-        store_checks::handle_checked(&mut cx, host(1).id, probe, Some("no fence".into()));
+        checks::handle_checked(&mut cx, host(1).id, probe, Some("no fence".into()));
     }
     assert_eq!(cx.out.iter().filter(|action| matches!(action, Action::Note(_))).count(), 1);
 }
@@ -156,10 +156,10 @@ fn a_host_that_fails_its_checks_after_a_failed_put_is_logged_once() {
 fn a_host_that_is_welcomed_again_is_asked_again_to_check_the_store() {
     let (mut cx, mut durability) = job();
     cx.config.store = Some("s3://store".into());
-    store_checks::start_due(&mut cx, Default::default());
+    checks::start_due(&mut cx, Default::default());
     cx.out.clear();
     durability.handle_reconnected(&mut cx, host(1).id);
-    store_checks::start_due(&mut cx, Default::default());
+    checks::start_due(&mut cx, Default::default());
     assert!(matches!(cx.out.make_contiguous(), [Action::Send(to, ToHost::CheckStore { .. })] if *to == [host(1).id]));
 }
 

@@ -17,10 +17,10 @@ use super::search::Search;
 use crate::Step;
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
-use crate::coordinator::decisions::describe_earlier_loss;
+use crate::coordinator::operator::decisions::describe_earlier_loss;
+use crate::job_state::{Contest, Record};
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Decision, Holdup};
-use crate::record::{Contest, Record};
 
 /// The checks that an operator's command has overruled, each with what the job was waiting for.
 pub type Overruled = Vec<(Doubt, String)>;

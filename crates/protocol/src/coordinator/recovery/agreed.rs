@@ -13,8 +13,8 @@ use super::{Recovery, resume};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
+use crate::job_state::Record;
 use crate::message::{DecisionKind, Holdup};
-use crate::record::Record;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, DiskId, HostId};
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use super::{Recovery, Start, lacks_steps, resume};
 use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
 use crate::coordinator::Context;
-use crate::coordinator::durability::{epoch_limit, lone_disk};
-use crate::coordinator::store_scan::Listing;
+use crate::coordinator::durability::epoch_limit;
+use crate::coordinator::durability::replication::lone_disk;
+use crate::coordinator::durability::store::scan::Listing;
+use crate::job_state::Record;
 use crate::lineage::{Ballot, Fence, Lineage};
 use crate::membership::Crew;
 use crate::message::Inventory;
-use crate::record::Record;
 use crate::reserve::Reserve;
 use crate::{AttemptId, Epoch, Step};
 

@@ -7,7 +7,7 @@ use super::agreed::ARRIVAL;
 use super::plan::{Plan, wait};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
-use crate::coordinator::store_scan::Listing;
+use crate::coordinator::durability::store::scan::Listing;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};
 use crate::transfer::STALL;
 use crate::{Epoch, JobId, Step};

@@ -29,17 +29,17 @@ use self::history::Sightings;
 use self::plan::Plan;
 use self::search::Search;
 use self::snapshot_choice::ObjectListing;
+use super::durability::store::scan::StoreScan;
 use super::durability::{LastSources, ReserveCopies};
 use super::store_calls::Answered;
-use super::store_scan::StoreScan;
 use super::{Context, StoreAnswer, StoreRequest};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::hash_archive::Descent;
+use crate::job_state::{Body, LaterPieces, Record};
 use crate::lineage::Ballot;
 use crate::loss::Forecast;
 use crate::message::{Answer, Command, Holdup, Inquiry, Inventory, PieceList, Promise, ToHost};
-use crate::record::{Body, LaterPieces, Record};
 use crate::{AttemptId, HostId, JobId, Step, Time};
 
 /// How often the answers are judged, and how often hosts that have not promised are asked again.

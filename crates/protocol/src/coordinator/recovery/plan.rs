@@ -22,9 +22,9 @@ use super::history::{Fork, Sighting};
 use super::{Recovery, Start, resume};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
+use crate::job_state::Record;
 use crate::loss::Doubt;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};
-use crate::record::Record;
 
 /// How a reason for waiting ends, if an operator may overrule it.
 pub const IF_GONE: &str = "If they are gone for good, run `instep recover`";

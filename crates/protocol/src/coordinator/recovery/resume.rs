@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::commit::CommitRecord;
+use crate::job_state::{Contest, Dispute, Record};
 use crate::membership::Membership;
-use crate::record::{Contest, Dispute, Record};
 use crate::saved::AgreedStep;
 use crate::{AttemptId, Step};
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use super::salvage::Found;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
-use crate::coordinator::explain::some_of;
+use crate::coordinator::operator::explain::some_of;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{PieceList, ToHost};

@@ -1,13 +1,13 @@
 //! The end of a worker's loop: when it is told to end, and when it may leave. See journal/end-of-a-loop.md.
 
-use super::Worker;
-use crate::host::missed_end::{self, MissedEnd};
-use crate::host::saving::Saving;
-use crate::host::state_checks::LastCheck;
+use super::missed_end::MissedEnd;
+use super::{Worker, missed_end};
+use crate::host::integrity::state_checks::LastCheck;
+use crate::host::persist::saving::Saving;
 use crate::host::{Context, Host};
+use crate::job_state::Record;
 use crate::local::{Ending, ToWorker};
 use crate::message::{Holdup, Rest};
-use crate::record::Record;
 use crate::{AttemptId, Serial, Step, Time};
 
 impl Worker {

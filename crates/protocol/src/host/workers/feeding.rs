@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use super::{Awaited, Worker};
 use crate::audit::SavedHash;
-use crate::host::aborts::Aborts;
-use crate::host::supply::{self, Feed};
+use crate::host::attempt::aborts::Aborts;
+use crate::host::learning::supply;
+use crate::host::learning::supply::Feed;
 use crate::host::{Action, Context, Host};
+use crate::job_state::Dispute;
 use crate::local::{Crews, Ending, ToWorker};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
-use crate::record::Dispute;
 use crate::reserve::AppliedStep;
 use crate::saved::{AgreedStep, Manifest};
 use crate::{Serial, Step, WorkerId};

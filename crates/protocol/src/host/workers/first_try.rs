@@ -2,7 +2,7 @@
 //!
 //! The user may mend the program and start it again with other weights or settings, which that state would replace in
 //! silence. It can't be dropped, since it may be the only copy of pretrained weights. So the failure is recorded like a
-//! change after step 0 (`coordinator/changed_state.rs`), and some member must then be on a host that is *exempt*:
+//! change after step 0 (`coordinator/integrity/changed_state.rs`), and some member must then be on a host that is *exempt*:
 //!
 //! - it was part of the job before the failure was recorded, so it runs the same program. Under `--attach` that holds only
 //!   while it has a worker, since the next may be any program;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::{SILENT, Worker};
 use crate::clock::ms;
-use crate::host::{Host, supply};
+use crate::host::Host;
+use crate::host::learning::supply;
 use crate::membership::Member;
 use crate::message::{Exempt, Rest, Roster};
 use crate::{Serial, Step, WorkerId};
@@ -46,7 +47,7 @@ impl Host {
         self.mended_after = Some(step);
     }
 
-    /// See `coordinator/changed_state.rs`.
+    /// See `coordinator/integrity/changed_state.rs`.
     fn exempt(&self) -> Option<Exempt> {
         let record = &self.cx.record;
         if !record.has_changed_state() {

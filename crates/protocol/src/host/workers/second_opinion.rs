@@ -1,5 +1,5 @@
 //! Having a worker that replayed the newest step hash its result, so that the step's last member needn't replay it.
-//! See `coordinator/second_opinion.rs`.
+//! See `coordinator/integrity/second_opinion.rs`.
 
 use super::Worker;
 use crate::Serial;

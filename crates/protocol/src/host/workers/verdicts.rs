@@ -1,12 +1,12 @@
 //! Telling workers what became of their attempts, and of the steps that a new leader has given up.
 
-use super::{Awaited, Worker};
+use super::refusals::{Dropped, Outcome};
+use super::{Awaited, Worker, refusals};
 use crate::host::attempt::Attempt;
-use crate::host::refusals::{self, Dropped, Outcome};
 use crate::host::{Action, Context, Host};
+use crate::job_state::{Cause, Record, Verdict};
 use crate::lineage::Shared;
 use crate::local::ToWorker;
-use crate::record::{Cause, Record, Verdict};
 use crate::{Serial, WorkerId};
 
 impl Worker {

@@ -10,7 +10,7 @@
 //! A hold never puts a snapshot off. So what is needed doesn't depend on holds, and a place that has become full gets back
 //! to where it would be without them by deleting alone. `room.rs` says when room is short, and when steps wait for it,
 //! and `disk_room.rs` says that for a job without a store.
-//! Whether a learner makes progress is known to its host, in `host/catch_up.rs`. `reserve.rs` keeps room for fences.
+//! Whether a learner makes progress is known to its host, in `host/learning/catch_up.rs`. `reserve.rs` keeps room for fences.
 
 mod abandoned;
 mod deleter;

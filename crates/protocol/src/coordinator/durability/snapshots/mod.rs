@@ -1,8 +1,9 @@
 //! When a snapshot is taken, and what follows when one is given up.
 //!
 //! `sources` chooses the workers, `taking` sees one snapshot through, and `slices` keeps track of its slices.
-//! Whether it counts is decided in [`super::proof`]. `recopying` says when the last one is copied again in its place.
+//! Whether it counts is decided in [`self::proof`]. `recopying` says when the last one is copied again in its place.
 
+pub mod proof;
 mod recopying;
 mod slices;
 mod sources;
@@ -12,20 +13,21 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::proof::Comparison;
 pub(super) use self::sources::hears_a_member;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
-use super::copies::Protection;
-use super::proof::Comparison;
-use super::retention::{self, disk_room};
+use super::replication::copies::Protection;
+use super::retention;
+use super::retention::disk_room;
 use crate::audit::{Finding, time_to_hash};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
-use crate::coordinator::result_hash::ResultHashes;
+use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
+use crate::job_state::Body;
 use crate::message::{SnapshotReport, ToHost};
-use crate::record::Body;
 use crate::saved::Manifest;
 use crate::transfer::{FetchFailure, STALL};
 use crate::{HostId, Step, Time, WorkerId};

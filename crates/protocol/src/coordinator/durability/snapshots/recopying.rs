@@ -7,9 +7,10 @@
 
 use std::sync::Arc;
 
-use super::super::copies::{self, Protection};
 use crate::HostId;
 use crate::coordinator::Context;
+use crate::coordinator::durability::replication::copies;
+use crate::coordinator::durability::replication::copies::Protection;
 use crate::coordinator::fleet::Peer;
 use crate::piece::Replicas;
 use crate::saved::Manifest;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
-use super::super::proof::Copied;
+use super::proof::Copied;
 use crate::HostId;
 use crate::local::SliceHashes;
 use crate::message::Sink;

@@ -4,11 +4,12 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::super::proof::Comparison;
-use super::super::{MEMBER_SILENT, copies, lone_disk};
+use super::super::MEMBER_SILENT;
+use super::proof::Comparison;
 use crate::audit::Duty;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::durability::replication::{copies, lone_disk};
 use crate::coordinator::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
 use crate::message::Sink;

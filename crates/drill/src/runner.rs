@@ -1,0 +1,456 @@
+//! The drill's main loop. It keeps the time, passes the plan's actions to the rig, and records them.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use instep_protocol::status::Status;
+use instep_workload::events::{self, Applied, EpochChange, Event, StepTimes, now_us};
+use instep_workload::{Do, During, Target, Workload};
+
+use crate::cpu::CpuTimes;
+use crate::layout::Layout;
+use crate::news::News;
+use crate::plan::{Action, Agenda, Backlog, Hold, Node, Order, StoreOrder, Turn, applied, shortlist};
+use crate::progress::Progress;
+use crate::recorder::Recorder;
+use crate::rig::Rig;
+use crate::settle::Vigil;
+use crate::store::Store;
+use crate::watch;
+use crate::watch::Wish;
+
+const SECOND: Duration = Duration::from_secs(1);
+pub const GLANCE: Duration = Duration::from_millis(100);
+pub const WHILE_STARTING: Duration = Duration::from_millis(25);
+const SAMPLE_EVERY: Duration = Duration::from_secs(5);
+/// With no compute there are hundreds of steps a second, and a sample of them tells as much.
+const STEPS_PER_STATUS: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Completed,
+    /// The drill could not do all that the workload asks.
+    Flawed,
+    Interrupted,
+    NeverStarted,
+}
+
+/// Time in the schedule. It doesn't follow the wall clock once it is set, so a clock that is stepped moves no fault.
+#[derive(Clone, Copy)]
+pub struct Clock(Instant, f64);
+
+impl Clock {
+    pub fn reading(seconds: f64) -> Self {
+        Self(Instant::now(), seconds)
+    }
+
+    pub fn now(self) -> f64 {
+        self.1 + self.0.elapsed().as_secs_f64()
+    }
+}
+
+pub struct Conductor<'a> {
+    pub workload: &'a Workload,
+    pub layout: Arc<Layout>,
+    pub agenda: Agenda,
+    pub rig: Rig,
+    /// `None` if the job has no store, or an external one.
+    pub store: Option<Store>,
+    pub recorder: Recorder,
+    pub news: Receiver<News>,
+    pub wish: tokio::sync::watch::Sender<Wish>,
+    pub progress: Progress,
+    /// On many machines it is agreed beforehand. On one, it starts with the first commit.
+    pub clock: Option<Clock>,
+    pub state: State,
+}
+
+#[derive(Default)]
+pub struct State {
+    backlog: Backlog,
+    flawed: bool,
+    /// Healthy workers may be spares.
+    capped: bool,
+    latest: Option<Box<Status>>,
+    /// When a status was last recorded, with the newest step and epoch in it.
+    recorded: Option<(Instant, u64, u64)>,
+    /// When the store's traffic and the cores' time were last read.
+    sampled: Option<(Instant, Option<CpuTimes>)>,
+    damaged_at: Option<Instant>,
+}
+
+impl State {
+    pub fn new(capped: bool) -> Self {
+        Self { capped, ..Self::default() }
+    }
+
+    /// When an object of the store was last damaged.
+    pub fn damaged_at(&self) -> Option<Instant> {
+        self.damaged_at
+    }
+}
+
+impl Conductor<'_> {
+    pub fn run(mut self) -> Ending {
+        self.perform(self.agenda.boot());
+        let mut ending = match self.clock.map_or_else(|| self.await_first_commit(), Ok) {
+            Ok(clock) => self.play(clock),
+            Err(ending) => ending,
+        };
+        self.recorder.record(self.last_word(ending));
+        self.sample();
+        for undoing in self.agenda.last_undoings() {
+            self.perform(undoing);
+        }
+        // Workers are given receipts in their next call. Two further steps let all of them have the run's last ones before
+        // they are destroyed, or the commit lag would leave those steps out. Other machines would not wait for that.
+        let waits = if self.can_resume() && self.layout.place().1 == 1 { 3 } else { 1 };
+        let mut is_sound = ending == Ending::Completed;
+        for _ in 0..waits {
+            if is_sound && self.agenda.could_step() {
+                is_sound = self.keep_vigil().unwrap_or_else(|interrupted| {
+                    ending = interrupted;
+                    false
+                });
+            }
+        }
+        let ending = if is_sound && self.can_resume() {
+            self.destroy_and_resume()
+        } else {
+            if ending != Ending::NeverStarted {
+                self.wind_down();
+            }
+            ending
+        };
+        self.progress.clear();
+        ending
+    }
+
+    /// When one of many machines is told to stop, the run goes on, and to the others that is a preemption notice.
+    fn last_word(&self, ending: Ending) -> Event {
+        let (machine, machines) = self.layout.place();
+        if ending != Ending::Interrupted || machines == 1 {
+            return Event::End;
+        }
+        let (id, name) = (format!("stopped-{machine}-{}", now_us()), format!("machine {machine}"));
+        Event::Fault(Applied { machines: vec![machine], ..applied(id, Do::Notice, Target::Host, name, Vec::new()) })
+    }
+
+    /// A time in which anything that isn't stuck has happened, even on a crowded machine.
+    pub fn patience(&self) -> Duration {
+        let Workload { fleet, model, step, .. } = self.workload;
+        let peak: u32 = (0..fleet.hosts).map(|host| fleet.workers_on(host)).sum();
+        let bytes = (model.bytes + model.state_bytes()) as f64 * f64::from(peak) / f64::from(self.layout.place().1);
+        Duration::from_secs_f64((15.0 + step.compute_ms / 100.0 + bytes / 2e8).min(1e6))
+    }
+
+    fn await_first_commit(&mut self) -> Result<Clock, Ending> {
+        let (began, patience) = (Instant::now(), 4 * self.patience());
+        self.ask_every(WHILE_STARTING, true);
+        let why = loop {
+            match self.news.recv_timeout(patience.saturating_sub(began.elapsed())) {
+                Ok(News::Status(leader, status)) if status.committed.0 > 0 => {
+                    self.set_leader(leader);
+                    break None;
+                }
+                Ok(News::Status(_, status)) => self.state.latest = Some(status),
+                Ok(News::Exited(what) | News::Failed(what)) => break Some(what),
+                Ok(News::Interrupted) => return Err(Ending::Interrupted),
+                Err(_) => {
+                    let reason = self.state.latest.take().map(|status| status.waiting_for.unwrap_or_default());
+                    let reason = reason.unwrap_or_else(|| "no leader answered".to_owned());
+                    break Some(format!("nothing was committed in {} s: {reason}", patience.as_secs()));
+                }
+            }
+        };
+        if let Some(why) = why {
+            self.fail(format!("the job didn't start: {why}"));
+            return Err(Ending::NeverStarted);
+        }
+        self.recorder.record(Event::Start);
+        self.clock = Some(Clock::reading(0.0));
+        self.progress.tell(Some(0.0), &format!("first commit, after {:.1} s", began.elapsed().as_secs_f64()));
+        Ok(Clock::reading(0.0))
+    }
+
+    fn play(&mut self, clock: Clock) -> Ending {
+        let mut moments = Vec::new();
+        loop {
+            // What fell due before the end is applied, however late this thread was woken.
+            let now = clock.now().min(self.workload.duration_s);
+            self.advance(now, &std::mem::take(&mut moments));
+            if now == self.workload.duration_s {
+                break;
+            }
+            if self.layout.is_nearly_full() {
+                let data = self.layout.data.display();
+                self.fail(format!("stopped early: the disk of {data} is nearly full; choose another with --data"));
+                return Ending::Flawed;
+            }
+            if now >= 0.0 && self.state.sampled.is_none_or(|(at, _)| at.elapsed() >= SAMPLE_EVERY) {
+                self.sample();
+            }
+            self.watch_as_needed(now);
+            let next = self.agenda.next_due(now).unwrap_or(f64::MAX).min(self.workload.duration_s);
+            let wait = Duration::from_secs_f64((next - clock.now()).clamp(0.0, GLANCE.as_secs_f64()));
+            match self.news.recv_timeout(wait) {
+                Ok(News::Status(leader, status)) => {
+                    moments = watch::moments(&status);
+                    self.observe(leader, status, clock.now());
+                }
+                Ok(News::Exited(what)) => self.progress.warn(Some(now), &what),
+                Ok(News::Failed(why)) => {
+                    self.state.flawed = true;
+                    self.progress.warn(Some(now), &format!("error: {why}"));
+                }
+                Ok(News::Interrupted) => return Ending::Interrupted,
+                Err(_) => {}
+            }
+        }
+        self.account_for_held_faults();
+        if self.state.flawed { Ending::Flawed } else { Ending::Completed }
+    }
+
+    fn advance(&mut self, now: f64, moments: &[During]) {
+        while let Some(outcome) = self.agenda.poll(now, moments) {
+            match outcome {
+                Ok(mut action) => {
+                    // Every machine enforces a cut. Other faults elsewhere are no reason to watch for their moment.
+                    let concerns_us =
+                        |(node, order): &(Node, Order)| self.layout.is_here(*node) || matches!(order, Order::Reach(_));
+                    if !action.orders.iter().any(concerns_us) {
+                        action.hold = Hold::Nothing;
+                    }
+                    self.state.backlog.push(action);
+                }
+                Err(message) => self.recorder.record(Event::Error { message }),
+            }
+            self.release(now, moments);
+        }
+        self.release(now, moments);
+    }
+
+    fn release(&mut self, now: f64, moments: &[During]) {
+        while let Some(action) = self.state.backlog.pop(now, moments) {
+            self.perform(action);
+        }
+    }
+
+    fn perform(&mut self, action: Action) {
+        let (t_us, machine) = (now_us(), self.layout.place().0);
+        let here = |node: &Node| self.layout.is_here(*node);
+        let mut events: Vec<Event> = Vec::new();
+        for (node, order) in action.orders.iter().filter(|(node, _)| here(node)) {
+            if let Order::Launch { label, .. } = order {
+                events.push(Event::Due { label: label.clone(), host: node.to_string(), machine });
+            }
+        }
+        action.events.into_iter().filter(|(node, _)| here(node)).for_each(|(_, event)| merge(&mut events, event));
+        if let Err(error) = self.rig.carry_out(action.orders) {
+            events.push(Event::Error { message: format!("{} failed: {error}", action.headline) });
+        }
+        if !action.headline.is_empty() && !events.is_empty() {
+            self.progress.tell(self.clock.map(Clock::now), &action.headline);
+        }
+        events.extend(action.store.and_then(|order| self.harm_store(order)));
+        events.into_iter().for_each(|event| self.recorder.record_at(t_us, event));
+    }
+
+    /// A workload with such faults is refused unless the store is the drill's own.
+    fn harm_store(&mut self, order: StoreOrder) -> Option<Event> {
+        let store = self.store.as_ref()?;
+        let fault = |turn: Turn, kind, names| {
+            Event::Fault(Applied { names, ..applied(turn.to_string(), kind, Target::Store, String::new(), Vec::new()) })
+        };
+        let (event, headline) = match order {
+            StoreOrder::BeginOutage(turn) => {
+                store.set_outage(true);
+                (fault(turn, Do::Outage, Vec::new()), "outage store".to_owned())
+            }
+            StoreOrder::EndOutage(turn) => {
+                store.set_outage(false);
+                (Event::Undo { id: turn.to_string() }, "outage store is over".to_owned())
+            }
+            StoreOrder::Damage(turn, amount, random) => match store.damage(amount, random) {
+                Ok(names) => {
+                    self.state.damaged_at = Some(Instant::now());
+                    let headline = format!("damage store: {}", shortlist(&names));
+                    (fault(turn, Do::Damage, names), headline)
+                }
+                Err(error) => {
+                    let message = format!("`fault[{}]` (damage store) can't be applied: {error}", turn.rule);
+                    return Some(Event::Error { message });
+                }
+            },
+        };
+        self.progress.tell(self.clock.map(Clock::now), &headline);
+        Some(event)
+    }
+
+    /// Records what the store has served and what the hypervisor has taken since the last call. The first only starts
+    /// the count.
+    fn sample(&mut self) {
+        let (traffic, cpu) = (self.store.as_ref().map(Store::take_traffic), CpuTimes::read());
+        let Some((_, earlier)) = self.state.sampled.replace((Instant::now(), cpu)) else { return };
+        let cpu = cpu.zip(earlier).map(|(now, earlier)| now.since(earlier, self.layout.place().0));
+        traffic.map(Event::Store).into_iter().chain(cpu).for_each(|event| self.recorder.record(event));
+    }
+
+    fn set_leader(&mut self, leader: u32) {
+        if let Err(error) = self.rig.set_leader(leader) {
+            self.fail(format!("a `cut_control` could not follow the leader: {error}"));
+        }
+    }
+
+    /// Statuses cost the leader time, so they are asked for no more often than a fault needs them, and on many machines
+    /// routinely only by the one that the leader is on.
+    fn watch_as_needed(&self, now: f64) {
+        let awaited = self.agenda.awaited(now).chain(self.state.backlog.held().map(|(_, during)| during));
+        let urgent = awaited.map(watch::period).chain(self.agenda.needs_leader(now).then_some(GLANCE)).min();
+        self.ask_every(urgent.unwrap_or(SECOND), urgent.is_some());
+    }
+
+    pub fn ask_every(&self, every: Duration, anywhere: bool) {
+        let controls = self.agenda.healthy_controls().into_iter();
+        let controls = controls.filter(|&index| anywhere || self.layout.is_here(Node::Control(index)));
+        let controls = controls.map(|index| (index, self.layout.address(Node::Control(index)).to_string())).collect();
+        let wish = Wish { controls, every };
+        self.wish.send_if_modified(|old| std::mem::replace(old, wish.clone()) != wish);
+    }
+
+    fn observe(&mut self, leader: u32, status: Box<Status>, now: f64) {
+        // The answer may have been on its way when that machine was hit.
+        if self.agenda.healthy_controls().contains(&leader) {
+            self.agenda.saw_leader(leader, now);
+        }
+        self.set_leader(leader);
+        self.progress.show(now, self.workload.duration_s, &status);
+        let recent = self.state.recorded.is_some_and(|(at, ..)| at.elapsed() < SECOND - GLANCE);
+        if self.layout.is_here(Node::Control(leader)) && !recent {
+            self.record_status(&status);
+        }
+    }
+
+    fn record_status(&mut self, status: &Status) {
+        let (step, epoch) = self.state.recorded.map_or((0, 0), |(_, step, epoch)| (step, epoch));
+        self.recorder.record(Event::Status(digest(status, step, epoch)));
+        self.state.recorded = Some((Instant::now(), status.agreed.0, status.epoch.0));
+    }
+
+    fn account_for_held_faults(&mut self) {
+        for overdue in self.agenda.overdue(self.workload.duration_s, &self.state.backlog) {
+            match overdue {
+                Ok(overtaken) => self.progress.warn(None, &overtaken),
+                Err(message) => self.fail(message),
+            }
+        }
+    }
+
+    pub fn fail(&mut self, message: String) {
+        self.state.flawed = true;
+        self.progress.warn(None, &format!("error: {message}"));
+        self.recorder.record(Event::Error { message });
+    }
+
+    /// Returns whether the job was seen to be sound.
+    fn keep_vigil(&mut self) -> Result<bool, Ending> {
+        let (began, among_others) = (Instant::now(), self.layout.place().1 > 1);
+        let crews = if self.state.capped { Default::default() } else { self.agenda.healthy_crews() };
+        let mut vigil = Vigil::new(crews, among_others);
+        self.ask_every(if among_others { 2 * GLANCE } else { WHILE_STARTING }, true);
+        while !vigil.is_over() {
+            if began.elapsed() > vigil.limit(self.workload, self.patience()) {
+                self.recorder.record(Event::StoodStill);
+                return Ok(false);
+            }
+            match self.news.recv_timeout(GLANCE) {
+                Ok(News::Status(_, status)) => {
+                    vigil.observe(&status);
+                    // The record would otherwise lack the epochs of the last second or two. Other machines may be leaving by now.
+                    if vigil.is_over() && !among_others {
+                        self.record_status(&status);
+                    }
+                }
+                Ok(News::Interrupted) => {
+                    // The checker faults only a long wait, so it would pass a job that has just hung.
+                    if !among_others {
+                        self.fail("interrupted before the job was seen to go on after the last fault".into());
+                    }
+                    return Err(Ending::Interrupted);
+                }
+                _ => {}
+            }
+        }
+        Ok(true)
+    }
+
+    /// Lets workers leave and close their histories, which tells the checker that none of them had hung.
+    pub fn wind_down(&mut self) {
+        self.recorder.record(Event::Stopping);
+        self.progress.tell(self.clock.map(Clock::now), "stopping");
+        let can_step = 2 * self.agenda.live_controls() > self.workload.fleet.coordinators as usize;
+        let deadline = Instant::now() + if can_step { self.patience() } else { SECOND };
+        if let Err(error) = self.rig.dismiss_hosts(deadline) {
+            self.progress.warn(None, &format!("a cut could not be healed: {error}"));
+        }
+        self.await_departures(deadline);
+    }
+
+    /// Waits until the hosts here are gone. Hosts on other machines need the coordinators here until they have left too.
+    pub fn await_departures(&mut self, deadline: Instant) {
+        let serves = |index| self.layout.is_here(Node::Control(index));
+        let mut needed = self.layout.place().1 > 1 && (0..self.workload.fleet.coordinators).any(serves);
+        self.ask_every(if needed { 2 * GLANCE } else { SECOND }, needed);
+        while (needed || !self.rig.hosts_are_gone()) && Instant::now() < deadline {
+            match self.news.recv_timeout(WHILE_STARTING) {
+                Ok(News::Interrupted) => return,
+                Ok(News::Status(_, status)) => needed &= !status.hosts.is_empty(),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// The plan has a line for each victim, and the record one for each fault.
+fn merge(events: &mut Vec<Event>, event: Event) {
+    match (events.last_mut(), event) {
+        (Some(Event::Fault(last)), Event::Fault(next)) if last.id == next.id => {
+            last.names.extend(next.names);
+            last.workers.extend(next.workers);
+        }
+        (Some(last), event) if *last == event => {}
+        (_, event) => events.push(event),
+    }
+}
+
+/// What a status says that is newer than `step` and `epoch`.
+fn digest(status: &Status, step: u64, epoch: u64) -> events::Status {
+    let steps = status.steps.iter().filter(|times| times.step.0 > step).take(STEPS_PER_STATUS);
+    let epochs = status.epochs.iter().filter(|note| note.epoch.0 > epoch);
+    events::Status {
+        leader: status.leader.clone().unwrap_or_default(),
+        committed: status.committed.0,
+        epoch: status.epoch.0,
+        members: status.members.len() as u32,
+        learners: status.learners.len() as u32,
+        steps: steps
+            .map(|times| StepTimes {
+                step: times.step.0,
+                compute_ms: times.compute_ms,
+                straggle_ms: times.straggle_ms,
+                exchange_ms: times.exchange_ms,
+                ledger_ms: times.ledger_ms,
+                planned: times.planned,
+            })
+            .collect(),
+        epochs: epochs
+            .map(|note| EpochChange {
+                epoch: note.epoch.0,
+                step: note.step.0,
+                members: note.members,
+                reason: note.reason.clone(),
+            })
+            .collect(),
+    }
+}

@@ -1,0 +1,221 @@
+//! Without a store, a job whose data has had two copies commits nothing with one.
+//!
+//! Otherwise a host that is left alone would confirm steps, and replace the snapshot that the others have, and the loss
+//! of its disk would then lose the whole job. So no new piece counts with one copy, and no commit record is begun with
+//! one witness. Any second host ends the wait, also a new one. A majority is not demanded: after a wave of preemptions
+//! it would keep the survivors waiting while their memory is the only copy of the state.
+//!
+//! | one disk is enough if | because |
+//! | --- | --- |
+//! | the job has a store, or `--copies 1` | no second disk is asked for |
+//! | some needed piece was committed with one copy | the job depends on one disk already |
+//! | every other witness has said goodbye, or says that its disk fails | it is known that they can keep no copy |
+//! | the disk has been unable to rebuild the job for [`LONGEST_IN_MEMORY`] | its workers have the only whole state |
+//! | an operator has run `instep recover` | that gives the absent hosts up |
+//!
+//! Silence, a closed link and failed fetches are not in that table. A lone disk that lacks a piece is given a
+//! [reserve](crate::reserve) meanwhile.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::copies::{counts, needed_replicas, replica_hosts};
+use crate::clock::ms;
+use crate::commit::{CommitRecord, RecordId};
+use crate::coordinator::fleet::{GONE, Peer};
+use crate::coordinator::operator::explain::some_of;
+use crate::coordinator::{Context, Leader};
+use crate::job_state::Body;
+use crate::message::ToHost;
+use crate::piece::Replicas;
+use crate::reserve::Reserve;
+use crate::saved::Manifest;
+use crate::{DiskId, HostId, Step, Time};
+
+/// Half of a worker's default `timeout`, after which it ends and its state is gone.
+const LONGEST_IN_MEMORY: Duration = ms(300_000);
+
+/// What this term's leader knows about the exceptions that no record shows.
+#[derive(Clone, Debug, Default)]
+pub struct LoneDisk {
+    /// The only disk that can keep a copy, and since when it has lacked a piece while a member has had the state.
+    incomplete: Option<(DiskId, Time)>,
+    /// The term began with `instep recover`, and has not committed its first record.
+    pub is_accepted: bool,
+    /// The step of the last snapshot that was given up.
+    pub failed_snapshot: Option<Step>,
+}
+
+/// `has_saved` says that a snapshot is saved and proved, and waits for a commit record.
+pub fn handle_tick(cx: &mut Context, has_saved: bool) {
+    // A spare that is left alone stays a newcomer, since it can't complete a step. Its snapshot shows that it has the state.
+    let has_state = || Leader::has_state(cx) || (has_saved && has_live_member(cx));
+    let disk = only_replica_host(cx).map(|peer| peer.info().id.disk);
+    let disk = disk.filter(|disk| cx.config.store.is_none() && lacks_a_piece(cx, *disk) && has_state());
+    let earlier = cx.lone_disk.incomplete.filter(|(earlier, _)| Some(*earlier) == disk);
+    cx.lone_disk.incomplete = earlier.or(disk.map(|disk| (disk, cx.now)));
+    let commit = &cx.record.commit;
+    cx.fleet.retain_departed(|disk| commit.quorums.all().chain(cx.committed.quorums.all()).any(|it| it.contains(disk)));
+}
+
+fn lacks_a_piece(cx: &Context, disk: DiskId) -> bool {
+    needed_replicas(&cx.record.commit).any(|replicas| replicas.iter().all(|host| host.disk != disk))
+}
+
+fn has_live_member(cx: &Context) -> bool {
+    cx.fleet.awake(cx.now).any(|(peer, roster)| {
+        let mut members = cx.record.membership.crew(peer.info().id).into_iter().flat_map(|crew| crew.workers());
+        members.any(|worker| roster.alive.contains(&worker.serial))
+    })
+}
+
+/// Whether every slice is on the disk of a host that is here.
+fn is_here(cx: &Context, snapshot: &Manifest) -> bool {
+    let is_heard = |host: &HostId| cx.fleet.on_disk_of(*host).any(|peer| cx.since(peer.heard) < GONE);
+    snapshot.replicas.iter().all(|hosts| hosts.iter().any(is_heard))
+}
+
+/// The step of the ledger's reserve, unless its disk is away.
+pub fn step_of_reserve_here(cx: &Context) -> Option<Step> {
+    cx.record.reserve.as_ref().filter(|it| is_here(cx, &it.snapshot)).map(|it| it.snapshot.step)
+}
+
+/// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it, or if it
+/// is older than the job's own. The workers that it was copied from may be gone by now.
+/// `is_contested`: it has to wait until it is known whether its state is right, and the workers may not live that long.
+pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>, is_contested: bool) -> Option<Body> {
+    let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
+        || cx.record.commit.snapshot_id() == Some(saved.id);
+    // A newer reserve gives way only while its disk is away. Its host offers it again when it is back.
+    let newer = cx.record.reserve.as_ref().filter(|reserve| reserve.snapshot.step > saved.step);
+    let may_replace = newer.is_none_or(|newer| !is_here(cx, &newer.snapshot) && is_here(cx, saved));
+    let lone = || Wait::of(cx).map(|wait| wait.lone.info().id.disk);
+    let is_due = if cx.record.commit.has_snapshot_after(saved.step) {
+        !is_named && may_replace && step_of_reserve_here(cx) < Some(saved.step)
+    } else {
+        let waits_on_disks = is_contested && cx.record.commit.store.is_none();
+        !is_named && may_replace && (waits_on_disks || lone().is_some_and(|disk| lacks_a_piece(cx, disk)))
+    };
+    is_due.then(|| {
+        let mut reserve = Reserve::new(&cx.record, saved.clone());
+        // Such a snapshot is ordered only with the members' hash, which perhaps only its host remembers.
+        reserve.is_compared |= cx.record.commit.has_snapshot_after(saved.step);
+        Body::Reserve(reserve)
+    })
+}
+
+/// The step before the newest, if members have not applied the newest because its record waits for a second host.
+///
+/// If only some called `commit`, it isn't known whether any of those is left. The two steps are then tried in turn.
+pub fn step_of_waiting_members(cx: &Context) -> Option<Step> {
+    let finishes = cx.record.step(cx.record.agreed)?.finishes;
+    let before = Step(cx.record.agreed.0.checked_sub(1)?);
+    let is_uncommitted = cx.committed.state().is_some_and(|step| step <= before);
+    let is_unsaved = cx.record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step <= before);
+    let may_wait = !finishes.advance || (finishes.commit && cx.lone_disk.failed_snapshot != Some(before));
+    (may_wait && is_uncommitted && is_unsaved && Wait::of(cx).is_some()).then_some(before)
+}
+
+/// A record that was on its way when the other hosts went stays so, and a welcome carries only that one.
+pub fn send_last_committed(cx: &mut Context) {
+    let is_in_flight = ![RecordId::default(), cx.record.commit.id].contains(&cx.committed.id);
+    // New hosts don't end that wait if a piece is lost. A spare that returns must learn that it is behind, to save its state.
+    let is_lost = |replicas: &Replicas| !replicas.iter().any(|host| counts(cx, *host));
+    let has_lost_state = || {
+        let commit = &cx.record.commit;
+        commit.store.is_none() && cx.record.membership.is_empty() && needed_replicas(commit).any(is_lost)
+    };
+    if is_in_flight && (Wait::of(cx).is_some() || has_lost_state()) {
+        let id = Some(cx.committed.id);
+        let untold = cx
+            .fleet
+            .iter_mut()
+            .filter_map(|peer| (std::mem::replace(&mut peer.last_committed_sent, id) != id).then_some(peer.info().id));
+        for host in untold.collect::<Vec<_>>() {
+            cx.send(host, ToHost::LastCommitted(cx.committed.clone()));
+        }
+    }
+}
+
+/// Whether this disk may have the only copy of a new piece, and be the only witness of a record. See the table above.
+pub fn is_enough(cx: &Context, disk: DiskId) -> bool {
+    if cx.config.store.is_some() || cx.config.copies < 2 || cx.lone_disk.is_accepted {
+        return true;
+    }
+    let has_waited = |(lone, since): (DiskId, Time)| lone == disk && cx.since(since) >= LONGEST_IN_MEMORY;
+    awaited_witnesses(cx, disk).next().is_none()
+        || !has_two_copies(last_committed(cx))
+        || cx.lone_disk.incomplete.is_some_and(has_waited)
+}
+
+/// Whether the record names two disks for every piece that it needs.
+pub fn has_two_copies(commit: &CommitRecord) -> bool {
+    // What was saved before an operator's decision may have been only a cache, or found by luck.
+    let is_current = commit.snapshot.as_ref().is_some_and(|it| it.owner.generation == commit.id.generation);
+    let has_two_disks = |replicas: &Replicas| replicas.iter().any(|host| host.disk != replicas[0].disk);
+    is_current && needed_replicas(commit).all(has_two_disks)
+}
+
+/// Until the term's fence is committed, the ledger's record stands in for it.
+fn last_committed(cx: &Context) -> &CommitRecord {
+    if cx.committed.id == RecordId::default() { &cx.record.commit } else { &cx.committed }
+}
+
+/// The other witnesses, as far as they may still be able to keep a copy.
+fn awaited_witnesses(cx: &Context, lone: DiskId) -> impl Iterator<Item = DiskId> {
+    let quorums = &last_committed(cx).quorums;
+    // Before the fence is committed, any of its sets may be the last that has committed a record.
+    let earlier = quorums.earlier.iter().filter(|_| cx.committed.id == RecordId::default()).flatten();
+    let is_failing = |disk| heard_on(cx, disk).is_some_and(|peer| peer.beat.disk_failing);
+    let witnesses = quorums.witnesses.iter().chain(earlier).copied();
+    witnesses.filter(move |disk| *disk != lone && !cx.fleet.has_departed(*disk) && !is_failing(*disk))
+}
+
+fn heard_on(cx: &Context, disk: DiskId) -> Option<&Peer> {
+    cx.fleet.on_disk_of(HostId { disk, boot: 0 }).find(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
+}
+
+fn only_replica_host(cx: &Context) -> Option<&Peer> {
+    let mut hosts = replica_hosts(cx);
+    hosts.next().filter(|_| hosts.next().is_none())
+}
+
+/// The wait for a second host.
+pub struct Wait<'a> {
+    lone: &'a Peer,
+    /// A witness that is heard, and can't fetch from the lone host.
+    cut_off: Option<&'a Peer>,
+}
+
+impl<'a> Wait<'a> {
+    /// `None` unless exactly one host can keep a copy, and that is not enough.
+    pub fn of(cx: &'a Context) -> Option<Self> {
+        let lone = only_replica_host(cx).filter(|peer| !is_enough(cx, peer.info().id.disk))?;
+        let cut_off = awaited_witnesses(cx, lone.info().id.disk).find_map(|disk| heard_on(cx, disk));
+        Some(Self { lone, cut_off })
+    }
+
+    /// Whether `instep recover` would end it. That command gives up only hosts that are away.
+    pub fn is_for_absent_hosts(&self) -> bool {
+        self.cut_off.is_none()
+    }
+
+    pub fn describe(&self, cx: &Context) -> String {
+        // The operator has asked for these members to be waited for, so no second host would end the wait.
+        let is_spared = |peer: &&Peer| {
+            let is_within_patience = cx.config.patience.is_some_and(|patience| cx.since(peer.heard) < patience);
+            is_within_patience && !cx.fleet.is_heard(cx.now, peer.info().id)
+        };
+        let members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
+        if let Some(hosts) = some_of(members.filter(is_spared).map(|peer| peer.info().name.as_str())) {
+            return format!("a sign of life from {hosts}");
+        }
+        let wait = format!("a second host, to keep a copy: only {} can, and a new one will do", self.lone.info().name);
+        match self.cut_off.map(|peer| &peer.info().name) {
+            Some(name) => {
+                format!("{wait}. {name} can't fetch from it. To go on with one copy, run `instep evict {name}`")
+            }
+            None => format!("{wait}. To go on with one copy, run `instep recover`"),
+        }
+    }
+}

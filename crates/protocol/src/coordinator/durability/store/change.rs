@@ -1,0 +1,199 @@
+//! Changing the job's store, for `instep store`: stop, copy, and close the source with a record.
+//!
+//! The leader agrees no further step. Once the table's condition holds, it writes a closing record that names the new
+//! store and commits nothing, and then begins a term under that store. So whoever later reads the old one learns that
+//! the job has left. Until then nothing has changed for the hosts, and an interrupted command leaves nothing to undo.
+//!
+//! | from | to | the closing record waits until |
+//! | --- | --- | --- |
+//! | a store | a store | the leader has copied every object that the newest record needs, and has then found no other job in the new store |
+//! | a store | none | the hosts have copied those objects to their disks, with as many copies as a job without a store needs |
+//! | none | a store | nothing more: the disks keep what they have |
+//!
+//! In the last two rows the new term commits no step until the members have saved a snapshot in the new place. That is
+//! the ordinary repair, as after a lost store. A store that is itself lost is left by recovery, not here.
+
+use std::time::Duration;
+
+use super::copy::{DiskCopier, ObjectCopier};
+use super::scan::StoreScan;
+use crate::clock::ms;
+use crate::commit::{CommitRecord, CommitUpdate, StoreChange, store_name};
+use crate::coordinator::store_calls::Answered;
+use crate::coordinator::{Context, StoreRequest};
+use crate::message::{Answer, Decision, DecisionKind};
+
+/// How long agreed steps get to be committed in the old place. The operator may be leaving it because they can't be.
+const DRAINING: Duration = ms(5_000);
+
+#[derive(Clone, Debug)]
+enum Stage {
+    /// The new store is tested, and must hold no other job. Steps go on.
+    Testing(StoreScan),
+    CopyingToStore {
+        copier: ObjectCopier,
+        /// A second test, begun once the store has our objects. Of two jobs that copy at once, one at least sees the other.
+        retest: Option<StoreScan>,
+    },
+    CopyingToDisks(DiskCopier),
+    NothingToCopy,
+    /// The closing record is on its way, and the change can't be called off any more.
+    Closing,
+}
+
+/// A change of the store that an operator has asked for.
+#[derive(Clone, Debug)]
+pub struct PendingChange {
+    decision: u64,
+    /// The new store, with its options.
+    pub url: Option<String>,
+    stage: Stage,
+}
+
+impl PendingChange {
+    /// Begins the change that an operator is asking for, if any.
+    pub fn begin(cx: &mut Context) -> Option<Self> {
+        let Decision { id, kind: DecisionKind::Store(url), is_dry_run: false, .. } = cx.decisions.current()?.clone()
+        else {
+            return None;
+        };
+        if url.as_deref().map(store_name) == cx.record.commit.store {
+            return None;
+        }
+        let stage = match &url {
+            Some(url) => Stage::Testing(StoreScan::begin(cx, url, true)),
+            None => Stage::CopyingToDisks(DiskCopier::default()),
+        };
+        Some(Self { decision: id, url, stage })
+    }
+
+    pub fn pauses_steps(&self) -> bool {
+        !matches!(self.stage, Stage::Testing(_))
+    }
+
+    /// What it is waiting for.
+    pub fn describe(&self, cx: &Context) -> String {
+        match &self.stage {
+            Stage::Testing(_) => "the new store, to be tested".into(),
+            Stage::CopyingToStore { copier, .. } if copier.is_complete(cx) => {
+                "the new store, to be tested again".into()
+            }
+            Stage::CopyingToStore { copier, .. } => copier.describe(cx),
+            Stage::CopyingToDisks(copier) => copier.describe(cx),
+            Stage::NothingToCopy | Stage::Closing => "the closing record, to change the store".into(),
+        }
+    }
+
+    /// An answer from the new store.
+    pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
+        match &mut self.stage {
+            Stage::Testing(scan) => scan.handle(cx, answered),
+            Stage::CopyingToStore { copier, .. } if matches!(answered.request, StoreRequest::CopyObject { .. }) => {
+                copier.handle_store(cx, answered);
+            }
+            Stage::CopyingToStore { retest: Some(scan), .. } => scan.handle(cx, answered),
+            _ => {}
+        }
+    }
+
+    pub fn disk_copier(&mut self) -> Option<&mut DiskCopier> {
+        if let Stage::CopyingToDisks(copier) = &mut self.stage { Some(copier) } else { None }
+    }
+
+    /// Returns the change for as long as it goes on.
+    pub fn advance(mut self, cx: &mut Context) -> Option<Self> {
+        let is_wanted = cx.decisions.current().is_some_and(|decision| decision.id == self.decision);
+        match &mut self.stage {
+            Stage::Closing => {}
+            _ if !is_wanted => {
+                self.url.iter().for_each(|url| cx.store_calls.abandon_store(url));
+                return None;
+            }
+            Stage::Testing(scan) => match (judge(cx, scan), cx.config.store.clone()) {
+                (None, _) => {}
+                (Some(Ok(())), Some(from)) => {
+                    self.stage =
+                        Stage::CopyingToStore { copier: ObjectCopier::new(from, scan.url.clone()), retest: None }
+                }
+                (Some(Ok(())), None) => self.stage = Stage::NothingToCopy,
+                (Some(Err(why)), _) => {
+                    cx.decisions.conclude(self.decision, Answer::Refused(why));
+                    return None;
+                }
+            },
+            Stage::CopyingToStore { copier, retest } => {
+                if let Some(Err(why)) = retest.as_ref().and_then(|scan| judge(cx, scan)) {
+                    cx.decisions.conclude(self.decision, Answer::Refused(why));
+                    self.url.iter().for_each(|url| cx.store_calls.abandon_store(url));
+                    return None;
+                }
+                copier.advance(cx);
+                if retest.is_none() && copier.is_complete(cx) {
+                    *retest = self.url.as_deref().map(|url| StoreScan::begin(cx, url, true));
+                }
+            }
+            Stage::CopyingToDisks(copier) => copier.advance(cx),
+            Stage::NothingToCopy => {}
+        }
+        Some(self)
+    }
+
+    /// The closing record, if it may follow the newest record. `lag` is the age of the oldest step that is only agreed.
+    pub fn closing_update(&self, cx: &Context, lag: Duration) -> Option<CommitUpdate> {
+        let has_everything = match &self.stage {
+            Stage::Testing(_) | Stage::Closing => false,
+            Stage::CopyingToStore { copier, retest } => {
+                copier.is_complete(cx) && retest.as_ref().is_some_and(|scan| judge(cx, scan) == Some(Ok(())))
+            }
+            Stage::CopyingToDisks(copier) => copier.is_complete(cx),
+            Stage::NothingToCopy => true,
+        };
+        // The next term saves the steps that are left. It would commit one that members wait for without looking at the
+        // new place, since the old one was found sound before the step was agreed.
+        let pending = &cx.record.pending;
+        let is_drained = pending.is_empty() || (lag >= DRAINING && !pending.iter().any(|step| step.finishes.commit));
+        let is_settled = is_drained && cx.committed.id == cx.record.commit.id;
+        let store = StoreChange::Move(self.url.as_deref().map(store_name));
+        (has_everything && is_settled).then(|| CommitUpdate { store, ..CommitUpdate::default() })
+    }
+
+    pub fn handle_closing(&mut self) {
+        self.stage = Stage::Closing;
+    }
+}
+
+/// Whether the job may move to the store, once that is known. It may go back to one that it has left.
+fn judge(cx: &Context, scan: &StoreScan) -> Option<Result<(), String>> {
+    if let Some(why) = scan.why_unsuitable() {
+        return Some(Err(why.into()));
+    }
+    let (listing, ours) = (scan.result()?, &cx.record.commit);
+    let name = store_name(&scan.url);
+    Some(match listing.record.as_ref().filter(|record| record.job == ours.job) {
+        Some(record) if is_left(record, ours) => Ok(()),
+        Some(record) if record.id.generation < ours.id.generation => Err(format!(
+            "the store {name} has records of this job that another run of it may still need, so nothing was moved\n\
+             hint: choose an empty place"
+        )),
+        Some(_) => Err(format!(
+            "the store {name} has this job's present records, so nothing was moved. It is the job's store under another \
+             name, or a copy of it\nhint: choose an empty place"
+        )),
+        None if listing.highest.is_none() => scan.describe_foreign_data(ours.job).map_or(Ok(()), Err),
+        None => Err(format!("the store {name} holds another job")),
+    })
+}
+
+/// Whether the job has left the store whose newest record is `stored`. A lower generation alone doesn't show that, since a
+/// job that was started from a copy of a store has the same id as the original.
+///
+/// | that record | the store is left if |
+/// | --- | --- |
+/// | is a closing record | it is older than ours |
+/// | is any other | an operator has since accepted a loss, which giving up a store takes, and we have all of its steps |
+fn is_left(stored: &CommitRecord, ours: &CommitRecord) -> bool {
+    if stored.is_closing {
+        return stored.id < ours.id;
+    }
+    stored.id.generation < ours.last_loss && ours.contains(stored, stored.state())
+}

@@ -1,0 +1,170 @@
+//! Copying what the newest commit record needs out of the store: to another store, or to the hosts' disks.
+//!
+//! Objects keep their names and never change. So the record describes a copy as well as it does the original, and what
+//! has been copied stays valid whatever is committed meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::scrub::report_damage;
+use super::scrub_reads;
+use crate::clock::ms;
+use crate::coordinator::durability::replication::copies;
+use crate::coordinator::durability::replication::disk_copies::DiskCopies;
+use crate::coordinator::store_calls::Answered;
+use crate::coordinator::{Context, StoreAnswer, StoreRequest};
+use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, StoredAt, ToHost};
+use crate::piece::{Location, ObjectName, PieceKind, Replicas};
+use crate::{DiskId, HostId, Time};
+
+/// No further copy is begun while so many bytes are in flight, since they pass through the coordinator's memory.
+const MOST_BYTES: u64 = 512 << 20;
+/// Every copy counts as this many bytes at least, which bounds the number of requests.
+const LEAST_BYTES: u64 = 8 << 20;
+/// The pause after an object that was lost or damaged.
+const READ_AGAIN_AFTER: Duration = ms(500);
+
+/// Copies objects from one store to another.
+#[derive(Clone, Debug, Default)]
+pub struct ObjectCopier {
+    from: String,
+    to: String,
+    in_flight: BTreeMap<ObjectName, u64>,
+    copied: BTreeSet<ObjectName>,
+    not_before: Time,
+}
+
+impl ObjectCopier {
+    pub fn new(from: String, to: String) -> Self {
+        Self { from, to, ..Self::default() }
+    }
+
+    /// The needed objects that are not copied yet, with their sizes.
+    fn lacking(&self, cx: &Context) -> BTreeMap<ObjectName, u64> {
+        let mut lacking = BTreeMap::new();
+        for location in cx.record.commit.needed().filter(|location| !self.copied.contains(&location.object)) {
+            lacking.insert(location.object, location.offset.saturating_add(location.len));
+        }
+        lacking
+    }
+
+    pub fn is_complete(&self, cx: &Context) -> bool {
+        self.lacking(cx).is_empty()
+    }
+
+    pub fn describe(&self, cx: &Context) -> String {
+        // Only a new snapshot replaces an object that the store lacks, and the hosts would have to write it there.
+        let way_back = if self.not_before > Time::ZERO && cx.store_access_trouble().is_some() {
+            ". The job's present store lacks some, and the hosts can't use it. If the job had no store before that one, \
+             interrupt this command, run `instep store --none`, and then run this one again"
+        } else {
+            ""
+        };
+        format!("{} more object(s), to be copied to the new store{way_back}", self.lacking(cx).len())
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        for (object, bytes) in self.lacking(cx) {
+            if cx.now < self.not_before || self.in_flight.values().sum::<u64>() >= MOST_BYTES {
+                break;
+            }
+            if self.in_flight.insert(object, bytes.clamp(LEAST_BYTES, MOST_BYTES)).is_none() {
+                cx.call_store(&self.to, StoreRequest::CopyObject { from: self.from.clone(), object });
+            }
+        }
+    }
+
+    /// An object that the old store has lost is replaced there by a snapshot, which is then copied in its place.
+    pub fn handle_store(&mut self, cx: &mut Context, Answered { request, answer, .. }: Answered) {
+        let (StoreRequest::CopyObject { object, .. }, StoreAnswer::Pieces(found)) = (request, answer) else { return };
+        self.in_flight.remove(&object);
+        if cx.record.commit.needed().all(|location| location.object != object || found.contains(&location.key)) {
+            self.copied.insert(object);
+        } else {
+            self.not_before = cx.now + READ_AGAIN_AFTER;
+            report_damage(cx, [object].into(), "damaged");
+        }
+        self.advance(cx);
+    }
+}
+
+/// Has the hosts copy the store's objects to their disks, which so far were only a cache and may lack any of them.
+#[derive(Clone, Debug, Default)]
+pub struct DiskCopier {
+    /// Names the orders for these objects.
+    id: u64,
+    /// The needed pieces of each object. Its index here is the number of its part.
+    objects: Vec<Vec<Location>>,
+    copies: DiskCopies,
+}
+
+impl DiskCopier {
+    pub fn is_complete(&self, cx: &Context) -> bool {
+        self.objects == needed_by_object(cx) && self.copies.is_complete(cx)
+    }
+
+    pub fn describe(&self, cx: &Context) -> String {
+        let lacking = self.copies.replicas(cx).filter(|(_, hosts)| !copies::has_enough(cx, hosts)).count();
+        let way_back = if cx.store_access_trouble().is_some() {
+            ". The hosts can't use that store. If they can't read it either, interrupt this command, and first run \
+             `instep store` with the URL of a store that they can use, such as the job's previous one"
+        } else {
+            ""
+        };
+        format!("hosts, to copy {lacking} more object(s) from the store to their disks{way_back}")
+    }
+
+    /// Orders the copies that are missing. It begins again if another record has been committed.
+    pub fn advance(&mut self, cx: &mut Context) {
+        let objects = needed_by_object(cx);
+        if objects != self.objects {
+            let (id, parts) = (cx.random(), (0..objects.len() as u32).map(|part| (part, Replicas::new())));
+            *self = Self { id, objects, copies: DiskCopies::new(cx.now, parts, id) };
+        }
+        for (host, parts) in self.copies.assign(cx, &BTreeSet::new()) {
+            for part in parts {
+                let order = self.order(cx, part);
+                cx.send(host, ToHost::Copy(order));
+            }
+        }
+    }
+
+    /// Other hosts are sources too, since the operator may be leaving a store that the hosts can't read.
+    fn order(&self, cx: &Context, part: u32) -> CopyOrder {
+        let locations = &self.objects[part as usize];
+        let cached: BTreeSet<DiskId> = locations.iter().flat_map(|it| &it.replicas).map(|host| host.disk).collect();
+        let piece = |&Location { key, len, hash, object, offset, .. }| CopiedPiece {
+            key,
+            len,
+            hash,
+            stored: Some(StoredAt { object, offset }),
+        };
+        CopyOrder {
+            id: CopyId { kind: PieceKind::Slice, of: self.id, part },
+            pieces: locations.iter().map(piece).collect(),
+            sources: self.copies.sources(cx, part, &cx.fleet.ids().filter(|it| cached.contains(&it.disk)).collect()),
+            to_store: None,
+        }
+    }
+
+    pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, id: CopyId, error: Option<CopyError>) {
+        if id.of != self.id {
+            return;
+        }
+        self.copies.handle_answer(cx, host, id.part, error.as_ref());
+        if let (Some(error @ CopyError::Fetch(_)), Some(locations)) = (error, self.objects.get(id.part as usize)) {
+            let error = format!("{}: {error}", cx.fleet.name(host));
+            scrub_reads::suspect(cx, locations[0].object, error);
+        }
+    }
+
+    /// An order or its answer may have been lost with the host's old link.
+    pub fn handle_reconnected(&mut self, host: HostId) {
+        self.copies.forget_orders(host);
+    }
+}
+
+fn needed_by_object(cx: &Context) -> Vec<Vec<Location>> {
+    let needed: Vec<Location> = cx.record.commit.needed().collect();
+    needed.chunk_by(|one, next| one.object == next.object).map(Vec::from).collect()
+}

@@ -1,0 +1,11 @@
+//! The job's object store: reading it back, scrubbing and repairing it, and moving to another.
+
+pub mod change;
+pub mod checks;
+pub mod copy;
+pub mod read_back;
+pub mod recheck;
+pub mod restoring;
+pub mod scan;
+pub mod scrub;
+pub mod scrub_reads;

@@ -1,0 +1,175 @@
+//! Putting lost or damaged slices of the last snapshot back in the store, from the hosts' disks.
+//!
+//! The usual repair is a new snapshot. Workers whose loops have ended can save none, since the program may have changed
+//! the state, for instance by loading its best weights. But some hosts have kept each slice on their disks, and the
+//! commit record has its checksum. So it is written again under its own name, and counts once the scrub has listed it.
+//! A part of the log is put back in the same way, for a job that has ended without a snapshot of its last step.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::coordinator::ending::finish;
+use crate::coordinator::fleet::Peer;
+use crate::membership::HostInfo;
+use crate::message::{CopiedPiece, CopyId, CopyOrder, Sink, StoredAt, ToHost};
+use crate::piece::{Location, ObjectName};
+use crate::{HostId, Time};
+
+/// The pause before a slice is tried again.
+const AFTER_FAILURE: Duration = ms(1_000);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Ordered(CopyId),
+    Written,
+    /// The listing that is in progress began after the write.
+    Listing,
+    Failed(Time),
+}
+
+#[derive(Clone, Debug)]
+struct Upload {
+    writer: HostId,
+    sources: Vec<HostId>,
+    stage: Stage,
+}
+
+/// The slices that are being put back.
+#[derive(Clone, Debug, Default)]
+pub struct Restoring {
+    uploads: BTreeMap<ObjectName, Upload>,
+    /// Names this term's orders.
+    id: Option<u64>,
+}
+
+impl Restoring {
+    /// Orders the uploads that are due. `is_replacing` says that a new snapshot is being saved.
+    pub fn advance(&mut self, cx: &mut Context, is_replacing: bool) {
+        self.uploads.retain(|object, upload| {
+            let has_lost_writer =
+                matches!(upload.stage, Stage::Ordered(_)) && !cx.fleet.is_heard(cx.now, upload.writer);
+            cx.store_health.damaged.contains(object) && !has_lost_writer
+        });
+        if cx.store_health.damaged.is_empty() || is_replacing || !have_loops_ended(cx) {
+            return;
+        }
+        for (object, pieces) in damaged_objects(cx) {
+            let is_due = match self.uploads.get(&object).map(|upload| upload.stage) {
+                None => true,
+                Some(Stage::Failed(at)) => cx.since(at) >= AFTER_FAILURE,
+                Some(_) => false,
+            };
+            if is_due {
+                self.order(cx, object, &pieces);
+            }
+        }
+    }
+
+    /// A host that has the slice is asked first. If it can't write to the store, any other fetches the slice from it.
+    fn order(&mut self, cx: &mut Context, object: ObjectName, pieces: &[Location]) {
+        let Some(first) = pieces.first() else { return };
+        let is_retry = self.uploads.contains_key(&object);
+        let has_slice = |host: HostId| first.replicas.iter().any(|replica| replica.disk == host.disk);
+        let heard = || cx.fleet.heard(cx.now);
+        let sources: Vec<HostInfo> = heard().map(Peer::info).filter(|host| has_slice(host.id)).cloned().collect();
+        let writers: Vec<HostId> = heard().filter(|peer| peer.can_write(Sink::Store)).map(|it| it.info().id).collect();
+        if sources.is_empty() || writers.is_empty() {
+            return;
+        }
+        let writer = match writers.iter().find(|host| has_slice(**host)) {
+            Some(holder) if !is_retry => *holder,
+            _ => writers[(cx.random() % writers.len() as u64) as usize],
+        };
+        // Parts of different segments have the same index, but the lower bits of their ids are random.
+        let part = object.index ^ object.id as u32;
+        let id = CopyId { kind: first.key.kind, of: *self.id.get_or_insert_with(|| cx.random()), part };
+        let upload =
+            Upload { writer, sources: sources.iter().map(|host| host.id).collect(), stage: Stage::Ordered(id) };
+        self.uploads.insert(object, upload);
+        let copied = |&Location { key, len, hash, offset, .. }: &Location| CopiedPiece {
+            key,
+            len,
+            hash,
+            stored: Some(StoredAt { object, offset }),
+        };
+        let pieces = pieces.iter().map(copied).collect();
+        cx.send(writer, ToHost::Copy(CopyOrder { id, pieces, sources, to_store: Some(object) }));
+    }
+
+    /// Whether this is the id of one of its orders.
+    pub fn has_ordered(&self, id: CopyId) -> bool {
+        self.id == Some(id.of)
+    }
+
+    pub fn handle_copied(&mut self, now: Time, host: HostId, id: CopyId, is_written: bool) {
+        for upload in self.uploads.values_mut().filter(|it| it.writer == host && it.stage == Stage::Ordered(id)) {
+            upload.stage = if is_written { Stage::Written } else { Stage::Failed(now) };
+        }
+    }
+
+    /// An order or its answer may have been lost with the host's old link.
+    pub fn handle_reconnected(&mut self, host: HostId) {
+        self.uploads.retain(|_, upload| upload.writer != host || !matches!(upload.stage, Stage::Ordered(_)));
+    }
+
+    /// Whether every order is answered, and only a listing is missing.
+    pub fn awaits_listing(&self) -> bool {
+        let stages = || self.uploads.values().map(|upload| upload.stage);
+        stages().any(|stage| stage == Stage::Written) && !stages().any(|stage| matches!(stage, Stage::Ordered(_)))
+    }
+
+    pub fn handle_listing_begun(&mut self) {
+        for upload in self.uploads.values_mut().filter(|upload| upload.stage == Stage::Written) {
+            upload.stage = Stage::Listing;
+        }
+    }
+
+    /// The listing has ended. Returns whether it has shown a slice to be back.
+    pub fn handle_listed(&mut self, cx: &mut Context, is_missing: impl Fn(&ObjectName) -> bool) -> bool {
+        let mut restored = 0;
+        self.uploads.retain(|object, upload| {
+            if upload.stage != Stage::Listing {
+                return true;
+            }
+            if is_missing(object) {
+                upload.stage = Stage::Failed(cx.now);
+                return true;
+            }
+            cx.store_health.damaged.remove(object);
+            restored += 1;
+            false
+        });
+        if restored > 0 {
+            cx.note(format!("the hosts have put {restored} object(s) of committed steps back in the store"));
+        }
+        restored > 0
+    }
+
+    /// The hosts that should stay until their slices are back.
+    pub fn awaited(&self) -> impl Iterator<Item = HostId> {
+        self.uploads.values().flat_map(|upload| upload.sources.iter().copied().chain([upload.writer]))
+    }
+}
+
+/// The pieces of each damaged object, in order. A part of the log includes its steps from before the snapshot.
+fn damaged_objects(cx: &Context) -> BTreeMap<ObjectName, Vec<Location>> {
+    let slices = cx.committed.snapshot.iter().flat_map(|snapshot| snapshot.locations());
+    let log = cx.committed.log_since_snapshot().flat_map(|segment| segment.locations());
+    let mut objects = BTreeMap::<_, Vec<_>>::new();
+    for piece in slices.chain(log).filter(|piece| cx.store_health.damaged.contains(&piece.object)) {
+        objects.entry(piece.object).or_default().push(piece);
+    }
+    objects
+}
+
+/// Whether programs have left their loops, and no member is there to save a new snapshot.
+fn have_loops_ended(cx: &Context) -> bool {
+    let has_ended = |peer: &Peer| {
+        let is_resting = peer.roster.as_ref().is_some_and(|it| !it.resting.is_empty() && it.flushing.is_empty());
+        is_resting || peer.goodbye.is_some()
+    };
+    let is_idle = cx.record.membership.is_empty() || (cx.record.finished && !finish::has_member_in_a_loop(cx));
+    is_idle && cx.fleet.heard(cx.now).any(has_ended)
+}

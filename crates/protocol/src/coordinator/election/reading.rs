@@ -1,0 +1,137 @@
+//! Reading the ledger: a standby follows it and claims a vacant office, and a leader checks that it still holds its own.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::clock::ms;
+use crate::commit::store_name;
+use crate::coordinator::{Action, Context, Coordinator, Page, Role, Watch};
+use crate::job_state::{Body, Item};
+
+/// A standby takes over when the ledger has stood still for this long, and for this many reads.
+pub(in crate::coordinator) const TAKEOVER: (Duration, u32) = (ms(550), 3);
+/// A standby with another store than the job's can only say so, and leaves the office to any other.
+/// One that would lift an operator's stop does the same.
+const LAST_RESORT: Duration = ms(3_000);
+
+impl Coordinator {
+    pub(in crate::coordinator) fn read(&mut self, from: u64) {
+        self.last_read = self.cx.now;
+        self.reading = Some(from);
+        self.cx.out.push_back(Action::Read { from });
+    }
+
+    pub fn handle_page(&mut self, now: Time, page: Page) {
+        self.advance_clock(now);
+        let Some(from) = self.reading.take() else { return };
+        self.note_contact();
+        self.uptime_check.handle_page();
+        if self.is_leader() {
+            self.check_office(from, &page);
+        } else if from == self.position && self.appending.is_none() {
+            self.follow(page);
+        }
+    }
+
+    /// A leader with nothing to append would otherwise never learn that it was deposed.
+    fn check_office(&mut self, from: u64, page: &Page) {
+        let foreign = |item: &Item| match item {
+            Item::Entry(entry) => {
+                matches!(entry.body, Body::Term { nonce, .. } if Some(&nonce) != self.cx.record.claims.back())
+            }
+            Item::Checkpoint(record) => record.term != self.cx.record.term,
+        };
+        // A read may overtake the answer to our own append, and recovery's checkpoint begins a term.
+        let ours = |item: &Item| self.appending.as_ref().is_some_and(|(own, _)| own == item);
+        let last =
+            self.position.checked_sub(1).filter(|last| matches!(self.role, Role::Recovering(_)) && *last == from);
+        let is_replaced = last == Some(page.first) && page.items.first().map(Item::mark) != self.newest;
+        if is_replaced && self.appending.is_none() {
+            self.step_down("the ledger has lost our claim".into());
+            return self.start_over();
+        }
+        if page.first < from || page.items.iter().any(|item| foreign(item) && !ours(item)) {
+            self.step_down("the ledger has another leader, or has gone back".into());
+            return;
+        }
+        let yields = match &self.role {
+            Role::Leading(leader) => leader.liveness.is_cut_off(&self.cx),
+            Role::Recovering(recovery) => recovery.is_misconfigured,
+            Role::Standby(_) | Role::Claiming => true,
+        };
+        if !yields && !self.is_turn_over() {
+            self.cx.out.push_back(Action::Pulse);
+        }
+    }
+
+    fn follow(&mut self, page: Page) {
+        let Role::Standby(watch) = &mut self.role else { return };
+        let from = self.position;
+        let mut sound = page.first >= from;
+        let before = (!page.items.is_empty()).then(|| self.cx.record.clone());
+        for (item, position) in page.items.iter().zip(page.first..) {
+            match item {
+                Item::Entry(entry) => sound &= self.cx.record.apply(entry).is_ok(),
+                Item::Checkpoint(record) => {
+                    let older = std::mem::replace(&mut self.cx.record, (**record).clone());
+                    if older.commit.id > record.commit.id {
+                        self.remembered = Some(older);
+                    }
+                    self.checkpoint = position;
+                }
+            }
+        }
+        self.position = page.first + page.items.len() as u64;
+        self.newest = page.items.last().map(Item::mark).or(self.newest);
+        if !sound && from > 0 {
+            *watch = Watch::default();
+            self.cx.record = before.unwrap_or_else(|| self.cx.record.clone());
+            self.start_over();
+            self.cx.note("the ledger was rolled back; reading it anew".into());
+            return self.read(0);
+        }
+
+        let seen = watch.pulse.replace(page.pulse);
+        let is_fresh = seen.is_some() && self.stale_pages == 0;
+        self.stale_pages = self.stale_pages.saturating_sub(1);
+        if seen != Some(page.pulse) || !page.items.is_empty() {
+            (watch.moved, watch.quiet_reads) = (self.cx.now, 0);
+            // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
+            self.cx.has_seen_stop |= from > 0 && self.cx.record.stopped && !self.cx.record.recovering;
+            self.cx.has_seen_job_led |= is_fresh && self.cx.record.job.is_some() && !self.cx.record.recovering;
+        } else {
+            watch.quiet_reads += 1;
+        }
+        let is_better_placed = self.handover.poll_better_placed(&self.cx);
+        let Context { record, config, .. } = &self.cx;
+        // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
+        let jitter = ms(config.seed.rotate_left(record.term.0 as u32 % 64) % 100);
+        let is_misconfigured = record.job.is_some() && config.store.as_deref().map(store_name) != record.commit.store;
+        let would_lift_stop = record.stopped && !self.cx.has_seen_stop;
+        let patience =
+            TAKEOVER.0 + jitter + if is_misconfigured || would_lift_stop { LAST_RESORT } else { Duration::ZERO };
+        // An address proves nothing: another coordinator may have the same one, and so did our own earlier run.
+        let is_ours = self.own_claim.is_some_and(|nonce| record.claims.back() == Some(&nonce));
+        let vacant = !config.shared_ledger || record.leader.is_empty() || is_ours;
+        let is_silent = self.cx.since(watch.moved) >= patience && watch.quiet_reads >= TAKEOVER.1;
+        if vacant || is_silent || (is_better_placed && !is_misconfigured) {
+            let (leader, limits) = (config.address.clone(), config.limits.unwrap_or(record.configured));
+            let nonce = *self.own_claim.insert(self.cx.random());
+            let claim = Body::Term { leader, nonce, limits };
+            self.role = Role::Claiming;
+            self.handover.handle_claim();
+            self.append(Item::Entry(self.cx.record.entry(claim)));
+        }
+    }
+
+    /// Our record may not be the ledger's, which is read anew. What we knew is a witness against a rollback.
+    pub(in crate::coordinator) fn start_over(&mut self) {
+        self.cx.has_seen_job_led = false;
+        self.uptime_check.give_up();
+        let known = std::mem::take(&mut self.cx.record);
+        if self.remembered.as_ref().is_none_or(|remembered| remembered.commit.id <= known.commit.id) {
+            self.remembered = Some(known);
+        }
+        (self.position, self.checkpoint, self.newest, self.refused_at) = (0, 0, None, None);
+    }
+}

@@ -1,0 +1,38 @@
+//! What `instep stop` waits for once the stop is in the ledger, so that an export after it has the last step.
+
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::coordinator::{Coordinator, Role};
+use crate::message::Answer;
+
+/// Hosts that are running have connected to a new process by then.
+const HOSTS_CONNECT: Duration = ms(2_000);
+
+impl Coordinator {
+    /// The answer to [`crate::message::Command::FinalSnapshot`].
+    pub fn final_snapshot(&self) -> Answer {
+        let cx = &self.cx;
+        let leader = match &self.role {
+            Role::Leading(leader) => Some(leader),
+            Role::Recovering(_) => None,
+            Role::Standby(_) | Role::Claiming => return Answer::NotLeader(self.leader_address()),
+        };
+        let last = cx.record.agreed;
+        if leader.is_some() {
+            let saved = cx.committed.snapshot.as_ref().map(|snapshot| snapshot.step);
+            if !cx.record.stopped {
+                return Answer::Refused("the job was stopped, and has been started again".into());
+            } else if saved == Some(last) || cx.record.commit.snapshot.is_none() {
+                return Answer::Done(String::new());
+            }
+        }
+        let is_saving = leader.is_some_and(|leader| leader.snapshots.is_taking());
+        let has_workers = cx.fleet.iter().any(|peer| peer.roster.as_ref().is_none_or(|it| !it.alive.is_empty()));
+        let is_recorded = leader.is_some() && cx.record.commit.snapshot.as_ref().is_some_and(|it| it.step == last);
+        if has_workers || is_saving || is_recorded || cx.now < HOSTS_CONNECT {
+            return Answer::Waiting(format!("the snapshot of step {last}"));
+        }
+        Answer::Done("no worker is left to save a final snapshot, so an export may lack the last steps".into())
+    }
+}

@@ -1,0 +1,65 @@
+//! When a job without a store ends without its last snapshot, because a host can't take its copy of it.
+//!
+//! Such a snapshot must not replace data that has more copies, so the wait for it has no end of its own. But the log has
+//! every step. After [`LONGEST_WAIT`] the workers are let go, and the older snapshot and the log stay as they are.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::coordinator::durability::{Recheck, Snapshots};
+use crate::coordinator::leader::awaits_last_snapshot;
+use crate::message::ToHost;
+
+/// It outlasts a pause of half a minute, and a snapshot's own wait for a host that has the older one.
+const LONGEST_WAIT: Duration = ms(35_000);
+
+/// The wait for the copies of a snapshot of the newest step, while no further step is coming.
+#[derive(Clone, Debug, Default)]
+pub struct LastSnapshot {
+    held_since: Option<Time>,
+    is_waived: bool,
+}
+
+impl LastSnapshot {
+    /// `is_awaited`: workers whose loops have ended stay for it. `is_dispensable`: it lacks a copy that no host can
+    /// make now, and the disks that are here have every committed step without it.
+    pub fn handle_tick(&mut self, cx: &mut Context, is_awaited: bool, is_dispensable: bool) {
+        let is_needless = is_awaited && is_snapshot_needless(cx);
+        let is_rechecking = Recheck::advance(cx, is_needless);
+        if is_needless && !is_rechecking {
+            cx.send_to_all(ToHost::SkipSnapshot(cx.record.agreed));
+        }
+        let is_saved = cx.committed.snapshot.as_ref().is_none_or(|snapshot| snapshot.step == cx.record.agreed);
+        if !is_awaited || is_saved || cx.committed.step < cx.record.agreed {
+            *self = Self::default();
+            return;
+        }
+        self.held_since = self.held_since.or(is_dispensable.then_some(cx.now));
+        let was_waived = self.is_waived;
+        self.is_waived = is_dispensable && self.held_since.is_some_and(|since| cx.since(since) >= LONGEST_WAIT);
+        if self.is_waived && !was_waived {
+            cx.note(format!(
+                "warning: the snapshot of step {} can't get its copies, so the workers leave without it. The log has \
+                 every step. To save it, run the job again with hosts that reach each other",
+                cx.record.agreed
+            ));
+        }
+        if self.is_waived {
+            cx.send_to_all(ToHost::SkipSnapshot(cx.record.agreed));
+        }
+    }
+
+    pub fn is_waived(&self) -> bool {
+        self.is_waived
+    }
+}
+
+/// Whether workers stay for a snapshot that they need not save. They don't know that the store has one which was copied
+/// there, or which has outlasted a loss, or that it still has the one of an earlier run.
+fn is_snapshot_needless(cx: &Context) -> bool {
+    let is_saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
+    let is_asked = awaits_last_snapshot(cx) || cx.committed.may_store_lack_snapshot_of(cx.record.agreed);
+    cx.committed.store.is_some() && cx.store_health.is_listed && is_saved && is_asked && !Snapshots::lacks_newest(cx)
+}

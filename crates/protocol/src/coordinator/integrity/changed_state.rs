@@ -1,0 +1,139 @@
+//! A change that the members' loops have made to the state, and that no other worker may go on without.
+//!
+//! The members get an error for it. A spare, a late joiner or a restarted worker has not run that part of the loop, and
+//! would train on as if the program had never made the change. So the change is recorded in the ledger and in a commit
+//! record, and until the next step is agreed, some member must be *exempt*: it took the last step itself and has kept its
+//! state, which would show the change, or its host was started with `--mended`.
+//!
+//! | an exempt worker | what follows |
+//! | --- | --- |
+//! | is a member | the job goes on as usual, and others may join |
+//! | is alive or paused, but no member | the others are kept out of the membership, and wait for it |
+//! | exists nowhere | every worker gets the error, also those that come later |
+//!
+//! Some mistakes, such as a GAN's, show only after several steps of one process. Having taken the last step then exempts nobody.
+//! A worker's failure before step 1 is handled in the same way. `host/workers/first_try.rs` says who is exempt then.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::coordinator::fleet::Peer;
+use crate::job_state::Body;
+use crate::membership::Proposal;
+use crate::message::ToHost;
+use crate::{AttemptId, HostId, Serial, Step, WorkerId};
+
+/// The error ends a host's run for good, so a silent host that may have an exempt worker is waited for this long.
+const LONGEST_PAUSE: Duration = ms(35_000);
+
+#[derive(Clone, Debug, Default)]
+pub struct ChangedState {
+    /// The agreed attempt after which a host has last reported a change.
+    reported: Option<AttemptId>,
+    /// The same for a mistake that every member makes.
+    reported_wrong: Option<AttemptId>,
+    /// The workers that are alive and have been sent the error.
+    told: BTreeSet<WorkerId>,
+}
+
+impl ChangedState {
+    /// A worker that took part in attempt `after` has dropped out with an error for changing the state since.
+    pub fn handle_report(&mut self, cx: &Context, after: AttemptId, is_program_wrong: bool) {
+        if after == cx.record.last_agreed && cx.record.commit.snapshot.is_some() {
+            self.reported = Some(after);
+            self.reported_wrong = is_program_wrong.then_some(after).or(self.reported_wrong);
+        }
+    }
+
+    /// Whether the newest commit record lacks a change that is known.
+    pub fn is_unsaved(&self, cx: &Context) -> bool {
+        let last = Some(cx.record.last_agreed);
+        (self.reported == last || cx.record.has_changed_state()) && cx.committed.changed_after != last
+    }
+
+    /// The error may have been lost with the host's old link.
+    pub fn handle_reconnected(&mut self, host: HostId) {
+        self.told.retain(|worker| worker.host != host);
+    }
+
+    /// Sends the error to whoever is due it. Returns the entry that records a change, or that removes the members which
+    /// may not take the next step.
+    pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
+        if self.reported_wrong == Some(cx.record.last_agreed) && !cx.record.is_program_wrong() {
+            return Some(Body::ProgramWrong);
+        }
+        if self.reported == Some(cx.record.last_agreed) && !cx.record.has_changed_state() {
+            return Some(Body::StateChanged);
+        }
+        if !tick {
+            return None;
+        }
+        if !is_blocking(cx) || cx.record.is_over() {
+            self.told.clear();
+            return None;
+        }
+        let members = &cx.record.membership;
+        // A member's host that has yet to hear of the change may have an exempt worker.
+        if members.crews.iter().any(|crew| exempt_on(cx, crew.host.id).is_none()) {
+            return None;
+        }
+        if !members.is_empty() {
+            let (leave, reason) = (members.workers().collect(), cause(cx));
+            return Some(Body::Propose(Proposal { changes: cx.record.epoch(), leave, reason, ..Proposal::default() }));
+        }
+        let may_have_exempt = |host| exempt_on(cx, host).is_none_or(|exempt| !exempt.is_empty());
+        let may_return = |peer: &&Peer| peer.roster.is_some() && cx.since(peer.heard) < LONGEST_PAUSE;
+        if cx.fleet.iter().filter(may_return).any(|peer| may_have_exempt(peer.info().id)) {
+            return None;
+        }
+        let mut alive = BTreeSet::new();
+        for (peer, roster) in cx.fleet.awake(cx.now) {
+            alive.extend(roster.alive.iter().map(|&serial| WorkerId { host: peer.info().id, serial }));
+        }
+        let error = if cx.record.has_failed_first_try() { ToHost::FailedFirstTry } else { ToHost::StateChanged };
+        for worker in alive.difference(&self.told) {
+            cx.send(worker.host, error(vec![worker.serial]));
+        }
+        self.told = alive;
+        None
+    }
+}
+
+/// The host's exempt workers. `None` if it has not heard of the change yet.
+fn exempt_on(cx: &Context, host: HostId) -> Option<&BTreeSet<Serial>> {
+    let exempt = cx.fleet.get(host)?.roster.as_ref()?.exempt.as_ref()?;
+    (exempt.after == cx.record.last_agreed).then_some(&exempt.workers)
+}
+
+pub fn is_exempt(cx: &Context, worker: WorkerId) -> bool {
+    exempt_on(cx, worker.host).is_some_and(|exempt| exempt.contains(&worker.serial))
+}
+
+/// Whether no step may be agreed, and only exempt workers may be admitted.
+pub fn is_blocking(cx: &Context) -> bool {
+    cx.record.has_changed_state() && !cx.record.membership.workers().any(|worker| is_exempt(cx, worker))
+}
+
+/// What has been recorded.
+pub fn cause(cx: &Context) -> String {
+    match cx.record.agreed {
+        Step(0) => "a worker has failed before step 1, or was stopped there".into(),
+        step if cx.record.is_program_wrong() => {
+            format!("a worker has found a mistake in the program after step {step}")
+        }
+        step => format!("a loop has changed the state after step {step}"),
+    }
+}
+
+/// What the job waits for meanwhile.
+pub fn describe(cx: &Context) -> String {
+    let step = cx.record.agreed;
+    if cx.record.has_failed_first_try() {
+        return "a host that may go on from the saved initial state, since a worker has failed before step 1, or was \
+                stopped there. If the program's own state differs, start it with `instep run --mended 0`, or create a new job"
+            .into();
+    }
+    format!("a mended program, since {}. Start it with `instep run --mended {step}`", cause(cx))
+}

@@ -1,0 +1,9 @@
+//! Whether the members' states are right: the hashes of each result, and what follows when they differ or are missing.
+
+pub mod archive_copies;
+pub mod changed_state;
+pub mod replays;
+pub mod result_hash;
+pub mod returning_members;
+pub mod second_opinion;
+pub mod unconfirmed_result;

@@ -1,0 +1,465 @@
+//! Changes that can wait for a step boundary: joins, announced departures, and an operator's proposals.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::failure_detector::Liveness;
+use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::coordinator::ending::finish;
+use crate::coordinator::integrity::changed_state;
+use crate::cursor::Pace;
+use crate::demand::{Change, Demand, NewLimits};
+use crate::membership::{Crew, HostInfo, Limits, Proposal};
+use crate::message::{Answer, Command, ToHost};
+use crate::{Step, Time, WorkerId};
+
+/// The least time between two epochs that only admit.
+const JOIN_EVERY: Duration = ms(500);
+/// How long the first workers of an idle job wait for those that are still starting, so that all begin together.
+const GATHERING: Duration = ms(3_000);
+const GATHERING_EMBEDDED: Duration = ms(60_000);
+/// How long an operator's proposal waits for a commit before it voids the attempt.
+const OPERATOR_WAIT: Duration = ms(2_000);
+/// How long no member's host may be able to save anything before a learner is admitted for that alone.
+const WRITER_WAIT: Duration = ms(2_000);
+
+#[derive(Clone, Debug, Default)]
+pub struct Admission {
+    limits: Option<NewLimits>,
+    evict: BTreeSet<WorkerId>,
+    stop: bool,
+    /// When the oldest of those was asked for.
+    asked: Option<Time>,
+    last_join: Option<Time>,
+    /// Since when members with notice have been held by the saving of this step, over all its attempts.
+    detained: Option<(Step, Time)>,
+    /// How many members have been swapped for spares since the last commit.
+    swaps: u32,
+    /// Since when no member's host has been able to write where steps are saved.
+    unable_since: Option<Time>,
+}
+
+impl Admission {
+    pub fn handle_command(&mut self, cx: &mut Context, command: Command) -> Answer {
+        let change = match command {
+            Command::Resize { min_workers, max_workers } => Change::Resize(NewLimits { min_workers, max_workers }),
+            Command::Evict(whom) => {
+                let named = find(cx, &whom);
+                if named.is_empty() {
+                    return Answer::Refused(format!("no worker or host is called {whom:?}"));
+                }
+                Change::Evict(named)
+            }
+            Command::Stop => Change::Stop,
+            Command::Insist(demand) => return self.take(cx, demand),
+            Command::Status
+            | Command::Snapshot
+            | Command::Hold(_)
+            | Command::Timeline(_)
+            | Command::Decide(_)
+            | Command::FinalSnapshot => {
+                return Answer::Refused("not a proposal".into());
+            }
+        };
+        self.take(cx, Demand { change, made: cx.record.epoch() })
+    }
+
+    fn take(&mut self, cx: &mut Context, demand: Demand) -> Answer {
+        match &demand.change {
+            Change::Resize(named) => {
+                let limits = named.after(self.limits.unwrap_or_default());
+                let Limits { min_workers, max_workers } = limits.applied_to(cx.record.limits);
+                if min_workers == 0 || min_workers > max_workers {
+                    return Answer::Refused(format!(
+                        "no job can have at least {min_workers} and at most {max_workers} workers"
+                    ));
+                }
+                self.limits = Some(limits);
+            }
+            Change::Evict(workers) => {
+                for worker in workers {
+                    cx.send(worker.host, ToHost::Evict(vec![worker.serial]));
+                }
+                self.evict.extend(workers);
+            }
+            // The term may end before the ledger acknowledges the entry, and the next one must keep the stop.
+            Change::Stop => (self.stop, cx.has_seen_stop) = (true, true),
+        }
+        self.asked.get_or_insert(cx.now);
+        Answer::Pending(demand)
+    }
+
+    /// The changes that ride on a commit. `proposal` has the departures so far.
+    pub fn at_commit(
+        &mut self,
+        cx: &Context,
+        liveness: &Liveness,
+        mut proposal: Proposal,
+        ending: bool,
+    ) -> Option<Proposal> {
+        self.swaps = 0;
+        let departures = proposal.leave.clone();
+        self.add_operators(cx, &mut proposal);
+        let due = !proposal.is_empty() || self.last_join.is_none_or(|at| cx.since(at) >= JOIN_EVERY);
+        if due && !ending {
+            // A host that has not followed the attempt would keep everyone waiting while it fetched the step.
+            let record = &cx.record;
+            let follows =
+                |host: &HostInfo| record.listeners.contains(host) || record.membership.crew(host.id).is_some();
+            self.add_joins(cx, liveness, &mut proposal, follows);
+        }
+        // Without a store, the last members leave as they do after a notice: they stay members, to save the last snapshot.
+        // One that has heard of its eviction too late for this step takes one more.
+        let is_emptied =
+            proposal.join.is_empty() && cx.record.membership.workers().all(|it| proposal.leave.contains(&it));
+        if is_emptied && cx.config.store.is_none() {
+            proposal.leave.retain(|it| departures.contains(it) || (!ending && cx.record.is_evicted(*it)));
+        }
+        (!proposal.is_empty()).then_some(proposal)
+    }
+
+    /// The changes that can't wait for a commit, since none is coming. `is_data_lost` says that the learners which are
+    /// still on their way need what nobody has. They then wait for a snapshot from those that are ready.
+    pub fn between_commits(&mut self, cx: &Context, liveness: &Liveness, is_data_lost: bool) -> Option<Proposal> {
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        // Not `--patience`: evicting is how an operator ends a wait that it allows.
+        let patience = OPERATOR_WAIT.max(ms(cx.record.typical_ms.into()) * 3);
+        if self.asked.is_some_and(|at| !cx.record.can_step() || cx.since(at) >= patience) {
+            self.add_operators(cx, &mut proposal);
+        }
+        add_surplus(cx, &mut proposal);
+        if !cx.record.can_step() && has_gathered(cx, is_data_lost) {
+            self.add_joins(cx, liveness, &mut proposal, |_| true);
+        }
+        if proposal.is_empty() {
+            let proposal = self.replace_stranded(cx, liveness).or_else(|| self.add_writer(cx, liveness));
+            return proposal.or_else(|| self.relieve_stall(cx, liveness));
+        }
+        Some(proposal)
+    }
+
+    /// A learner may be admitted a step or two behind, and then find those steps lost. It leaves if a learner can take its
+    /// place, or if another member is not stranded. That one may be the only one that can save the state anew, and its
+    /// snapshot would wait for every member. Without a store it leaves in any case, since only as a spare can it save the
+    /// state that it has.
+    fn replace_stranded(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        for &worker in &cx.record.newcomers {
+            let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+            if roster.is_some_and(|roster| roster.stranded.contains(&worker.serial)) {
+                proposal.leave.insert(worker);
+                proposal.because(format!("{} can't get the last steps", cx.record.membership.whereabouts(worker)));
+            }
+        }
+        if proposal.leave.is_empty() {
+            return None;
+        }
+        self.add_joins(cx, liveness, &mut proposal, |_| true);
+        let is_sound = |worker: WorkerId| {
+            let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+            cx.fleet.is_heard(cx.now, worker.host) && roster.is_some_and(|it| !it.stranded.contains(&worker.serial))
+        };
+        let holds_up_repair = cx.record.membership.workers().any(is_sound);
+        (cx.config.store.is_none() || holds_up_repair || !proposal.join.is_empty()).then_some(proposal)
+    }
+
+    /// Only a member's host has a step's results. If none of them can save those, a learner whose host can joins.
+    fn add_writer(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
+        let membership = &cx.record.membership;
+        let can_write = |host: &HostInfo| cx.fleet.get(host.id).is_some_and(|peer| peer.can_write(cx.sink()));
+        // Silent members are the failure detector's, and a learner may not apply a step that members wait for.
+        let are_heard = membership.crews.iter().all(|crew| cx.fleet.is_heard(cx.now, crew.host.id));
+        let is_stuck = cx.record.can_step()
+            && are_heard
+            && cx.record.pending.back().is_none_or(|last| last.finishes.advance)
+            && !membership.crews.iter().any(|crew| can_write(&crew.host));
+        self.unable_since = is_stuck.then(|| self.unable_since.unwrap_or(cx.now));
+        if cx.since(self.unable_since?) < WRITER_WAIT {
+            return None;
+        }
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        proposal.because("no member's host can save a step");
+        if membership.len() >= cx.record.max_members() {
+            proposal.leave.extend(membership.workers().last());
+        }
+        self.add_joins(cx, liveness, &mut proposal, can_write);
+        (!proposal.join.is_empty()).then_some(proposal)
+    }
+
+    /// Lets learners try a first step that no member finishes. See [`super::first_step`].
+    fn relieve_stall(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
+        let stall = liveness.first_step_stall(cx)?;
+        let membership = &cx.record.membership;
+        let is_full = membership.len() >= cx.record.max_members();
+        let wait = if is_full { SWAP_AFTER } else { ADMIT_AFTER };
+        if stall.lasted < wait.max(Liveness::lateness(cx)) * (1 << self.swaps.min(8)) {
+            return None;
+        }
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        let step = if cx.record.newcomers.len() == membership.len() { "its first step" } else { "the step" };
+        proposal.because(format!("no member finished {step} in {} s", stall.lasted.as_secs()));
+        if is_full {
+            proposal.because(format!("{} made room", membership.whereabouts(stall.slowest)));
+            proposal.leave.insert(stall.slowest);
+        }
+        self.add_joins(cx, liveness, &mut proposal, |_| true);
+        if proposal.join.is_empty() {
+            return None;
+        }
+        self.swaps += u32::from(is_full);
+        Some(proposal)
+    }
+
+    /// Members with notice leave at a boundary, and with every disk full or the store away none is coming.
+    pub fn release(&mut self, cx: &Context, saving: bool) -> Option<Proposal> {
+        let record = &cx.record;
+        let going = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.roster.as_ref()?)));
+        let going = going.flat_map(|(host, roster)| roster.going.iter().map(move |&serial| WorkerId { host, serial }));
+        let leave: BTreeSet<_> = going.filter(|worker| saving && record.membership.contains(*worker)).collect();
+        if leave.is_empty() {
+            return None;
+        }
+        self.detained.take_if(|(step, _)| *step != record.agreed);
+        let (_, since) = *self.detained.get_or_insert((record.agreed, cx.now));
+        (cx.since(since) >= crate::notice::patience(record)).then(|| {
+            let reason = format!("{} had notice, and left a step that can't be saved", leave.len());
+            Proposal { changes: record.epoch(), leave, reason, ..Proposal::default() }
+        })
+    }
+
+    fn add_operators(&mut self, cx: &Context, proposal: &mut Proposal) {
+        let membership = &cx.record.membership;
+        self.asked = None;
+        let mut evict = std::mem::take(&mut self.evict);
+        // One may have joined since the host's name was looked up.
+        let with_host: Vec<_> = membership.workers().filter(|it| evict.contains(&WorkerId::all_on(it.host))).collect();
+        evict.extend(with_host);
+        for worker in evict {
+            if membership.contains(worker) {
+                proposal.leave.insert(worker);
+            } else if cx.record.evicted.contains(&worker) {
+                continue;
+            }
+            proposal.evict.insert(worker);
+            let whom = if membership.contains(worker) {
+                membership.whereabouts(worker)
+            } else if worker.is_whole_host() {
+                cx.fleet.name(worker.host).to_string()
+            } else {
+                format!("{}, worker {worker}", cx.fleet.name(worker.host))
+            };
+            proposal.because(format!("an operator evicted {whom}"));
+        }
+        if std::mem::take(&mut self.stop) {
+            proposal.stop = true;
+            proposal.because("an operator stopped the job");
+        }
+        // If the other limit has changed since and no longer fits, the operator's next question is refused.
+        let limits = self.limits.take().map(|named| named.applied_to(cx.record.limits));
+        proposal.limits = limits.filter(|limits| limits.min_workers <= limits.max_workers);
+        if proposal.limits.is_some() {
+            proposal.because("an operator changed the limits");
+        }
+        let most = proposal.limits.unwrap_or(cx.record.limits).max_workers as usize;
+        if membership.len() > most {
+            let surplus: Vec<_> =
+                membership.workers().filter(|worker| !proposal.leave.contains(worker)).skip(most).collect();
+            proposal.because(format!("{} became spares", surplus.len()));
+            proposal.leave.extend(surplus);
+        }
+    }
+
+    fn add_joins(
+        &mut self,
+        cx: &Context,
+        liveness: &Liveness,
+        proposal: &mut Proposal,
+        follows: impl Fn(&HostInfo) -> bool,
+    ) {
+        let record = &cx.record;
+        let mut count = record.membership.len() - proposal.leave.len();
+        let most = proposal.limits.unwrap_or(record.limits).max_workers as usize;
+        let mut pace = binding_pace(cx);
+        let is_for_exempt_only = changed_state::is_blocking(cx);
+        for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
+            let over = record.stopped || proposal.stop || record.cursor.is_exhausted(roster.pace);
+            let is_current = finish::may_join(record, roster) && follows(peer.info());
+            if over || pace.is_some_and(|pace| pace != roster.pace) || !is_current {
+                continue;
+            }
+            let mut members = roster.candidates.clone();
+            members.retain(|member| {
+                let worker = WorkerId { host: peer.info().id, serial: member.serial };
+                let is_evicted = record.is_evicted(worker)
+                    || proposal.evict.contains(&worker)
+                    || proposal.evict.contains(&WorkerId::all_on(worker.host));
+                let is_kept_out = is_for_exempt_only && !changed_state::is_exempt(cx, worker);
+                !is_evicted
+                    && !is_kept_out
+                    && !liveness.is_barred(cx.now, worker)
+                    && !record.membership.contains(worker)
+            });
+            members.truncate(most.min(record.cursor.most_members(roster.pace)).saturating_sub(count));
+            if !members.is_empty() {
+                count += members.len();
+                pace = Some(roster.pace);
+                proposal.because(format!("{} joined from {}", members.len(), peer.info().name));
+                proposal.join.push(Crew { host: peer.info().clone(), members });
+                proposal.pace = pace;
+                self.last_join = Some(cx.now);
+            }
+        }
+    }
+}
+
+/// How a joiner must count samples. A later run may count them otherwise, but not while this one has members, or workers
+/// that are only out for a while, as for an evaluation.
+pub fn binding_pace(cx: &Context) -> Option<Pace> {
+    let record = &cx.record;
+    let is_any_returning = || cx.fleet.awake(cx.now).any(|(_, roster)| roster.has_returning_member);
+    let is_running = !record.membership.is_empty() || (!record.has_ended() && !record.is_over() && is_any_returning());
+    is_running.then_some(record.pace)
+}
+
+/// If fewer samples than members are left, the surplus members sit the last step out as spares. Those that stay are
+/// spread over the hosts, since a host without a member has to fetch the step's results afterwards.
+fn add_surplus(cx: &Context, proposal: &mut Proposal) {
+    let record = &cx.record;
+    let most = record.cursor.most_members(record.pace);
+    if record.is_over() || record.membership.len() - proposal.leave.len() <= most {
+        return;
+    }
+    let mut members = Vec::new();
+    for crew in &record.membership.crews {
+        let is_silent = !cx.fleet.is_heard(cx.now, crew.host.id);
+        for (index, worker) in crew.workers().filter(|worker| !proposal.leave.contains(worker)).enumerate() {
+            members.push(((is_silent, record.newcomers.contains(&worker), index), worker));
+        }
+    }
+    members.sort_by_key(|(precedence, _)| *precedence);
+    proposal
+        .because(format!("{} became spares, since the samples that are left suffice for {most}", members.len() - most));
+    proposal.leave.extend(members.into_iter().skip(most).map(|(_, worker)| worker));
+}
+
+/// The hosts that follow the next attempt without being members of it.
+pub fn listeners(cx: &Context) -> Vec<HostInfo> {
+    let asking = cx.fleet.awake(cx.now).filter(|(_, roster)| roster.listening).map(|(peer, _)| peer.info());
+    asking.filter(|host| cx.record.membership.crew(host.id).is_none()).cloned().collect()
+}
+
+fn has_gathered(cx: &Context, is_data_lost: bool) -> bool {
+    let Some(first) = cx.fleet.iter().filter_map(|peer| peer.applied).min() else { return false };
+    let arriving = !cx.config.embedded && cx.fleet.iter().any(|peer| cx.since(peer.connected) < ms(200));
+    let coming = arriving || cx.fleet.awake(cx.now).any(|(_, roster)| roster.coming > 0);
+    !coming || cx.since(first) >= if cx.config.embedded && !is_data_lost { GATHERING_EMBEDDED } else { GATHERING }
+}
+
+/// The workers that an operator means by a worker string, or by a host's name, id or address.
+fn find(cx: &Context, whom: &str) -> BTreeSet<WorkerId> {
+    let mut hosts: BTreeMap<_, (&HostInfo, BTreeSet<WorkerId>)> = BTreeMap::new();
+    for crew in &cx.record.membership.crews {
+        hosts.insert(crew.host.id, (&crew.host, crew.workers().collect()));
+    }
+    for peer in cx.fleet.iter() {
+        let (host, alive) = (peer.info().id, peer.roster.iter().flat_map(|roster| &roster.alive));
+        hosts
+            .entry(host)
+            .or_insert((peer.info(), BTreeSet::new()))
+            .1
+            .extend(alive.map(|&serial| WorkerId { host, serial }));
+    }
+    let named = hosts.into_values().flat_map(|(host, workers)| {
+        let whole = host.name == whom || host.address == whom || host.id.to_string() == whom;
+        let attached = workers.into_iter().filter(move |worker| whole || worker.to_string() == whom);
+        attached.chain(whole.then_some(WorkerId::all_on(host.id)))
+    });
+    named.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Serial;
+    use crate::coordinator::membership::failure_detector::Census;
+    use crate::coordinator::{Config, Coordinator};
+    use crate::job_state::{Body, Record};
+    use crate::membership::Member;
+    use crate::message::{Heartbeat, Hello, Roster};
+
+    /// Runs a host of workers that offer to join and then compute for ever, but for those in `healthy`.
+    /// Returns the second at which each epoch began, with its members.
+    fn epochs(limits: Limits, workers: Serial, healthy: &[Serial], seconds: u64) -> Vec<(u64, Vec<Serial>)> {
+        epochs_after(Record { limits, ..Record::default() }, workers, healthy, seconds)
+    }
+
+    fn epochs_after(record: Record, workers: Serial, healthy: &[Serial], seconds: u64) -> Vec<(u64, Vec<Serial>)> {
+        let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
+        cx.record = record;
+        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        let (mut admission, mut liveness) = (Admission::default(), Liveness::default());
+        let (mut epochs, mut admitted) = (Vec::new(), BTreeSet::new());
+        for tick in 10..seconds * 10 {
+            cx.now = ms(100 * tick);
+            let members: Vec<Serial> = cx.record.membership.workers().map(|worker| worker.serial).collect();
+            admitted.extend(members.iter().copied());
+            let ready = (1..=workers).filter(|serial| !admitted.contains(serial));
+            let candidates = ready.map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
+            let busy = members.into_iter().filter(|serial| !healthy.contains(serial)).collect();
+            let peer = cx.fleet.get_mut(host.id).unwrap();
+            peer.take_roster(cx.now, Roster { alive: (1..=workers).collect(), candidates, ..Roster::default() });
+            peer.beat = Heartbeat { attempt: cx.record.attempt, busy, ..Heartbeat::default() };
+            peer.heard = cx.now;
+
+            let losses = liveness.losses(&cx, Census::default());
+            if let Some(proposal) = losses.or_else(|| admission.between_commits(&cx, &liveness, false)) {
+                cx.record.apply(&cx.record.entry(Body::Propose(proposal))).unwrap();
+                liveness.next_attempt(cx.now);
+                epochs.push((tick / 10, cx.record.membership.workers().map(|worker| worker.serial).collect()));
+            }
+        }
+        epochs
+    }
+
+    #[test]
+    fn a_full_job_swaps_spares_in_ever_more_rarely_while_nobody_finishes_a_first_step() {
+        let found = epochs(Limits { min_workers: 1, max_workers: 1 }, 4, &[], 1_000);
+        assert_eq!(found, [(1, vec![1]), (61, vec![2]), (181, vec![3]), (421, vec![4])]);
+    }
+
+    #[test]
+    fn learners_take_over_from_a_sole_veteran_that_hangs() {
+        let mut record = Record { typical_ms: 300, ..Record::default() };
+        let crew = Crew { host: HostInfo::default(), members: vec![Member { serial: 1, pid: 0, batch: 1 }] };
+        record.open(Some(&Proposal { join: vec![crew], ..Proposal::default() }), None);
+        record.newcomers.clear();
+        assert_eq!(epochs_after(record, 3, &[2, 3], 50), [(35, vec![1, 2, 3]), (35, vec![2, 3])]);
+    }
+
+    #[test]
+    fn a_resize_that_is_asked_for_again_leaves_the_other_limit_alone() {
+        let (mut cx, mut admission) = (Coordinator::new(Config::default()).cx, Admission::default());
+        cx.record.limits = Limits { min_workers: 1, max_workers: 50 };
+        let mut carry_out = |command| {
+            let answer = admission.handle_command(&mut cx, command);
+            let proposal = admission.between_commits(&cx, &Liveness::default(), false).unwrap();
+            cx.record.apply(&cx.record.entry(Body::Propose(proposal))).unwrap();
+            answer
+        };
+        let first = carry_out(Command::Resize { min_workers: Some(2), max_workers: None });
+        let Answer::Pending(first) = first else { panic!("the first command was answered with {first:?}") };
+        carry_out(Command::Resize { min_workers: None, max_workers: Some(3) });
+        carry_out(Command::Insist(first.clone()));
+        assert_eq!(cx.record.limits, Limits { min_workers: 2, max_workers: 3 });
+        assert!(first.is_met(&cx.record));
+    }
+
+    #[test]
+    fn a_stuck_member_is_removed_only_if_the_job_can_go_on_without_it() {
+        let limits = Limits { min_workers: 2, max_workers: 2 };
+        assert_eq!(epochs(limits, 2, &[1], 600), [(1, vec![1, 2])]);
+        assert_eq!(epochs(limits, 3, &[1, 3], 600), [(1, vec![1, 2]), (6, vec![1]), (6, vec![1, 3])]);
+    }
+}

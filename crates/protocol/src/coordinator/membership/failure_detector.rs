@@ -1,0 +1,666 @@
+//! Slow or dead: who is holding the job up, and when to go on without them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::failure_timeout::{PATIENCE, Patience};
+use super::first_step::{Activity, FirstStep, OVERDUE, Stall};
+use super::stragglers::{LEAST_LAG, Laggards, Runner};
+use crate::audit::{Duty, time_to_hash};
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::coordinator::ending::finish;
+use crate::coordinator::fleet::Peer;
+use crate::cursor::Samples;
+use crate::membership::{Crew, Proposal};
+use crate::message::{Heartbeat, Rest, Roster};
+use crate::{HostId, Step, Time, WorkerId, notice};
+
+/// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
+/// out anything longer costs more than removing it again.
+const HICCUP: Duration = ms(800);
+/// How long a new leader waits for members to connect.
+const ARRIVAL: Duration = ms(500);
+/// The extra wait of a leader that finds most of the fleet silent.
+const SELF_DOUBT: Duration = ms(700);
+/// A member is late when most have waited this many typical steps, and at least this long.
+const LATE: (u32, Duration) = (3, ms(1_000));
+/// Losses are proposed once no more have come for a moment: a longer one amid a wave of deaths, and never beyond the last.
+const LULL: Duration = ms(5);
+const LULL_IN_WAVE: Duration = ms(100);
+const LONGEST_GATHERING: Duration = ms(400);
+/// Whoever is dealt the samples of a late member gets this many more doublings of its limit, since they may be the cause.
+const DOUBLINGS_FOR_SAMPLES: u32 = 2;
+const MOST_DOUBLINGS_FOR_SAMPLES: u32 = 16;
+/// The longest that the job waits for its last veteran to replay a disputed step.
+const LONGEST_REPLAY: Duration = ms(300_000);
+/// The least time that members whose loops have ended wait for the others.
+const LEAST_WAIT_AFTER_STOP: Duration = ms(10_000);
+/// How long removals are held against anyone.
+const MEMORY: Duration = ms(30_000);
+
+/// What is held against a worker, or under serial 0 against a whole host.
+#[derive(Clone, Copy, Debug, Default)]
+struct Reputation {
+    strikes: u32,
+    last: Time,
+    patience: Duration,
+    /// It was late although it had been a member for a while, so warming up is not its excuse.
+    slow: bool,
+    /// For how long it has taken part in steps since it was last removed.
+    served: Duration,
+    /// In how many.
+    steps_served: u32,
+    /// How often it was removed for a slow first step since it was found slow.
+    slow_returns: u32,
+}
+
+/// Samples that a member was late with, until a step has consumed them.
+#[derive(Clone, Debug)]
+struct SlowSamples {
+    samples: Samples,
+    doublings: u32,
+}
+
+impl Reputation {
+    /// Two removals are bad luck. After that, each doubles the wait.
+    fn barred_until(&self) -> Time {
+        self.last + self.strikes.checked_sub(3).map_or(Duration::ZERO, |more| ms(1_000) * (1 << more.min(6)))
+    }
+
+    /// Keeps a slow worker out for about `absence`, and in any case for longer than the last time.
+    fn bar(&mut self, now: Time, absence: Duration) {
+        let strikes = (3 + absence.as_secs().max(2).ilog2()).max(self.strikes + 1);
+        *self = Self { strikes, last: now, slow: true, served: Duration::ZERO, steps_served: 0, ..*self };
+    }
+
+    /// A first step may be slow for good reason, and would be as slow the next time. So each try gets twice as long.
+    /// The strikes of a slow worker don't count here, since they also measure what its slowness has cost.
+    fn first_step_doublings(&self) -> u32 {
+        (if self.slow { 1 + self.slow_returns } else { self.strikes }).min(8)
+    }
+
+    /// Whether one lagging step is enough to remove it again. That is its first since its return, or its second if it
+    /// has been removed for a first step before, since it may just need to warm up.
+    fn is_on_trial(&self) -> bool {
+        self.slow && self.strikes > 0 && self.steps_served == if self.slow_returns == 0 { 1 } else { 2 }
+    }
+}
+
+/// The name under which a whole host has its reputation.
+pub fn whole(host: HostId) -> WorkerId {
+    WorkerId { host, serial: 0 }
+}
+
+/// What the members were doing at the last tick.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Census {
+    /// Members on hosts that are heard, waiting for someone.
+    pub waiting: usize,
+    pub resting: usize,
+    /// A spare has ended its loop at the newest step, and stays until that has a snapshot.
+    pub has_ended_spare: bool,
+    /// The attempt must be run again, which waits until every member's host is heard.
+    pub is_broken: bool,
+    /// Learners that could take over have been ready for a while, or have waited as long for silent members' steps.
+    pub relief: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Liveness {
+    took_office: Time,
+    reputations: BTreeMap<WorkerId, Reputation>,
+    slow_samples: Vec<SlowSamples>,
+    patience: Patience,
+    laggards: Laggards,
+    first_step: FirstStep,
+    /// The last agreed step, and since when the members could have been computing the next.
+    step_began: (Step, Time),
+    /// When the open attempt began.
+    opened: Time,
+    most_silent_since: Option<Time>,
+    most_waiting_since: Option<Time>,
+    /// When members last waited in a `flush`, or for a member that did, during the open attempt.
+    held_by_flush: BTreeMap<WorkerId, Time>,
+    /// When members were last seen waiting, once most have waited long in the open attempt.
+    last_waiting: BTreeMap<WorkerId, Time>,
+    /// Since when members have waited for others to end their loops.
+    ended_since: Option<Time>,
+    /// When the first of the losses in hand was found, when the last was, and how many they are.
+    gathering: Option<(Time, Time, usize)>,
+    last_loss: Option<Time>,
+    last_heard: Option<Time>,
+}
+
+impl Liveness {
+    pub fn new(took_office: Time, now: Time) -> Self {
+        Self { took_office, opened: now, step_began: (Step(0), now), ..Self::default() }
+    }
+
+    pub fn handle_heard(&mut self, now: Time, host: HostId, silence: Duration) {
+        self.last_heard = Some(now);
+        self.patience.handle_heard(now, whole(host), silence);
+        if (PATIENCE..HICCUP).contains(&silence)
+            && let Some(reputation) = self.reputations.get_mut(&whole(host))
+        {
+            reputation.patience = reputation.patience.max(2 * silence).min(HICCUP);
+        }
+    }
+
+    /// Takes the silent workers of a host's last heartbeat, and of its new one.
+    pub fn handle_beat(&mut self, now: Time, host: HostId, before: &Heartbeat, beat: &Heartbeat) {
+        for &(serial, silence) in &before.silent {
+            if beat.silent.iter().all(|(still, _)| *still != serial) {
+                self.patience.handle_heard(now, WorkerId { host, serial }, silence);
+            }
+        }
+    }
+
+    /// A candidate is awake, whatever the heartbeat before said. It may be a member again before the next one comes.
+    pub fn handle_roster(&mut self, now: Time, host: HostId, beat: &mut Heartbeat, roster: &Roster) {
+        let is_candidate = |serial| roster.candidates.iter().any(|member| member.serial == serial);
+        for (serial, silence) in beat.silent.extract_if(.., |(serial, _)| is_candidate(*serial)) {
+            self.patience.handle_heard(now, WorkerId { host, serial }, silence);
+        }
+    }
+
+    /// Whether every host that this leader used to hear is gone. A standby may be better placed.
+    pub fn is_cut_off(&self, cx: &Context) -> bool {
+        !cx.record.membership.is_empty() && self.last_heard.is_some_and(|heard| cx.since(heard) > SELF_DOUBT)
+    }
+
+    pub fn next_attempt(&mut self, now: Time) {
+        (self.most_waiting_since, self.gathering, self.opened) = (None, None, now);
+        self.held_by_flush.clear();
+        self.last_waiting.clear();
+        self.laggards.next_attempt();
+        self.reputations.retain(|_, reputation| now < reputation.barred_until() + MEMORY);
+    }
+
+    /// A step is about to be agreed. A member that was late is forgiven once its work has made up for the others' wait.
+    pub fn forgive_lateness(&mut self, cx: &Context) {
+        let membership = &cx.record.membership;
+        let cost = Self::lateness(cx) * membership.len() as u32;
+        self.reputations.retain(|worker, reputation| {
+            if reputation.slow && membership.contains(*worker) {
+                reputation.served += ms(cx.record.typical_ms.into());
+                reputation.steps_served += 1;
+            }
+            reputation.served <= cost
+        });
+        let after = &cx.record.deal.after;
+        self.slow_samples.retain(|SlowSamples { samples, .. }| {
+            samples.overlaps(&after.owed) || samples.ranges().last().is_some_and(|range| range.end > after.next)
+        });
+    }
+
+    pub fn strike(&mut self, now: Time, worker: WorkerId) {
+        let reputation = self.reputations.entry(worker).or_default();
+        (reputation.strikes, reputation.last, reputation.served) = (reputation.strikes + 1, now, Duration::ZERO);
+        reputation.steps_served = 0;
+    }
+
+    /// A worker that is likely to fail in the same way again waits even before its first return: 1 s, then 8 s, then 64 s.
+    pub fn keep_out(&mut self, now: Time, worker: WorkerId) {
+        (0..3).for_each(|_| self.strike(now, worker));
+    }
+
+    /// Ends a host's wait, since the members for which it was kept out have left.
+    pub fn let_in(&mut self, host: HostId) {
+        if let Some(reputation) = self.reputations.get_mut(&whole(host)) {
+            reputation.strikes = 0;
+        }
+    }
+
+    pub fn is_barred(&self, now: Time, worker: WorkerId) -> bool {
+        let barred = |id| self.reputations.get(&id).is_some_and(|reputation| now < reputation.barred_until());
+        barred(worker) || barred(whole(worker.host))
+    }
+
+    /// How long most members may wait for one that is awake.
+    pub fn lateness(cx: &Context) -> Duration {
+        Self::usual_lateness(cx).max(cx.config.patience.unwrap_or_default())
+    }
+
+    /// The same without `--patience`.
+    pub fn usual_lateness(cx: &Context) -> Duration {
+        (ms(cx.record.typical_ms.into()) * LATE.0).max(LATE.1)
+    }
+
+    /// How long members whose loops have ended wait for the others to end theirs.
+    pub fn wait_at_end(cx: &Context) -> Duration {
+        Self::lateness(cx).max(LEAST_WAIT_AFTER_STOP)
+    }
+
+    /// The time that a member may need beyond a typical step's, to hash its whole state before the step and at its end.
+    fn hashing_time(cx: &Context, worker: WorkerId) -> Duration {
+        let state_bytes = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
+        if Duty::is_whole(&cx.record, worker) { 2 * time_to_hash(state_bytes) } else { Duration::ZERO }
+    }
+
+    /// Whether the last veteran is loading the state again after a dispute. Whoever took its place would be believed
+    /// without it, so it is given far longer than a step.
+    fn awaits_replay(&self, cx: &Context) -> bool {
+        cx.record.must_replay() && cx.record.veteran_count() == 1 && cx.since(self.step_began.1) < LONGEST_REPLAY
+    }
+
+    /// Members that are gone for certain.
+    pub fn add_dead(&self, cx: &Context, proposal: &mut Proposal) {
+        for crew in &cx.record.membership.crews {
+            match cx.fleet.get(crew.host.id) {
+                None if cx.since(self.took_office) > ARRIVAL => {
+                    proposal.leave.extend(crew.workers());
+                    proposal.because(format!("{} is gone", crew.host.name));
+                }
+                Some(Peer { roster: Some(roster), .. }) => {
+                    for worker in crew.workers().filter(|worker| !roster.alive.contains(&worker.serial)) {
+                        proposal.leave.insert(worker);
+                        proposal.because(format!("{} has exited", cx.record.membership.whereabouts(worker)));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The members to remove now, if any.
+    pub fn losses(&mut self, cx: &Context, census: Census) -> Option<Proposal> {
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        self.add_dead(cx, &mut proposal);
+        let (any_dead, mut blamed) = (!proposal.leave.is_empty(), Vec::new());
+        let wavering = self.add_silent(cx, census, &mut proposal, &mut blamed);
+        let silent = blamed.len();
+        self.add_late(cx, census, &mut proposal, &mut blamed);
+        self.add_stuck(cx, &mut proposal, &mut blamed);
+        self.add_stuck_after_stop(cx, census, &mut proposal);
+        add_resting(cx, census, &mut proposal);
+
+        let count = proposal.leave.len();
+        if count == 0 {
+            self.gathering = None;
+            return None;
+        }
+        let (first, last, known) = self.gathering.get_or_insert((cx.now, cx.now, count));
+        if count > std::mem::replace(known, count) {
+            *last = cx.now;
+        }
+        let spread =
+            proposal.leave.first().map(|worker| worker.host) != proposal.leave.last().map(|worker| worker.host);
+        // A wave of silences announces itself, by hosts that waver.
+        let wave = (any_dead || census.resting > 0)
+            && (spread || self.last_loss.is_some_and(|at| cx.since(at) < LONGEST_GATHERING));
+        let lull = cx.since(*last) >= if wave { LULL_IN_WAVE } else { LULL };
+        if cx.since(*first) < LONGEST_GATHERING && (!lull || wavering) {
+            return None;
+        }
+        self.last_loss = Some(cx.now);
+        blamed[..silent].iter().for_each(|worker| self.patience.handle_removed(cx.now, *worker));
+        self.note_late(cx, &blamed[silent..]);
+        blamed.into_iter().for_each(|worker| self.strike(cx.now, worker));
+        Some(proposal)
+    }
+
+    /// Remembers what may have made these members late, so that the next try gets longer.
+    fn note_late(&mut self, cx: &Context, late: &[WorkerId]) {
+        let hands = cx.record.membership.workers().zip(&cx.record.deal.hands);
+        for (worker, hand) in hands.filter(|(worker, _)| late.contains(worker)) {
+            let doublings = self.doublings_for_samples(cx, worker) + DOUBLINGS_FOR_SAMPLES;
+            let doublings = doublings.min(MOST_DOUBLINGS_FOR_SAMPLES);
+            self.slow_samples.retain(|known| known.samples != *hand);
+            self.slow_samples.push(SlowSamples { samples: hand.clone(), doublings });
+            if let Some(reputation) = self.reputations.get_mut(&worker) {
+                reputation.slow_returns += u32::from(reputation.slow && cx.record.newcomers.contains(&worker));
+            }
+        }
+    }
+
+    fn doublings_for_samples(&self, cx: &Context, worker: WorkerId) -> u32 {
+        if self.slow_samples.is_empty() {
+            return 0;
+        }
+        let mut hands = cx.record.membership.workers().zip(&cx.record.deal.hands);
+        let Some((_, hand)) = hands.find(|(member, _)| *member == worker) else { return 0 };
+        let held = self.slow_samples.iter().filter(|known| known.samples.overlaps(hand));
+        held.map(|known| known.doublings).max().unwrap_or(0)
+    }
+
+    /// If the job can't go on without them, removing members gains nothing, and `status` would no longer name them. The
+    /// exception is a member with a notice that has `waited` for them for long enough, since it leaves only once the attempt ends.
+    fn can_spare(&self, cx: &Context, proposal: &Proposal, count: usize, waited: Duration) -> bool {
+        let staying = cx.record.membership.len().saturating_sub(proposal.leave.len() + count);
+        staying + self.ready_learners(cx).count() >= cx.record.min_members()
+            || (waited >= notice::patience(&cx.record) && is_any_waiting_to_leave(cx))
+    }
+
+    /// Returns whether another host is well on its way to being silent, and so worth a moment's wait.
+    fn add_silent(
+        &mut self,
+        cx: &Context,
+        census: Census,
+        proposal: &mut Proposal,
+        blamed: &mut Vec<WorkerId>,
+    ) -> bool {
+        let usual = self.patience.usual(cx);
+        let brisk = self.patience.brisk(cx).filter(|brisk| *brisk < usual);
+        let usual = brisk.unwrap_or(usual);
+        let crews = &cx.record.membership.crews;
+        let peers = || crews.iter().filter_map(|crew| Some((crew, cx.fleet.get(crew.host.id)?)));
+        let quiet = peers().filter(|(_, peer)| cx.since(peer.heard) > usual * 2 / 3).count();
+        self.most_silent_since = match () {
+            () if 2 * quiet <= crews.len() => None,
+            // Nobody can be waiting for anybody, and the doubt begins when the first is heard again.
+            () if quiet == crews.len() && !census.relief => Some(cx.now),
+            () => self.most_silent_since.or(Some(cx.now)),
+        };
+        let doubting = self.most_silent_since.is_some_and(|since| cx.since(since) < SELF_DOUBT);
+        let needed = census.waiting > 0 || census.resting > 0 || census.is_broken || census.relief;
+        if doubting || (!needed && brisk.is_none()) {
+            return false;
+        }
+
+        let mut wavering = false;
+        for (crew, peer) in peers() {
+            let earned = self.reputations.get(&whole(crew.host.id)).map(|reputation| reputation.patience);
+            let (patience, silence) = (usual.max(earned.unwrap_or_default()), cx.since(peer.heard));
+            if silence > patience {
+                proposal.leave.extend(crew.workers());
+                proposal.because(format!("{} was silent for {} ms", crew.host.name, silence.as_millis()));
+                blamed.push(whole(crew.host.id));
+                continue;
+            }
+            wavering |= silence > usual * 2 / 3 && silence <= usual;
+            for &(serial, silence) in &peer.beat.silent {
+                let worker = WorkerId { host: crew.host.id, serial };
+                wavering |= silence <= usual;
+                if silence > usual && crew.workers().any(|member| member == worker) && proposal.leave.insert(worker) {
+                    let whereabouts = cx.record.membership.whereabouts(worker);
+                    proposal.because(format!("{whereabouts} was silent for {} ms", silence.as_millis()));
+                    blamed.push(worker);
+                }
+            }
+        }
+        wavering
+    }
+
+    /// Members that the job is quicker without, asked once for each commit.
+    pub fn add_laggards(&mut self, cx: &Context, proposal: &mut Proposal) {
+        let record = &cx.record;
+        let runner = |(worker, hand): (WorkerId, &Samples)| {
+            let known = self.reputations.get(&worker).is_some_and(Reputation::is_on_trial);
+            Runner { worker, samples: hand.len(), known }
+        };
+        let members: Vec<Runner> = record.membership.workers().zip(record.deal.hands.iter()).map(runner).collect();
+        let most = self.most_waiting_since.unwrap_or(cx.now).saturating_sub(self.opened);
+        let spare = members.len().saturating_sub(proposal.leave.len() + record.min_members());
+        // Those who wait for a step's commit begin the next one after those who advance, however quick they are.
+        let began_apart = record.step(record.agreed).is_some_and(|last| last.finishes.commit && last.finishes.advance);
+        let may_go =
+            |(slow, _): &(Vec<WorkerId>, _)| slow.len() <= spare && cx.config.patience.is_none() && !began_apart;
+        let Some((slow, absence)) = self.laggards.judge(&members, most).filter(may_go) else { return };
+        let first = record.membership.whereabouts(slow[0]);
+        proposal.because(format!("{} cost more time than they were worth, among them {first}", slow.len()));
+        for worker in slow {
+            let reputation = self.reputations.entry(worker).or_default();
+            reputation.slow_returns += u32::from(record.newcomers.contains(&worker));
+            reputation.bar(cx.now, absence);
+            proposal.leave.insert(worker);
+        }
+    }
+
+    /// A member in a `flush` or a `commit` looks as if it were computing, but its wait is the job's. Neither it nor those who wait for
+    /// it are late for that time. A member that really computes meanwhile is, since the commit may need its removal.
+    fn note_flushes(&mut self, cx: &Context) {
+        let crews = &cx.record.membership.crews;
+        if crews.iter().all(|crew| flushing(cx, crew).next().is_none()) {
+            return;
+        }
+        for crew in crews {
+            let waiting = activities(cx, crew).filter(|(_, activity)| *activity == Activity::Waiting);
+            let held = waiting.map(|(worker, _)| worker).chain(flushing(cx, crew));
+            self.held_by_flush.extend(held.map(|worker| (worker, cx.now)));
+        }
+    }
+
+    fn add_late(&mut self, cx: &Context, census: Census, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) {
+        let members = cx.record.deal.hands.len();
+        let most_wait = census.waiting > 0 && 2 * census.waiting >= members;
+        self.most_waiting_since = most_wait.then(|| self.most_waiting_since.unwrap_or(cx.now));
+        let Some(waited) = self.most_waiting_since.map(|since| cx.since(since)) else { return };
+        if waited >= LEAST_LAG {
+            self.note_flushes(cx);
+        }
+        for crew in cx.record.membership.crews.iter().filter(|_| waited >= LEAST_LAG) {
+            let said = cx.fleet.get(crew.host.id).map_or(self.opened, |peer| peer.beaten).saturating_sub(self.opened);
+            let at_work = busy(cx, crew).filter(|worker| !self.held_by_flush.contains_key(worker));
+            for worker in at_work {
+                self.laggards.handle_at_work(worker, said.saturating_sub(Self::hashing_time(cx, worker)));
+            }
+        }
+        let limit = Self::lateness(cx);
+        // A member that has waited for a late one may have more to compute afterwards, and is not to blame for that wait.
+        for crew in cx.record.membership.crews.iter().filter(|_| 2 * waited >= limit) {
+            let waiting = activities(cx, crew).filter(|(_, activity)| *activity == Activity::Waiting);
+            self.last_waiting.extend(waiting.map(|(worker, _)| (worker, cx.now)));
+        }
+        if waited < limit || cx.record.typical_ms == 0 || cx.record.newcomers.len() == members || self.awaits_replay(cx)
+        {
+            return;
+        }
+        let mut late = Vec::new();
+        for worker in cx.record.membership.crews.iter().flat_map(|crew| busy(cx, crew)) {
+            let excused_until = self.held_by_flush.get(&worker).max(self.last_waiting.get(&worker));
+            let waited = excused_until.map_or(waited, |at| waited.min(cx.since(*at)));
+            if waited < limit {
+                continue;
+            }
+            let reputation = self.reputations.get(&worker).filter(|_| cx.record.newcomers.contains(&worker));
+            let doublings = reputation.map_or(0, Reputation::first_step_doublings);
+            let doublings = doublings.max(self.doublings_for_samples(cx, worker));
+            let allowed = limit * (1 << doublings) + Self::hashing_time(cx, worker);
+            if waited >= allowed && !proposal.leave.contains(&worker) {
+                late.push((worker, waited));
+            }
+        }
+        if late.is_empty() || !self.can_spare(cx, proposal, late.len(), waited) {
+            return;
+        }
+        for (worker, waited) in late {
+            let reputation =
+                self.reputations.entry(worker).or_insert(Reputation { last: cx.now, ..Reputation::default() });
+            reputation.slow |= !cx.record.newcomers.contains(&worker);
+            let whereabouts = cx.record.membership.whereabouts(worker);
+            proposal.because(format!("{whereabouts} kept the rest waiting for {} ms", waited.as_millis()));
+            proposal.leave.insert(worker);
+            blamed.push(worker);
+        }
+    }
+
+    /// Members whose first step takes far longer than the others took. See [`super::first_step`].
+    fn add_stuck(&mut self, cx: &Context, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) {
+        let record = &cx.record;
+        let pace_is_known = record.typical_ms > 0;
+        // Members that wait for a commit look as if they were computing.
+        if !record.can_step() || self.step_began.0 != record.agreed || cx.committed.step < record.agreed {
+            self.step_began = (record.agreed, cx.now);
+        }
+        let is_overdue = self.is_overdue(cx);
+        if !record.can_step() || (pace_is_known && record.newcomers.is_empty() && !is_overdue) {
+            self.first_step = FirstStep::default();
+            return;
+        }
+        let members = record.membership.crews.iter().flat_map(|crew| activities(cx, crew));
+        self.first_step.update(cx.now, record.agreed, members);
+
+        let mut stuck = self.first_step.stragglers();
+        stuck.retain(|straggler| {
+            let strikes = self.reputations.get(&straggler.worker).map_or(0, |reputation| reputation.strikes);
+            let doublings = strikes.min(8).max(self.doublings_for_samples(cx, straggler.worker));
+            let grace = straggler.grace.max(Self::lateness(cx)) * (1 << doublings);
+            let grace = grace + Self::hashing_time(cx, straggler.worker);
+            let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
+            (is_first_step || is_overdue) && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
+        });
+        let Some(waited) = stuck.iter().map(|straggler| straggler.excess).max() else { return };
+        if !self.can_spare(cx, proposal, stuck.len(), waited) {
+            return;
+        }
+        for straggler in stuck {
+            let (whereabouts, excess) = (record.membership.whereabouts(straggler.worker), straggler.excess.as_millis());
+            let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
+            let step = if is_first_step { "its first step" } else { "its step" };
+            proposal.because(format!("{whereabouts} was still in {step} {excess} ms after the others"));
+            proposal.leave.insert(straggler.worker);
+            blamed.push(straggler.worker);
+        }
+    }
+
+    /// Members that don't end their loops after a stop, or when others or a spare have ended theirs. No step is running
+    /// that would find them late, and the last snapshot and the end of the job wait for every member.
+    fn add_stuck_after_stop(&mut self, cx: &Context, census: Census, proposal: &mut Proposal) {
+        let record = &cx.record;
+        // After a finish, the others may have begun another loop.
+        let do_members_wait = census.resting > 0 && (record.stopped || (!record.finished && is_ending(cx, census)));
+        let do_spares_wait = census.has_ended_spare && !record.finished;
+        // A loop ends only once its steps are committed.
+        let do_others_wait = (do_members_wait || do_spares_wait) && cx.committed.step >= record.agreed;
+        self.ended_since = do_others_wait.then(|| self.ended_since.unwrap_or(cx.now));
+        let Some(waited) = self.ended_since.map(|since| cx.since(since)) else { return };
+        let limit = Self::wait_at_end(cx);
+        if waited < limit || self.awaits_replay(cx) {
+            return;
+        }
+        let end = if record.stopped { "the stop" } else { "the others had ended theirs" };
+        for crew in &record.membership.crews {
+            for worker in crew.workers().filter(|worker| resting(cx, crew).all(|(other, _)| other != *worker)) {
+                if waited >= limit + Self::hashing_time(cx, worker) && proposal.leave.insert(worker) {
+                    let whereabouts = record.membership.whereabouts(worker);
+                    proposal.because(format!("{whereabouts} was still in its loop {} s after {end}", waited.as_secs()));
+                }
+            }
+        }
+    }
+
+    fn is_overdue(&self, cx: &Context) -> bool {
+        let limit = (ms(cx.record.typical_ms.into()) * OVERDUE.0).max(OVERDUE.1).max(Self::lateness(cx));
+        self.step_began.0 == cx.record.agreed && cx.since(self.step_began.1) >= limit && !self.awaits_replay(cx)
+    }
+
+    /// The learners that could be admitted now.
+    pub fn ready_learners<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = WorkerId> + 'a {
+        let candidates = cx.fleet.awake(cx.now).flat_map(|(peer, roster)| {
+            roster.candidates.iter().map(|member| WorkerId { host: peer.info().id, serial: member.serial })
+        });
+        candidates.filter(|worker| !self.is_barred(cx.now, *worker))
+    }
+
+    /// `Some` while no member has finished computing, and all are newcomers or the step is overdue.
+    pub fn first_step_stall(&self, cx: &Context) -> Option<Stall> {
+        let all_new = cx.record.newcomers.len() == cx.record.membership.len();
+        self.first_step.stall(cx.record.agreed).filter(|_| all_new || self.is_overdue(cx))
+    }
+}
+
+/// What each member of a crew was doing, by the last heartbeat.
+fn activities<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
+    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.record.attempt);
+    crew.workers().map(move |worker| match beat {
+        Some(beat) if beat.busy.contains(&worker.serial) => (worker, Activity::Computing),
+        Some(_) => (worker, Activity::Waiting),
+        None => (worker, Activity::Unknown),
+    })
+}
+
+/// Whether the members that rest should end the job without the others, who may hang or may only be evaluating.
+///
+/// | those who rest | when |
+/// | --- | --- |
+/// | at least half | at once |
+/// | the same, but they would desert the job, which can end the others' loops early | after half of a `timeout` |
+/// | fewer, and one has reached the end of its loop | after half of a `timeout` |
+/// | fewer, who have all left early | never, since the job seems to go on |
+///
+/// Those who have left early are usually let go before any of these waits is over: see [`crate::coordinator::ending::early_leavers`].
+fn is_ending(cx: &Context, census: Census) -> bool {
+    let membership = &cx.record.membership;
+    let rests = || membership.crews.iter().flat_map(|crew| resting(cx, crew)).map(|(_, rest)| rest);
+    let is_overdue = cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_end_overdue);
+    if 2 * census.resting >= membership.len() {
+        is_overdue || !finish::is_deserted_by(cx, rests())
+    } else {
+        is_overdue && rests().any(|rest| rest == Rest::Ended)
+    }
+}
+
+/// Whether a member that has been told to leave waits for others in the open attempt.
+fn is_any_waiting_to_leave(cx: &Context) -> bool {
+    cx.record.membership.crews.iter().any(|crew| {
+        let Some(roster) = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref()) else { return false };
+        activities(cx, crew).any(|(worker, it)| it == Activity::Waiting && roster.going.contains(&worker.serial))
+    })
+}
+
+/// The members of a crew that were at their own work, by the last heartbeat.
+pub fn busy<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = WorkerId> + 'a {
+    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.record.attempt);
+    crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.busy.contains(&worker.serial)))
+}
+
+/// The members of a crew that waited in a `flush` or a `commit`, by the last heartbeat.
+fn flushing<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = WorkerId> + 'a {
+    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat);
+    crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.flushing.contains(&worker.serial)))
+}
+
+pub fn resting<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (WorkerId, Rest)> + 'a {
+    let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
+    let all = roster.into_iter().flat_map(|roster| &roster.resting);
+    let members = all.filter(|(serial, _)| crew.members.iter().any(|member| member.serial == *serial));
+    members.map(|&(serial, rest)| (WorkerId { host: crew.host.id, serial }, rest))
+}
+
+/// Members whose loops have ended stay while the others may be ending too, for the last snapshot.
+fn add_resting(cx: &Context, census: Census, proposal: &mut Proposal) {
+    if census.resting == 0 {
+        return;
+    }
+    // After a finish, members that start another loop get the time to do it together.
+    let record = &cx.record;
+    let below_minimum = !record.can_step() && !record.is_over() && census.resting < record.membership.len();
+    let in_the_way = (census.waiting > 0 || below_minimum) && !record.finished;
+    for (worker, rest) in cx.record.membership.crews.iter().flat_map(|crew| resting(cx, crew)) {
+        if (rest == Rest::Aside || in_the_way) && proposal.leave.insert(worker) {
+            let what = if rest == Rest::Aside { "stepped aside" } else { "left" };
+            proposal.because(format!("{} {what}", cx.record.membership.whereabouts(worker)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::coordinator::leader::Leader;
+    use crate::coordinator::recovery::Start;
+    use crate::coordinator::{Config, Coordinator};
+    use crate::membership::{HostInfo, Member, Membership};
+    use crate::message::{Hello, ToLeader};
+
+    #[test]
+    fn a_sleeper_that_is_admitted_between_two_heartbeats_is_not_removed_for_its_old_silence() {
+        let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
+        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        let mut leader = Leader::new(&cx, &Start::default(), cx.now);
+        let member = |serial| Member { serial, pid: 0, batch: 1 };
+        let beat = Heartbeat { silent: vec![(1, ms(30_000)), (2, ms(30_000))], ..Heartbeat::default() };
+        let roster = Roster { alive: [1, 2].into(), candidates: vec![member(1)], ..Roster::default() };
+        for message in [ToLeader::Heartbeat(Box::new(beat)), ToLeader::Roster(Box::new(roster))] {
+            leader.handle_message(&mut cx, host.id, Duration::ZERO, message);
+        }
+        let crews = vec![Crew { host: host.clone(), members: vec![member(1), member(2)] }];
+        cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
+        let (census, mut proposal) = (Census { waiting: 1, ..Census::default() }, Proposal::default());
+        Liveness::default().add_silent(&cx, census, &mut proposal, &mut Vec::new());
+        assert_eq!(Vec::from_iter(proposal.leave), [WorkerId { host: host.id, serial: 2 }]);
+    }
+}

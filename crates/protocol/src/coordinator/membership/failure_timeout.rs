@@ -1,0 +1,114 @@
+//! How long a host or a worker may be silent, by what became of the fleet's recent silences.
+//!
+//! Where machines stand still and come back, a silence is waited out for longer. Where they vanish and none has stood
+//! still, the next silence is most likely another loss, and waiting is wasted.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::message::Cadence;
+use crate::{HostId, Time, WorkerId};
+
+/// Silence that is tolerated beyond one heartbeat, once others are waiting.
+pub const PATIENCE: Duration = ms(250);
+/// A host that is heard again after longer than this was not just standing still.
+pub const MOST_PATIENCE: Duration = ms(2_000);
+/// How long scares make a fleet noisy, and how many hosts must have had one.
+const NOISE: (Duration, usize) = (ms(10_000), 4);
+/// How long a vanishing makes the leader brisk, and a silence that ended holds it back.
+const MEMORY: Duration = ms(60_000);
+/// Even a brisk leader waits for this many heartbeats, and for this many times the longest silence that ended.
+const BRISK: (u32, u32) = (3, 2);
+
+#[derive(Clone, Debug, Default)]
+pub struct Patience {
+    /// The last long silence of each host that turned out alive, and when it ended.
+    scares: BTreeMap<HostId, (Time, Duration)>,
+    /// Silences that ended, and when. Each is shorter and newer than the one before.
+    hiccups: Vec<(Time, Duration)>,
+    /// When each worker, or under serial 0 each host, was removed for a silence that has not proved short.
+    vanished: BTreeMap<WorkerId, Time>,
+}
+
+impl Patience {
+    pub fn handle_heard(&mut self, now: Time, who: WorkerId, silence: Duration) {
+        if silence >= MOST_PATIENCE {
+            return;
+        }
+        if silence >= PATIENCE && who.serial == 0 {
+            self.scares.insert(who.host, (now, silence));
+        }
+        self.vanished.remove(&who);
+        while self.hiccups.pop_if(|(_, earlier)| *earlier <= silence).is_some() {}
+        self.hiccups.push((now, silence));
+    }
+
+    pub fn handle_removed(&mut self, now: Time, who: WorkerId) {
+        self.vanished.insert(who, now);
+    }
+
+    /// For a silent host or worker that others wait for. One scare is that host's own, and removing it is cheaper than
+    /// waiting. Several mean a noisy fleet.
+    pub fn usual(&mut self, cx: &Context) -> Duration {
+        self.scares.retain(|_, (at, _)| cx.since(*at) < NOISE.0);
+        let mut scares: Vec<Duration> = self.scares.values().map(|(_, silence)| *silence).collect();
+        scares.sort_unstable();
+        let noise = scares.iter().rev().nth(NOISE.1 - 1).map_or(Duration::ZERO, |silence| *silence * 3 / 2);
+        let usual = PATIENCE + heartbeat(cx) * 3 / 2 - ms(25);
+        usual.max(noise.min(MOST_PATIENCE)).max(cx.config.patience.unwrap_or_default())
+    }
+
+    /// For one that is silent while others are vanishing, even if nobody waits yet: the sooner it goes, the more of the
+    /// repeated exchange hides behind compute. `None` if they are not, or if the user has chosen a patience.
+    pub fn brisk(&mut self, cx: &Context) -> Option<Duration> {
+        let brisk = self.by_evidence(cx.now).filter(|_| cx.config.patience.is_none() && cx.record.can_step());
+        brisk.map(|brisk| brisk.max(heartbeat(cx) * BRISK.0))
+    }
+
+    fn by_evidence(&mut self, now: Time) -> Option<Duration> {
+        self.vanished.retain(|_, at| now < *at + MEMORY);
+        self.hiccups.drain(..self.hiccups.partition_point(|(at, _)| now >= *at + MEMORY));
+        let longest = self.hiccups.first().map_or(Duration::ZERO, |(_, silence)| *silence);
+        (!self.vanished.is_empty()).then_some(longest * BRISK.1)
+    }
+}
+
+fn heartbeat(cx: &Context) -> Duration {
+    Cadence::of(cx.record.membership.crews.len()).heartbeat
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn host(disk: u32) -> WorkerId {
+        WorkerId { host: HostId { disk, boot: 0 }, serial: 0 }
+    }
+
+    #[test]
+    fn only_a_recent_loss_that_stays_one_makes_the_leader_brisk() {
+        let mut patience = Patience::default();
+        patience.handle_heard(ms(0), host(1), ms(60));
+        assert_eq!(patience.by_evidence(ms(0)), None);
+        patience.handle_removed(ms(1_000), host(2));
+        patience.handle_heard(ms(1_200), host(2), ms(500));
+        assert_eq!(patience.by_evidence(ms(2_000)), None);
+        patience.handle_removed(ms(3_000), host(3));
+        patience.handle_heard(ms(33_000), host(3), ms(30_000));
+        assert!(patience.by_evidence(ms(62_000)).is_some());
+        assert_eq!(patience.by_evidence(ms(63_000)), None);
+    }
+
+    #[test]
+    fn the_longest_silence_that_ended_in_the_last_minute_holds_it_back() {
+        let mut patience = Patience::default();
+        for (at, silence) in [(0, 60), (1_000, 140), (2_000, 90), (3_000, 55)] {
+            patience.handle_heard(ms(at), host(1), ms(silence));
+        }
+        patience.handle_removed(ms(30_000), host(2));
+        let limits = [60_000, 61_000, 62_000].map(|now| patience.by_evidence(ms(now)));
+        assert_eq!(limits, [280, 180, 110].map(|limit| Some(ms(limit))));
+    }
+}

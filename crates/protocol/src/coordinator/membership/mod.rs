@@ -1,0 +1,8 @@
+//! Who takes part: admission of joiners, and removal of members that are lost, cut off or slow.
+
+pub mod admission;
+pub mod broken_links;
+pub mod failure_detector;
+pub mod failure_timeout;
+pub mod first_step;
+pub mod stragglers;

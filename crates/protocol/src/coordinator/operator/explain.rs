@@ -1,0 +1,365 @@
+//! Why the job isn't moving, and the rest of what an operator is shown.
+
+use std::collections::BTreeSet;
+
+use super::moving;
+use crate::clock::ms;
+use crate::commit::Witnesses;
+use crate::coordinator::durability::replication::lone_disk;
+use crate::coordinator::durability::{Protection, do_all_disks_fail, retention};
+use crate::coordinator::ending::finish;
+use crate::coordinator::integrity::changed_state;
+use crate::coordinator::leader::Leader;
+use crate::coordinator::membership::{admission, failure_detector};
+use crate::coordinator::{Context, Coordinator, Role};
+use crate::message::{Holdup, Stage, ToHost};
+use crate::mismatch::spans;
+use crate::status::{HostStatus, Phase, Status, WorkerState};
+use crate::{HostId, Rank, WorkerId};
+
+impl Coordinator {
+    pub fn status(&self) -> Status {
+        let Context { record, .. } = &self.cx;
+        let leader = if let Role::Leading(leader) = &self.role { Some(leader) } else { None };
+        let holdup = self.holdup();
+        let protection = Protection::of(&self.cx);
+        let hosts = leader.map(|leader| hosts(&self.cx, leader)).unwrap_or_default();
+        let workers = hosts.iter().flat_map(|host| &host.workers);
+        let learners = workers.filter(|(_, state)| matches!(state, WorkerState::Learning | WorkerState::Spare));
+        let committed = record.commit.confirmed.max(leader.and(self.cx.committed.state())).unwrap_or_default();
+        let samples = record.commit.samples_after(committed).or_else(|| self.cx.committed.samples_after(committed));
+        // The ledger names a snapshot a moment before it is committed and `instep export` can have it.
+        let snapshot = leader.and(self.cx.committed.snapshot.as_ref()).or(record.commit.snapshot.as_ref());
+        let is_exchanging = self.cx.fleet.iter().any(|peer| peer.beat.stage == Stage::Network);
+        Status {
+            job: record.job.map(|job| job.to_string()),
+            generation: record.commit.id.generation,
+            store: record.commit.store.clone(),
+            committed,
+            agreed: record.agreed,
+            recovering: record.recovering,
+            epoch: record.epoch(),
+            term: record.term,
+            members: record.membership.workers().map(|worker| worker.to_string()).collect(),
+            learners: learners.map(|(worker, _)| worker.clone()).collect(),
+            leader: self.leader_address(),
+            leading: self.is_leader(),
+            page: None,
+            since_commit_ms: leader.map_or(0, |leader| self.cx.since(leader.last_commit).as_millis() as u64),
+            data_lost: holdup.as_ref().is_some_and(|holdup| holdup.data_lost),
+            waiting_for: holdup.map(|holdup| holdup.reason),
+            survives: survives(&self.cx, protection),
+            copies: protection.copies,
+            stored: protection.stored,
+            finished: finish::has_finished(&self.cx),
+            phase: match leader.and_then(|leader| leader.negotiation.as_ref()) {
+                None => Phase::Idle,
+                Some(_)
+                    if committed < record.agreed && record.step(record.agreed).is_some_and(|it| it.finishes.commit) =>
+                {
+                    Phase::Commit
+                }
+                Some(negotiation) if negotiation.is_sealed() => Phase::Commit,
+                Some(negotiation) if negotiation.has_rounds(is_exchanging) => Phase::Round,
+                Some(_) => Phase::Compute,
+            },
+            snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
+            snapshot: snapshot.map(|snapshot| snapshot.step),
+            failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
+            snapshot_failure: leader.and_then(|leader| {
+                let room = leader.durability.room_holdup(&self.cx).map(|room| format!("; it waits for {room}"));
+                Some(leader.snapshots.last_failure.clone()? + &room.unwrap_or_default())
+            }),
+            samples: samples.unwrap_or_default(),
+            mismatches: leader.map_or(0, |leader| leader.culprits.total()),
+            last_mismatch: leader.and_then(|leader| leader.culprits.last(self.cx.now)),
+            min_workers: record.limits.min_workers,
+            max_workers: Some(record.limits.max_workers).filter(|most| *most != u32::MAX),
+            hosts,
+            epochs: record.history.iter().cloned().collect(),
+            steps: leader.iter().flat_map(|leader| leader.steps.iter().cloned()).collect(),
+        }
+    }
+
+    /// What the job is waiting for, unless it has only just committed a step.
+    pub(in crate::coordinator) fn holdup(&self) -> Option<Holdup> {
+        let cx = &self.cx;
+        let appending = self.appending.as_ref().is_some_and(|(_, since)| cx.since(*since) > ms(500));
+        if appending || (self.reading.is_some() && cx.since(self.last_read) > ms(1_000)) {
+            let hint = if cx.config.shared_ledger { "; is a majority of etcd up?" } else { "; is its disk full?" };
+            return Some(Holdup { reason: format!("the ledger, which doesn't answer{hint}"), data_lost: false });
+        }
+        match &self.role {
+            Role::Recovering(recovery) if let Some(reason) = recovery.wrong_store_holdup(cx) => {
+                Some(Holdup { reason, data_lost: false })
+            }
+            Role::Recovering(recovery) => match retention::holdup(cx).or_else(|| moving::store_holdup(cx, |_| true)) {
+                Some(reason) => Some(Holdup { reason, data_lost: false }),
+                None => Some(recovery.holdup.clone()),
+            },
+            Role::Leading(_) if !finish::needs_its_hosts(cx) => None,
+            // Another worker may be downloading what it is about to replay.
+            Role::Leading(leader)
+                if let Some(holdup) = leader.replays.holdup(cx)
+                    && !moving::is_any_learner_downloading(cx) =>
+            {
+                Some(holdup)
+            }
+            Role::Leading(leader) => match leader.failed_downloads.holdup(cx).filter(|_| !Leader::has_state(cx)) {
+                Some(holdup) => Some(holdup),
+                None if are_all_lost(cx, leader) => Some(Holdup {
+                    reason: format!(
+                        "a host or a store that holds step {}: none of the hosts that committed it is here. If they \
+                             are gone, run `instep recover`",
+                        cx.committed.step
+                    ),
+                    data_lost: true,
+                }),
+                None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
+            },
+            Role::Standby(_) | Role::Claiming => None,
+        }
+    }
+}
+
+/// Why no further step may be committed on top of the last.
+pub fn why_unprotected(cx: &Context) -> &'static str {
+    if Protection::of(cx).is_log_too_long() {
+        "a snapshot, since the log has grown too long"
+    } else if cx.record.commit.store.is_none() {
+        "a snapshot, since part of the log has no reachable copy"
+    } else if cx.store_health.is_listed {
+        "a snapshot, since the store has lost part of what is committed"
+    } else {
+        "the store, to list what it holds"
+    }
+}
+
+/// Hosts are here, but none has the state, and none is among the last that committed a step.
+fn are_all_lost(cx: &Context, leader: &Leader) -> bool {
+    let has_hosts = cx.fleet.heard(cx.now).next().is_some();
+    let is_present = |set: &Witnesses| cx.fleet.heard(cx.now).any(|peer| set.contains(&peer.info().id.disk));
+    let is_away = leader.durability.missing_witnesses().is_some_and(|set| !is_present(set));
+    let is_restoring = || leader.failed_downloads.is_any_moving(cx);
+    is_away && has_hosts && !is_restoring() && cx.record.commit.snapshot.is_some() && !Leader::has_state(cx)
+}
+
+fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
+    let record = &cx.record;
+    let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000);
+    let is_stalled = is_behind || cx.since(leader.last_commit) >= ms(500) || leader.durability.pauses_steps();
+    let saving = is_stalled.then(|| leader.durability.holdup(cx)).flatten();
+    if record.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
+        let place = if cx.config.store.is_some() { "the store" } else { "a host's disk" };
+        let detail = saving.or_else(|| cx.store_access_trouble()).map(|reason| format!("; that waits for {reason}"));
+        return Some(format!(
+            "the first snapshot, to be saved to {place}{}",
+            detail.unwrap_or_else(|| moving::writes(cx))
+        ));
+    }
+    if let Some(reason) = leader.result_hashes.describe_question(cx) {
+        return Some(reason);
+    }
+    if let Some(reason) = saving {
+        // One more copy would not be enough for another step.
+        let lacks_workers = present_workers(cx) < record.min_members() && !record.is_over();
+        let is_both = lacks_workers && !record.finished && !record.can_step() && lone_disk::Wait::of(cx).is_some();
+        return Some(if is_both { format!("{}; and for {reason}", awaited_workers(cx, leader)) } else { reason });
+    }
+    if let Some(wait) = leader.result_hashes.awaited_opinion(cx) {
+        return Some(wait.describe(cx));
+    }
+    if let Some(worker) = leader.result_hashes.awaited_reader(record) {
+        return Some(format!(
+            "{} to read the saved data, since only its worker has hashed the result of step {} and must replay it{}",
+            cx.fleet.name(worker.host),
+            record.agreed,
+            leader.failed_downloads.describe_downloads(cx)
+        ));
+    }
+    if changed_state::is_blocking(cx) && !record.is_over() {
+        return Some(changed_state::describe(cx));
+    }
+    // Members that were lost between two loops must be replaced.
+    let is_lost_between_loops = !record.closed && record.membership.is_empty();
+    if (finish::is_at_an_end(cx) && !is_lost_between_loops) || record.is_over() {
+        return None;
+    }
+    if is_stalled && leader.snapshots.needs_remaining_room(cx) {
+        return Some(format!(
+            "a snapshot, to free the log: the hosts' disks have no room for more{}",
+            moving::writes(cx)
+        ));
+    }
+    let Some(negotiation) = &leader.negotiation else {
+        // The job has not stopped while its last step is still being committed.
+        if !is_stalled && cx.committed.step < record.agreed {
+            return None;
+        }
+        if let Some(trouble) = cx.store_access_trouble().filter(|_| record.commit.snapshot.is_none()) {
+            return Some(trouble);
+        }
+        let present = present_workers(cx);
+        let has_founder = cx.fleet.awake(cx.now).any(|(_, roster)| roster.founder.is_some());
+        if record.commit.snapshot.is_none() && present > 0 && !has_founder {
+            return Some(format!(
+                "workers: {present} have joined, and a new job takes its first state from one with LOCAL_RANK 0"
+            ));
+        }
+        return Some(awaited_workers(cx, leader));
+    };
+    if cx.since(leader.last_commit) < ms(500) {
+        return None;
+    }
+    if negotiation.is_voted() && !Leader::is_short_of_hosts(cx) {
+        let is_safe = Protection::of(cx).allows_commit(cx);
+        let unprotected = || format!("{}{}", why_unprotected(cx), moving::writes(cx));
+        return Some(if is_safe { "the ledger, to take the step".into() } else { unprotected() });
+    }
+    let peers = || record.membership.crews.iter().map(|crew| (crew, cx.fleet.get(crew.host.id)));
+    let silent = peers().filter(|(_, peer)| peer.is_none_or(|peer| cx.since(peer.heard) > ms(500)));
+    if let Some(hosts) = some_of(silent.map(|(crew, _)| &*crew.host.name)) {
+        return Some(format!("a sign of life from {hosts}"));
+    }
+    // After the silence, since a host that falls silent in mid-round also breaks its peers' links.
+    if let Some(why) = leader.troubles.why_broken() {
+        return Some(format!("another attempt, since {why}"));
+    }
+    let busy: BTreeSet<WorkerId> =
+        record.membership.crews.iter().flat_map(|crew| failure_detector::busy(cx, crew)).collect();
+    if let Some(first) = busy.first().filter(|_| !negotiation.is_sealed()) {
+        let ranks = record.membership.workers().zip(0..).filter(|(worker, _)| busy.contains(worker));
+        let ranks = spans(&ranks.map(|(_, rank)| Rank(rank)).collect::<Vec<_>>());
+        let who = if busy.len() == 1 {
+            format!("rank {ranks} ({})", record.membership.whereabouts(*first))
+        } else {
+            format!("ranks {ranks}")
+        };
+        let tensor = negotiation.awaited_tensor().and_then(|key| leader.catalogue.get(key));
+        let tensor = tensor.map(|listing| format!("; others have tensor {:?} ready", listing.signature.name));
+        return Some(format!("the compute of {who}{}", tensor.unwrap_or_default()));
+    }
+    let exchanging = peers().filter(|(_, peer)| peer.is_some_and(|peer| peer.beat.stage == Stage::Network));
+    let held = some_of(exchanging.map(|(crew, _)| &*crew.host.name)).map(|hosts| format!("the network, at {hosts}"));
+    Some(held.unwrap_or_else(|| "members to agree on their tensors".into()))
+}
+
+/// Members and learners, on hosts that are heard.
+fn present_workers(cx: &Context) -> usize {
+    cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum()
+}
+
+fn awaited_workers(cx: &Context, leader: &Leader) -> String {
+    let (members, least) = (cx.record.membership.len(), cx.record.min_members());
+    let kept_out = cx.fleet.heard(cx.now).find_map(|peer| {
+        let hosts = some_of(cannot_reach(cx, leader, peer.info().id).iter().map(String::as_str))?;
+        Some(format!("; {} is kept out, since it can't reach {hosts}", peer.info().name))
+    });
+    let kept_out = kept_out.or_else(|| {
+        let pace = admission::binding_pace(cx)?;
+        let others = cx.fleet.awake(cx.now).filter(|(_, roster)| roster.pace != pace);
+        let hosts = some_of(others.map(|(peer, _)| &*peer.info().name))?;
+        Some(format!("; {hosts} has another `global_batch` or `samples` than the job, and is kept out"))
+    });
+    let present = present_workers(cx);
+    let hint = match present {
+        1.. if present < least => format!("; start more, or run `instep resize --min-workers {present}`"),
+        _ => String::new(),
+    };
+    format!(
+        "workers: {members} of at least {least} are members, {} are on their way{}{}{hint}",
+        present.saturating_sub(members),
+        leader.failed_downloads.describe_downloads(cx),
+        kept_out.unwrap_or_default()
+    )
+}
+
+/// The names of the live hosts that this one can't exchange with or download from.
+fn cannot_reach(cx: &Context, leader: &Leader, host: HostId) -> Vec<String> {
+    let mut others = BTreeSet::from_iter(leader.troubles.links.obstacles(cx, &leader.liveness, host));
+    others.extend(leader.failed_downloads.silent_sources(cx, host));
+    others.into_iter().filter(|other| cx.fleet.is_heard(cx.now, *other)).map(|other| cx.fleet.name(other)).collect()
+}
+
+/// While the job goes on without a host that can't reach others, no holdup of the job tells its workers why they wait.
+pub fn tell_unreachable_hosts(cx: &mut Context, leader: &Leader) {
+    if !cx.record.can_step() || !Leader::has_state(cx) {
+        return;
+    }
+    for host in cx.fleet.ids().collect::<Vec<_>>() {
+        if let Some(others) = some_of(cannot_reach(cx, leader, host).iter().map(String::as_str))
+            && cx.record.membership.crew(host).is_none()
+        {
+            let reason = format!(
+                "the network, since {} can't reach {others}. Each host must be able to dial the others' --listen ports",
+                cx.fleet.name(host)
+            );
+            cx.send(host, ToHost::Holdup(Holdup { reason, data_lost: false }));
+        }
+    }
+}
+
+pub fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
+    let names: Vec<&str> = names.collect();
+    match names.len() {
+        0 => None,
+        1..=3 => Some(names.join(", ")),
+        all => Some(format!("{} and {} more", names[..3].join(", "), all - 3)),
+    }
+}
+
+fn survives(cx: &Context, protection: Protection) -> String {
+    match protection {
+        _ if cx.record.commit.snapshot.is_none() => "nothing is saved yet".into(),
+        Protection { stored: true, .. } => "the loss of every host: the store has every committed step".into(),
+        _ if let Some(suspect) = &cx.store_health.suspect => {
+            format!("AT RISK: part of what is committed can't be read from the store: {}", suspect.error)
+        }
+        _ if let Some(trouble) = cx.store_calls.listing_trouble(cx.now) => {
+            format!("AT RISK: what is committed can't be listed in {trouble}")
+        }
+        _ if !cx.store_health.damaged.is_empty() => {
+            "AT RISK: the store has lost part of what is committed, until a new snapshot is saved".into()
+        }
+        Protection { copies: 0, .. } => "no loss: part of the snapshot or log has no copy on a reachable host".into(),
+        _ if do_all_disks_fail(cx) => {
+            "AT RISK: every disk is full or failing. Only one that is merely full is sure to have its copies".into()
+        }
+        Protection { copies: 1, .. } => "any crash or power loss, but not the loss of a disk".into(),
+        Protection { copies, .. } => format!("any crash or power loss, and the loss of {} disk(s) on top", copies - 1),
+    }
+}
+
+fn hosts(cx: &Context, leader: &Leader) -> Vec<HostStatus> {
+    let host = |peer: &crate::coordinator::fleet::Peer| {
+        let (info, roster) = (peer.info(), peer.roster.clone().unwrap_or_default());
+        let crew = cx.record.membership.crew(info.id);
+        let state = |serial| match crew.is_some_and(|crew| crew.members.iter().any(|member| member.serial == serial)) {
+            _ if cx.since(peer.heard) > ms(1_000) || peer.beat.silent.iter().any(|silent| silent.0 == serial) => {
+                WorkerState::Silent
+            }
+            _ if roster.resting.iter().any(|resting| resting.0 == serial) => WorkerState::Resting,
+            true if peer.beat.attempt != cx.record.attempt || peer.beat.busy.contains(&serial) => {
+                WorkerState::Computing
+            }
+            true => WorkerState::Waiting,
+            false if roster.stalled.contains(&serial) => WorkerState::Stalled,
+            false if roster.candidates.iter().any(|candidate| candidate.serial == serial) => WorkerState::Spare,
+            false => WorkerState::Learning,
+        };
+        HostStatus {
+            id: info.id.to_string(),
+            name: info.name.clone(),
+            address: info.address.clone(),
+            silent_ms: cx.since(peer.heard).as_millis() as u64,
+            disk_failing: peer.beat.disk_failing,
+            cannot_reach: cannot_reach(cx, leader, info.id),
+            workers: roster
+                .alive
+                .iter()
+                .map(|&serial| (WorkerId { host: info.id, serial }.to_string(), state(serial)))
+                .collect(),
+        }
+    };
+    cx.fleet.iter().map(host).collect()
+}

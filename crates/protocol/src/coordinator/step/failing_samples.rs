@@ -1,0 +1,147 @@
+//! A sample that makes whichever worker is dealt it give its step up. See journal/giving-a-step-up.md.
+//!
+//! Each such worker is removed, and the sample goes to the next. So the job limps on, and few workers ever get the error
+//! for giving up. Here the attempts are counted for the samples, and all workers get an error.
+//!
+//! A faulty host or worker doesn't count, since it takes several of each, and one that is restarted is not another. Nor does
+//! a data server that is down, since other samples must be consumed meanwhile.
+//!
+//! The count stays until the sample is consumed, so restarted workers fail again at its first try.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::cursor::Samples;
+use crate::job_state::Record;
+use crate::{DiskId, Serial, Step, Time, WorkerId};
+
+/// The samples must have been given up at this many different steps, and by as many workers and hosts if the job has them.
+const LEAST_HOSTS_AND_STEPS: usize = 3;
+/// It outlasts the restart of a server that has only some of the data.
+const LEAST_TIME: Duration = ms(60_000);
+
+#[derive(Clone, Debug, Default)]
+pub struct FailingSamples {
+    suspects: Vec<Suspect>,
+}
+
+/// Samples that are not consumed, and were in every one of some attempts that workers gave up.
+#[derive(Clone, Debug)]
+struct Suspect {
+    samples: Samples,
+    /// Workers that have given them up, of which none can be a restart of another.
+    aborts: Vec<Abort>,
+    /// The most that `aborts` has had.
+    workers: usize,
+    hosts: BTreeSet<DiskId>,
+    steps: BTreeSet<Step>,
+    since: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Abort {
+    worker: WorkerId,
+    /// The newest member of its host at that time.
+    newest: Serial,
+}
+
+impl Abort {
+    /// Whether a worker that gives a step up later may be this one, or its restart. One that had attached before this
+    /// abort ran beside it, and so is another.
+    fn may_be_by(self, later: WorkerId) -> bool {
+        let has_run_beside = later.host == self.worker.host && later.serial <= self.newest;
+        later == self.worker || (later.host.disk == self.worker.host.disk && !has_run_beside)
+    }
+}
+
+impl FailingSamples {
+    /// The member has given the open attempt up. Returns the samples that are to blame, if that is now established.
+    pub fn handle_abort(&mut self, now: Time, record: &Record, worker: WorkerId) -> Option<Samples> {
+        let (_, hand) = record.membership.workers().zip(&record.deal.hands).find(|(member, _)| *member == worker)?;
+        self.suspects.retain_mut(|suspect| {
+            suspect.samples = record.cursor.unconsumed(&suspect.samples);
+            !suspect.samples.is_empty()
+        });
+        let index = self.suspects.iter().position(|suspect| suspect.samples.overlaps(hand)).unwrap_or_else(|| {
+            let (aborts, hosts, steps) = Default::default();
+            self.suspects.push(Suspect { samples: hand.clone(), aborts, workers: 0, hosts, steps, since: now });
+            self.suspects.len() - 1
+        });
+        let suspect = &mut self.suspects[index];
+        suspect.samples = suspect.samples.shared_with(hand);
+        if suspect.workers < LEAST_HOSTS_AND_STEPS {
+            let neighbours = record.membership.workers().filter(|member| member.host == worker.host);
+            let newest = neighbours.map(|member| member.serial).max().unwrap_or(worker.serial);
+            suspect.aborts.retain(|earlier| !earlier.may_be_by(worker));
+            suspect.aborts.push(Abort { worker, newest });
+            suspect.workers = suspect.workers.max(suspect.aborts.len());
+        }
+        if suspect.hosts.len() < LEAST_HOSTS_AND_STEPS {
+            suspect.hosts.insert(worker.host.disk);
+        }
+        if suspect.steps.len() < LEAST_HOSTS_AND_STEPS {
+            suspect.steps.insert(record.agreed);
+        }
+        let is_widespread = suspect.steps.len() == LEAST_HOSTS_AND_STEPS
+            && suspect.workers >= record.membership.len().min(LEAST_HOSTS_AND_STEPS)
+            && suspect.hosts.len() >= record.membership.crews.len().min(LEAST_HOSTS_AND_STEPS);
+        (is_widespread && now.saturating_sub(suspect.since) >= LEAST_TIME).then(|| suspect.samples.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::membership::Member;
+    use crate::mismatch::tests::record;
+
+    /// Plays a job of three hosts, with one event every 20 s. A digit is an abort by that rank while it has sample 0, `+` an
+    /// agreed step without that sample, and `!` one with it. Returns whether the last abort has blamed the sample.
+    fn is_blamed(events: &str) -> bool {
+        let (mut failing, mut record, mut blamed) = (FailingSamples::default(), record("AAA"), None);
+        let sample = Samples::from_iter(std::iter::once(0..1));
+        (record.cursor.next, record.cursor.owed, record.deal.hands) = (9, sample.clone(), vec![sample; 3]);
+        for (event, turn) in events.chars().zip(0..) {
+            let worker = event.to_digit(10).and_then(|rank| record.membership.workers().nth(rank as usize));
+            match worker {
+                Some(worker) => blamed = failing.handle_abort(ms(turn * 20_000), &record, worker),
+                None => record.agreed = record.agreed.next(),
+            }
+            if event == '!' {
+                record.cursor.owed = Samples::default();
+            }
+        }
+        blamed.is_some()
+    }
+
+    #[test]
+    fn a_sample_is_blamed_only_if_it_fails_on_several_hosts_while_others_are_consumed() {
+        assert_eq!(["0+1+2", "012012", "0+0+1+1", "0+1!2"].map(is_blamed), [true, false, false, false]);
+    }
+
+    #[test]
+    fn workers_of_one_host_count_as_several_only_if_they_have_run_side_by_side() {
+        // Each worker is restarted after its abort, and then has the highest serial.
+        let is_blamed = |ranks: [usize; 4]| {
+            let (mut failing, mut record, mut blamed) = (FailingSamples::default(), record("AAA"), None);
+            let sample = Samples::from_iter(std::iter::once(0..1));
+            (record.cursor.next, record.cursor.owed, record.deal.hands) = (9, sample.clone(), vec![sample; 3]);
+            let crews = &mut Arc::make_mut(&mut record.membership).crews;
+            crews.truncate(1);
+            crews[0].members = (0..3).map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
+            for (rank, turn) in ranks.into_iter().zip(0..) {
+                let worker = record.membership.workers().nth(rank).expect("there are three");
+                blamed = failing.handle_abort(ms(u64::from(turn) * 20_000), &record, worker);
+                let members = &mut Arc::make_mut(&mut record.membership).crews[0].members;
+                members.remove(rank);
+                members.push(Member { serial: 3 + turn, pid: 0, batch: 1 });
+                record.agreed = record.agreed.next();
+            }
+            blamed.is_some()
+        };
+        assert_eq!([[0, 0, 0, 0], [0, 2, 2, 2], [0, 0, 1, 1]].map(is_blamed), [true, false, false]);
+    }
+}

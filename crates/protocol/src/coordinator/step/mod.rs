@@ -1,0 +1,10 @@
+//! One attempt at a step: planning and cutting its rounds, checking for a mismatch, and retrying it.
+
+pub mod aborts;
+pub mod culprits;
+pub mod failing_samples;
+pub mod fusion_queue;
+pub mod mismatch_check;
+pub mod negotiation;
+pub mod planner;
+pub mod retry_policy;

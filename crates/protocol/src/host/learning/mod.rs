@@ -1,0 +1,6 @@
+//! Bringing workers up to date: fetching the snapshot and the log, and judging their progress.
+
+pub mod catch_up;
+pub mod log_copy;
+pub mod supply;
+pub mod trial_read;

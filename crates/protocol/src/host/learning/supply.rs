@@ -1,0 +1,566 @@
+//! What learners catch up from: a snapshot and steps of the log, fetched once for the whole host.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::host::{Action, Context, Keep, Wanted};
+use crate::job_state::Record;
+use crate::lineage::Shared;
+use crate::membership::HostInfo;
+use crate::message::ToLeader;
+use crate::piece::{Location, Replicas};
+use crate::saved::{AgreedStep, Manifest};
+use crate::transfer::{FetchFailure, Flow, Progress};
+use crate::{AttemptId, Step, Time};
+
+/// A worker this many steps behind a snapshot loads it instead of replaying, unless it is gaining on the job.
+pub const WORTH_LOADING: u64 = 32;
+/// How long after a step is agreed the shards that were passed on may still arrive. After that, members are asked.
+const PASSING: Duration = ms(50);
+/// The pause after an unsaved step was not found. It grows while members are asked in vain.
+const LOOK_AGAIN: Duration = ms(2);
+/// A step that no worker here may apply yet is fetched once it has waited this long for its commit.
+const STALLED: Duration = ms(1_000);
+/// How many members are asked for a step that is not saved.
+const ASKED_MEMBERS: usize = 3;
+/// After this many requests in vain, hosts outside the membership are asked too.
+const MISSES_AT_MEMBERS: u32 = 8;
+/// After this many, those have been asked several times as well, and the step is taken to be in nobody's memory.
+const MISSES_EVERYWHERE: u32 = 8 * MISSES_AT_MEMBERS;
+/// After this many failed fetches, hosts that are not a piece's replica hosts are asked too.
+const ASK_EVERYONE_AFTER: u32 = 2;
+
+/// How many steps are fetched, and handed to a worker, ahead of what it has applied. Large steps cost memory.
+pub fn depth(record: &Record) -> u64 {
+    if record.step_bytes().is_some_and(|bytes| bytes > 64 << 20) { 1 } else { 6 }
+}
+
+/// What a worker should be given next.
+pub enum Feed {
+    Load(Arc<Manifest>),
+    Apply(Arc<AgreedStep>),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Supply {
+    /// Each with whether it has arrived.
+    steps: BTreeMap<Step, (Arc<AgreedStep>, bool)>,
+    image: Option<(Arc<Manifest>, bool)>,
+    /// Why the download of that image has stopped, until it is resumed. Its buffer keeps the slices that have arrived.
+    image_failure: Option<FetchFailure>,
+    /// The count of fetched bytes when it began.
+    image_start: u64,
+    /// The steps whose downloads have failed. Their buffers keep the shards that have arrived.
+    interrupted: BTreeMap<Step, AttemptId>,
+    /// What was asked for in this pass over the workers: the states to go on from, and whether any needs the image.
+    asked: BTreeSet<Step>,
+    image_needed: bool,
+    /// The states of workers that try a snapshot since the log has a gap. What has arrived of their steps is kept: to
+    /// download it again after each failure would count as progress, for ever.
+    blocked: BTreeSet<Step>,
+    /// The steps after this one are not to be let go in this pass.
+    pinned_after: Option<Step>,
+    prefetched: bool,
+    /// Steps that could not be fetched, which a snapshot may get a worker past.
+    gaps: BTreeSet<Step>,
+    /// Steps that are looked for only in memory, since they are not saved yet; and when to look again after a miss.
+    unsaved: BTreeSet<Step>,
+    look_again_at: Time,
+    /// How many requests to members have failed since a fetch last succeeded.
+    misses: u32,
+    /// The newest agreed step, and when this host heard of it.
+    newest: (AttemptId, Time),
+    /// Counts the requests to members, so that each goes to others.
+    turn: usize,
+    tries: u32,
+    retry_at: Time,
+    directory: Vec<HostInfo>,
+    kept: Keep,
+    /// When a worker was last loading or applying, or nothing was asked for.
+    progressed: Time,
+    /// The oldest state that the leader is asked to keep the log for.
+    pub lease: Option<Step>,
+}
+
+impl Supply {
+    /// This host took part in the step, and has its results.
+    pub fn hold(&mut self, commit: Arc<AgreedStep>) {
+        self.steps.insert(commit.step, (commit, true));
+    }
+
+    /// The attempts of the steps after `committed` whose results are here.
+    pub fn held(&self, committed: Step) -> impl Iterator<Item = AttemptId> {
+        self.steps.range(committed.next()..).filter(|(_, (_, here))| *here).map(|(_, (step, _))| step.attempt)
+    }
+
+    /// The attempt of the last step after `committed` that is here with all before it.
+    pub fn newest_held(&self, committed: Step) -> Option<AttemptId> {
+        let steps =
+            (committed.next().0..=u64::MAX).map_while(|step| self.steps.get(&Step(step)).filter(|(_, here)| *here));
+        steps.last().map(|(step, _)| step.attempt)
+    }
+
+    /// Whether fetches keep failing, although every host has been asked. `tries` falls only slowly once a fault has ended, so
+    /// something that has failed must still be missing.
+    pub fn is_failing(&self) -> bool {
+        let lacks_image = self.image.as_ref().is_some_and(|(_, here)| !here);
+        self.tries > ASK_EVERYONE_AFTER && (lacks_image || !self.interrupted.is_empty())
+    }
+
+    /// Whether a worker with the state after `state` is behind, and can get its next step from nowhere.
+    pub fn strands(&self, cx: &Context, state: Option<Step>) -> bool {
+        state < Some(cx.released())
+            && (self.is_failing() || state.is_some_and(|it| self.is_out_of_reach(cx, it.next())))
+    }
+
+    /// Whether this step can't be had while the newest commit record, which covers it, waits for its witnesses. No download
+    /// fails meanwhile: the step is sought only in memory, and not at all if that record's snapshot has released it.
+    fn is_out_of_reach(&self, cx: &Context, step: Step) -> bool {
+        let awaits_commit = cx.committed.step < step && step <= cx.record.commit.step;
+        let is_here = self.steps.get(&step).is_some_and(|(_, here)| *here);
+        let is_lost = cx.record.step(step).is_none() || self.misses >= MISSES_EVERYWHERE;
+        cx.record.commit.store.is_none() && awaits_commit && !is_here && is_lost && self.has_job_stalled(cx)
+    }
+
+    fn has_job_stalled(&self, cx: &Context) -> bool {
+        self.newest.0 == cx.record.last_agreed && cx.since(self.newest.1) >= STALLED
+    }
+
+    /// Lets go of whatever a new leader's history doesn't share with the last one's.
+    pub fn keep_shared(&mut self, shared: Shared) {
+        self.steps.retain(|step, _| shared.includes(Some(*step)));
+        self.interrupted.retain(|step, _| shared.includes(Some(*step)));
+        self.gaps.retain(|step| shared.includes(Some(*step)));
+        self.image.take_if(|(manifest, _)| !shared.includes(Some(manifest.step)));
+    }
+
+    /// Fetches what a worker with the state after `state` needs, and returns the first of it that is here.
+    pub fn next(&mut self, cx: &mut Context, state: Option<Step>) -> Option<Feed> {
+        self.next_for(cx, state, true)
+    }
+
+    /// The same. Unless the worker `may_skip` steps, it loads a snapshot only if the log can't take it further.
+    pub fn next_for(&mut self, cx: &mut Context, state: Option<Step>, may_skip: bool) -> Option<Feed> {
+        let newest = cx.committed.snapshot.clone()?;
+        let replays = state.filter(|&state| {
+            let shortcut = cx.record.finished
+                || self.has_gap(state, newest.step)
+                || (may_skip && newest.step.0.saturating_sub(state.0) > WORTH_LOADING);
+            (state > cx.committed.step || cx.committed.replays_from(state)) && !(shortcut && newest.step > state)
+        });
+        let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
+        self.asked.insert(from);
+        self.blocked.extend(state.filter(|state| replays.is_none() && self.has_gap(*state, newest.step)));
+        let released = cx.released();
+        for step in (1..=depth(&cx.record)).map(|ahead| Step(from.0.saturating_add(ahead))) {
+            let is_saved = step <= cx.committed.step;
+            let known =
+                if is_saved { cx.committed.logged(step) } else { cx.record.step(step).filter(|_| step <= released) };
+            let Some(known) = known.cloned() else { break };
+            self.need_step(cx, known);
+        }
+        match replays {
+            Some(state) if state >= released => None,
+            // A starting leader may give up a step that arrived after this host told it what it holds.
+            Some(state) if state >= cx.committed.step && cx.has_answered_inquiry => None,
+            Some(state) => {
+                self.steps.get(&state.next()).filter(|(_, here)| *here).map(|(commit, _)| Feed::Apply(commit.clone()))
+            }
+            // Always forwards, or a record whose log doesn't follow its snapshot would have it loaded for ever.
+            None => {
+                let image = self.image.as_ref().filter(|(manifest, here)| *here && Some(manifest.step) > state);
+                image.map(|(manifest, _)| Feed::Load(manifest.clone()))
+            }
+        }
+    }
+
+    /// Fetches the step after `state` if its commit is long in coming, so that this host could save it.
+    pub fn fetch_unsaved(&mut self, cx: &mut Context, state: Step) {
+        let is_stalled = self.has_job_stalled(cx);
+        if let Some(step) = cx.record.step(state.next()).filter(|_| is_stalled).cloned() {
+            self.need_step(cx, step);
+        }
+    }
+
+    fn need_step(&mut self, cx: &mut Context, step: Arc<AgreedStep>) {
+        let is_saved = step.step <= cx.committed.step;
+        // Only a step that has failed waits. Another worker may be replaying the part of the log that is there.
+        let has_just_failed = self.interrupted.contains_key(&step.step) && cx.now < self.retry_at;
+        if self.steps.contains_key(&step.step) || if is_saved { has_just_failed } else { cx.now < self.look_again_at } {
+            return;
+        }
+        self.steps.insert(step.step, (step.clone(), false));
+        if is_saved {
+            self.unsaved.remove(&step.step);
+            return self.fetch(cx, Wanted::Step(step));
+        }
+        self.unsaved.insert(step.step);
+        let (mut pieces, mut peers) = (Vec::new(), Vec::new());
+        if self.is_overdue(cx, &step) {
+            peers = self.likely_holders(cx);
+            let replicas: Replicas = peers.iter().map(|peer| peer.id).collect();
+            pieces.extend(step.shards().map(|shard| Location::in_memory(shard.key, shard.len, replicas.clone())));
+        }
+        cx.out.push_back(Action::Fetch { what: Wanted::Step(step), pieces, peers });
+    }
+
+    /// A few of the members' hosts. If there is no other, or they don't help, also those that the leader has named.
+    fn likely_holders(&mut self, cx: &Context) -> Vec<HostInfo> {
+        let is_other = |host: &&HostInfo| host.id != cx.id();
+        let mut hosts: Vec<_> = cx.record.membership.crews.iter().map(|crew| &crew.host).filter(is_other).collect();
+        if hosts.is_empty() || self.misses >= MISSES_AT_MEMBERS {
+            hosts.extend(self.directory.iter().filter(is_other));
+        }
+        self.turn += 1;
+        let first = (self.turn + cx.id().disk as usize) % hosts.len().max(1);
+        hosts.rotate_left(first);
+        hosts.into_iter().take(ASKED_MEMBERS).cloned().collect()
+    }
+
+    /// Whether every shard of an unsaved step that was passed on to this host should have arrived by now.
+    fn is_overdue(&self, cx: &Context, step: &AgreedStep) -> bool {
+        step.step < cx.record.agreed || (self.newest.0 == step.attempt && cx.since(self.newest.1) >= PASSING)
+    }
+
+    /// An attempt has begun.
+    pub fn follow_record(&mut self, cx: &Context) {
+        if self.newest.0 != cx.record.last_agreed {
+            self.newest = (cx.record.last_agreed, cx.now);
+        }
+    }
+
+    /// Returns the step of the snapshot that will be loaded. One that is on its way is seen through while it serves.
+    fn need_image(&mut self, cx: &mut Context, newest: &Arc<Manifest>, state: Option<Step>) -> Step {
+        self.image_needed = true;
+        let serves = |held: &Manifest| {
+            let useful = Some(held.step) > state
+                && cx.committed.replays_from(held.step)
+                && !self.has_gap(held.step, newest.step);
+            held.id == newest.id || (useful && !cx.record.finished)
+        };
+        // A snapshot that can't be read may have been replaced for that very reason.
+        let is_unreadable = self.image_failure.as_ref().is_some_and(|failure| !failure.is_only_slow());
+        let held = self.image.as_ref().map(|(held, _)| held.clone());
+        match held.filter(|held| serves(held) && (held.id == newest.id || !is_unreadable)) {
+            Some(held) if cx.now >= self.retry_at && self.image_failure.is_some() => {
+                self.image_failure = None;
+                // The newest record may name further copies of the same snapshot.
+                self.fetch(cx, Wanted::Snapshot(if held.id == newest.id { newest.clone() } else { held }));
+            }
+            Some(_) => {}
+            None => {
+                self.image = (cx.now >= self.retry_at).then(|| (newest.clone(), false));
+                (self.image_failure, self.image_start) = (None, cx.activity.moved()[Flow::Fetch]);
+                if self.image.is_some() {
+                    self.fetch(cx, Wanted::Snapshot(newest.clone()));
+                }
+            }
+        }
+        self.image.as_ref().map_or(newest.step, |(held, _)| held.step)
+    }
+
+    /// The id of the snapshot that the leader is asked to keep.
+    pub fn reads_snapshot(&self) -> Option<u64> {
+        self.lease.and(self.image.as_ref()).filter(|(_, here)| !here).map(|(manifest, _)| manifest.id)
+    }
+
+    /// How far the download of a snapshot has got, if there is one. The first steps of the log count towards it too.
+    pub fn image_progress(&self, cx: &Context) -> Option<Progress> {
+        let (manifest, _) = self.image.as_ref().filter(|(_, here)| !here)?;
+        let done = cx.activity.moved()[Flow::Fetch].saturating_sub(self.image_start);
+        Some(Progress { done: done.min(manifest.bytes), total: manifest.bytes })
+    }
+
+    /// Whether a replay from the state after `from` to that after `to` would need a step that could not be fetched.
+    fn has_gap(&self, from: Step, to: Step) -> bool {
+        self.gaps.range(from.next()..).next().is_some_and(|gap| *gap <= to)
+    }
+
+    fn fetch(&self, cx: &mut Context, what: Wanted) {
+        let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
+        let peers: Vec<HostInfo> = members.chain(&self.directory).cloned().collect();
+        let mut pieces: Vec<Location> = match &what {
+            Wanted::Snapshot(manifest) => manifest.locations().collect(),
+            Wanted::Step(wanted) => {
+                let all = cx.committed.segment_of(wanted.step).into_iter().flat_map(|segment| segment.locations());
+                all.filter(|location| location.key.step == wanted.step).collect()
+            }
+        };
+        // A host whose write was given to another may have finished it all the same, and `instep recover` counts that.
+        if self.tries >= ASK_EVERYONE_AFTER {
+            for location in &mut pieces {
+                let others = self.directory.iter().map(|host| host.id).filter(|host| !location.replicas.contains(host));
+                location.replicas.extend(others.collect::<Vec<_>>());
+            }
+        }
+        cx.out.push_back(Action::Fetch { what, pieces, peers });
+    }
+
+    /// Keeps the steps after `state` that are here, for this pass.
+    pub fn pin_after(&mut self, state: Step) {
+        self.pinned_after = Some(state);
+    }
+
+    /// A worker is loading or applying what it was given, which keeps the lease as a download does.
+    pub fn note_progress(&mut self, now: Time) {
+        self.progressed = now;
+    }
+
+    /// Whether downloads have been failing, and a worker is still behind.
+    fn is_retrying(&self, cx: &Context) -> bool {
+        self.tries > 0 && self.asked.first().is_some_and(|oldest| *oldest < cx.committed.step)
+    }
+
+    /// Ends a pass over the workers, and lets go of what none asked for. Workers that are still starting will want
+    /// the image, so it is fetched for them once, and kept. The last one is fetched in any case, since its keepers
+    /// are about to go.
+    pub fn end_pass(&mut self, cx: &mut Context, starting: bool) {
+        let last = cx.record.finished;
+        if starting && (self.image.is_some() || !self.prefetched || last) && cx.committed.snapshot.is_some() {
+            self.prefetched = true;
+            // An image that has arrived and been replaced would hold the log, although no worker is there to apply it.
+            let is_replaced = |held: &Manifest| cx.committed.snapshot.as_ref().is_some_and(|it| it.step > held.step);
+            let stale = self.image.as_ref().is_some_and(|(held, here)| {
+                !cx.committed.replays_from(held.step) || (*here && self.asked.is_empty() && is_replaced(held))
+            });
+            if !stale || last {
+                self.next(cx, None);
+            }
+        }
+        // While the log is tried in place of a snapshot that has failed, the slices that have arrived are kept, and so are
+        // the steps that follow it.
+        let may_be_resumed = self.image_failure.is_some() && self.is_retrying(cx);
+        if !std::mem::take(&mut self.image_needed) && !may_be_resumed {
+            self.image = None;
+        }
+        let mut asked = std::mem::take(&mut self.asked);
+        let oldest = asked.first().copied();
+        let wanted =
+            oldest.filter(|oldest| *oldest < cx.committed.step || self.image.as_ref().is_some_and(|(_, here)| !here));
+        if wanted.is_none() {
+            self.progressed = cx.now;
+        }
+        self.lease = wanted.filter(|_| !cx.activity.has_stalled(Flow::Fetch, self.progressed, cx.now));
+        asked.append(&mut self.blocked);
+        asked.extend(self.image.as_ref().map(|(manifest, _)| manifest.step));
+        let reach = 2 * depth(&cx.record);
+        let pinned_after = self.pinned_after.take();
+        // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
+        let is_wanted = |step: &Step| {
+            let nearest = asked.range(..*step).next_back();
+            let is_asked = nearest.is_some_and(|from| step.0 <= from.0 + reach || step.0 + reach > cx.committed.step.0);
+            // The leader may have any host save a step that is not committed yet.
+            is_asked || *step > cx.committed.step || pinned_after.is_some_and(|state| *step > state)
+        };
+        self.steps.retain(|step, _| is_wanted(step));
+        self.interrupted.retain(|step, _| is_wanted(step));
+        self.unsaved.retain(|step| self.steps.contains_key(step));
+        // A host that only follows the attempts has been sent the shards of steps that it may not apply yet.
+        let uncommitted = (cx.committed.step.0..cx.record.agreed.0).rev();
+        let uncommitted = uncommitted.map_while(|before| cx.record.step(Step(before + 1)));
+        let attempts = self.steps.values().map(|(step, _)| step).chain(uncommitted).map(|step| step.attempt);
+        let keep = Keep {
+            attempts: attempts.chain(self.interrupted.values().copied()).collect::<BTreeSet<_>>().into_iter().collect(),
+            open: cx.record.attempt,
+            snapshot: self.image.as_ref().map(|(manifest, _)| manifest.id),
+        };
+        if keep != self.kept {
+            self.kept = keep.clone();
+            cx.out.push_back(Action::Keep(keep));
+        }
+    }
+
+    pub fn handle_fetched(&mut self, cx: &mut Context, what: &Wanted, outcome: Result<(), FetchFailure>) {
+        let here = match what {
+            Wanted::Step(commit) => self
+                .steps
+                .get_mut(&commit.step)
+                .filter(|(held, _)| held.attempt == commit.attempt)
+                .map(|held| &mut held.1),
+            Wanted::Snapshot(manifest) => {
+                self.image.as_mut().filter(|(held, _)| held.id == manifest.id).map(|held| &mut held.1)
+            }
+        };
+        let Some(here) = here.filter(|here| !**here) else { return };
+        let was_unsaved = matches!(what, Wanted::Step(step) if self.unsaved.remove(&step.step));
+        let Err(failure) = outcome else {
+            *here = true;
+            self.misses = 0;
+            if let Wanted::Step(commit) = what {
+                self.gaps.remove(&commit.step);
+                self.interrupted.remove(&commit.step);
+            }
+            self.gaps.retain(|gap| *gap > cx.committed.keep_from);
+            if cx.now >= self.retry_at && (self.gaps.is_empty() || matches!(what, Wanted::Snapshot(_))) {
+                self.tries /= 2;
+            }
+            return;
+        };
+        match what {
+            Wanted::Step(commit) if was_unsaved => {
+                self.steps.remove(&commit.step);
+                if self.is_overdue(cx, commit) {
+                    self.misses += 1;
+                    // The hosts that have the step may have left the membership. The answer names all hosts.
+                    if self.misses.is_multiple_of(MISSES_AT_MEMBERS) {
+                        cx.send(ToLeader::Missing { failure, tries: 0 });
+                    }
+                }
+                self.look_again_at = cx.now + (LOOK_AGAIN * self.misses.clamp(1, 100)).min(PASSING);
+                return;
+            }
+            Wanted::Step(commit) => {
+                self.steps.remove(&commit.step);
+                self.interrupted.insert(commit.step, commit.attempt);
+                if !failure.is_only_slow() {
+                    self.gaps.insert(commit.step);
+                }
+            }
+            Wanted::Snapshot(_) => {
+                // The log gets another try, since it may be back first.
+                if !failure.is_only_slow() {
+                    self.gaps.clear();
+                }
+                self.image_failure = Some(failure.clone());
+            }
+        }
+        if cx.now >= self.retry_at {
+            self.tries += 1;
+            self.retry_at = cx.now + ms(100) * self.tries.min(5);
+            cx.send(ToLeader::Missing { failure, tries: self.tries });
+        }
+    }
+
+    pub fn handle_directory(&mut self, now: Time, hosts: Vec<HostInfo>) {
+        if hosts != self.directory {
+            (self.directory, self.retry_at) = (hosts, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::HostId;
+    use crate::commit::CommitRecord;
+    use crate::membership::{Crew, Membership};
+    use crate::saved::{Extent, Segment};
+
+    /// A host that knows of a snapshot, and of a log with these steps.
+    fn context(snapshot: &Arc<Manifest>, log: std::ops::Range<u64>, committed: u64) -> Context {
+        let segment = |step| {
+            let steps = vec![Arc::new(AgreedStep { step, ..AgreedStep::default() })];
+            Arc::new(Segment { steps, last: step, ..Segment::default() })
+        };
+        let (snapshot, log) = (Some(snapshot.clone()), log.map(Step).map(segment).collect());
+        let committed = Arc::new(CommitRecord { snapshot, log, step: Step(committed), ..CommitRecord::default() });
+        Context { committed, ..Context::default() }
+    }
+
+    #[test]
+    fn a_step_whose_record_awaits_its_commit_is_out_of_reach_once_it_is_released_or_missed_everywhere() {
+        let mut cx = context(&Arc::default(), 1..9, 8);
+        cx.record.commit = context(&Arc::default(), 18..21, 20).committed;
+        let mut supply = Supply::default();
+        let reach = |supply: &Supply, cx: &Context| [8, 16, 19, 21].map(|it| supply.is_out_of_reach(cx, Step(it)));
+        assert_eq!(reach(&supply, &cx), [false; 4]);
+        cx.now += STALLED;
+        assert_eq!(reach(&supply, &cx), [false, true, false, false]);
+        supply.misses = MISSES_EVERYWHERE;
+        assert_eq!(reach(&supply, &cx), [false, true, true, false]);
+    }
+
+    #[test]
+    fn workers_far_apart_in_the_log_each_fetch_their_steps_once() {
+        let mut cx = context(&Arc::default(), 1..101, 100);
+        let mut supply = Supply::default();
+        for _ in 0..3 {
+            supply.next(&mut cx, Some(Step(1)));
+            supply.next(&mut cx, Some(Step(50)));
+            supply.end_pass(&mut cx, false);
+        }
+        let fetches = cx.out.iter().filter(|action| matches!(action, Action::Fetch { .. })).count();
+        assert_eq!(fetches as u64, 2 * depth(&cx.record));
+    }
+
+    #[test]
+    fn members_are_asked_for_an_unsaved_step_once_its_shards_are_overdue() {
+        let mut cx = context(&Arc::default(), 0..0, 0);
+        let mut step = AgreedStep { step: Step(1), rounds: vec![Extent::new(8, 0)], ..AgreedStep::default() };
+        (step.attempt.index, step.finishes.advance) = (1, true);
+        let (step, member) = (Arc::new(step), HostId { disk: 7, boot: 0 });
+        let crews = vec![Crew { host: HostInfo { id: member, ..HostInfo::default() }, members: Vec::new() }];
+        cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
+        (cx.record.agreed, cx.record.last_agreed, cx.record.pending) = (Step(1), step.attempt, [step.clone()].into());
+        let mut supply = Supply::default();
+        supply.follow_record(&cx);
+        for expected in [vec![], vec![member]] {
+            supply.next(&mut cx, Some(Step(0)));
+            let Some(Action::Fetch { pieces, .. }) = cx.out.pop_back() else { panic!("nothing is fetched") };
+            assert_eq!(Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.replicas)), expected);
+            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err(FetchFailure::absent("it")));
+            cx.now += PASSING;
+        }
+    }
+
+    #[test]
+    fn the_leader_is_asked_for_other_hosts_when_no_member_has_an_unsaved_step() {
+        let mut cx = Context { leader: Some(0), ..context(&Arc::default(), 0..0, 0) };
+        let (step, mut supply) = (Arc::new(AgreedStep { step: Step(1), ..AgreedStep::default() }), Supply::default());
+        for _ in 0..MISSES_AT_MEMBERS {
+            cx.now += PASSING;
+            supply.need_step(&mut cx, step.clone());
+            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err(FetchFailure::absent("it")));
+        }
+        assert!(matches!(cx.out.back(), Some(Action::Send(_, ToLeader::Missing { tries: 0, .. }))));
+    }
+
+    #[test]
+    fn a_snapshot_that_the_log_does_not_follow_is_loaded_only_once() {
+        let snapshot = Arc::new(Manifest { step: Step(3), ..Manifest::default() });
+        let mut cx = context(&snapshot, 0..0, 9);
+        let mut supply = Supply::default();
+        supply.next(&mut cx, None);
+        supply.handle_fetched(&mut cx, &Wanted::Snapshot(snapshot), Ok(()));
+        assert!(matches!(supply.next(&mut cx, None), Some(Feed::Load(_))));
+        assert!(supply.next(&mut cx, Some(Step(3))).is_none());
+    }
+
+    #[test]
+    fn no_step_is_downloaded_twice_while_a_lost_snapshot_and_a_log_with_a_gap_are_tried_in_turn() {
+        let snapshot = Arc::new(Manifest { step: Step(20), ..Manifest::default() });
+        let (mut cx, mut supply, mut arrived) = (context(&snapshot, 1..61, 60), Supply::default(), BTreeSet::new());
+        for _ in 0..10 {
+            cx.now += ms(1_000);
+            supply.next(&mut cx, Some(Step(1)));
+            supply.end_pass(&mut cx, false);
+            for action in std::mem::take(&mut cx.out) {
+                let Action::Fetch { what, .. } = action else { continue };
+                let outcome = match &what {
+                    Wanted::Step(wanted) if wanted.step != Step(2) => {
+                        assert!(arrived.insert(wanted.step), "step {} is downloaded again", wanted.step);
+                        Ok(())
+                    }
+                    _ => Err(FetchFailure::absent("it")),
+                };
+                supply.handle_fetched(&mut cx, &what, outcome);
+            }
+        }
+        assert!(arrived.contains(&Step(21)));
+    }
+
+    #[test]
+    fn a_snapshot_gets_a_worker_past_a_step_that_nobody_has() {
+        let snapshot = Arc::new(Manifest { step: Step(3), ..Manifest::default() });
+        let mut cx = context(&snapshot, 1..4, 3);
+        let (mut supply, lost) = (Supply::default(), Wanted::Step(cx.committed.logged(Step(2)).unwrap().clone()));
+        supply.next(&mut cx, Some(Step(1)));
+        supply.handle_fetched(&mut cx, &lost, Err(FetchFailure::absent("it")));
+        cx.now = ms(1_000);
+        supply.next(&mut cx, Some(Step(1)));
+        supply.handle_fetched(&mut cx, &Wanted::Snapshot(snapshot), Ok(()));
+        assert!(matches!(supply.next(&mut cx, Some(Step(1))), Some(Feed::Load(_))));
+    }
+}

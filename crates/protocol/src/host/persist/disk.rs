@@ -1,0 +1,148 @@
+//! The health of the host's disk. A disk that hangs gives no error, so writes are also timed.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::clock::ms;
+use crate::host::action::WriteId;
+use crate::transfer::{Activity, Flow};
+
+/// A disk counts as hung when a write has waited this long without a byte moving. A slow disk is not hung.
+const HUNG: Duration = ms(5_000);
+/// It also does when a commit record has taken this long, whatever else moves. The job waits for a disk until then.
+pub const RECORD_STUCK: Duration = ms(8_000);
+/// With a store the disk is only a cache. Writes are then skipped beyond this backlog, which they would pin in memory.
+const MOST_CACHE_BACKLOG: u64 = 2 << 30;
+
+#[derive(Clone, Copy, Debug)]
+struct Unfinished {
+    id: WriteId,
+    since: Time,
+    bytes: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct DiskHealth {
+    /// A write has failed, and no probe has succeeded since.
+    has_failed: bool,
+    /// Oldest first.
+    writes: Vec<Unfinished>,
+    /// When any write last moved or ended, and when one of a snapshot did.
+    last_moved: Time,
+    snapshot_last_moved: Time,
+    /// Since when a commit record, and a promise to a starting leader, have been being written.
+    record_since: Option<Time>,
+    promise_since: Option<Time>,
+    /// The bytes that it could still take when that was last measured.
+    pub room: Option<u64>,
+}
+
+impl DiskHealth {
+    pub fn is_failing(&self, now: Time) -> bool {
+        self.has_failed || self.is_hung(now)
+    }
+
+    pub fn is_hung(&self, now: Time) -> bool {
+        let stands_still = |since: Time, moved: Time| now.saturating_sub(since.max(moved)) > HUNG;
+        let is_stuck = |since: Time| stands_still(since, self.last_moved) || now.saturating_sub(since) > RECORD_STUCK;
+        let oldest = |is_log: bool| self.writes.iter().find(|write| write.id.is_log() == is_log);
+        // The log and the snapshots are written by different threads, and one may hang alone.
+        oldest(true).is_some_and(|write| stands_still(write.since, self.last_moved))
+            || oldest(false).is_some_and(|write| stands_still(write.since, self.snapshot_last_moved))
+            || self.record_since.is_some_and(is_stuck)
+            || self.promise_since.is_some_and(is_stuck)
+    }
+
+    pub fn handle_activity(&mut self, activity: &Activity) {
+        self.last_moved = self.last_moved.max(activity.last_moved(Flow::Disk));
+        // That flow also counts puts to the store.
+        let snapshot = activity.last_moved(Flow::Snapshot).min(activity.last_moved(Flow::Disk));
+        self.snapshot_last_moved = self.snapshot_last_moved.max(snapshot);
+    }
+
+    pub fn needs_probe(&self, now: Time) -> bool {
+        self.has_failed && !self.is_hung(now)
+    }
+
+    pub fn can_cache(&self, now: Time) -> bool {
+        !self.is_failing(now) && self.backlog() < MOST_CACHE_BACKLOG
+    }
+
+    fn backlog(&self) -> u64 {
+        self.writes.iter().map(|write| write.bytes).fold(0, u64::saturating_add)
+    }
+
+    pub fn write_started(&mut self, now: Time, id: WriteId, bytes: u64) {
+        self.writes.push(Unfinished { id, since: now, bytes });
+    }
+
+    pub fn write_ended(&mut self, now: Time, id: WriteId, saved: bool) {
+        self.last_moved = now;
+        if !id.is_log() {
+            self.snapshot_last_moved = now;
+        }
+        if let Some(index) = self.writes.iter().position(|write| write.id == id) {
+            self.writes.remove(index);
+        }
+        self.has_failed |= !saved;
+    }
+
+    pub fn record_started(&mut self, now: Time) {
+        self.record_since = Some(now);
+    }
+
+    pub fn record_ended(&mut self, saved: bool) {
+        self.record_since = None;
+        self.has_failed |= !saved;
+    }
+
+    pub fn promise_started(&mut self, now: Time) {
+        self.promise_since = Some(now);
+    }
+
+    pub fn promise_ended(&mut self) {
+        self.promise_since = None;
+    }
+
+    pub fn promise_since(&self) -> Option<Time> {
+        self.promise_since
+    }
+
+    /// Returns whether this ends a failure.
+    pub fn handle_probed(&mut self, works: bool) -> bool {
+        works && std::mem::take(&mut self.has_failed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_queue_excuses_a_disk_only_while_it_moves() {
+        let (mut disk, slice) = (DiskHealth::default(), |index| WriteId::Slice { snapshot: 1, index });
+        (0..100).for_each(|index| disk.write_started(Time::ZERO, slice(index), 10_000_000));
+        disk.write_ended(ms(20_000), slice(0), true);
+        assert!(!disk.is_hung(ms(25_000)) && disk.is_hung(ms(25_001)));
+        disk.write_ended(ms(30_000), slice(1), true);
+        assert!(!disk.is_hung(ms(30_000)));
+
+        disk.record_started(ms(30_000));
+        disk.write_ended(ms(37_000), slice(2), true);
+        assert!(!disk.is_hung(ms(38_000)) && disk.is_hung(ms(38_001)));
+    }
+
+    #[test]
+    fn a_write_may_take_any_time_while_its_own_lane_moves() {
+        let (mut disk, mut activity, mut moved) = (DiskHealth::default(), Activity::default(), Default::default());
+        disk.write_started(Time::ZERO, WriteId::Part { segment: 1, part: 0 }, 1);
+        for now in (1..100).map(|turn| HUNG * turn) {
+            assert!(!disk.is_hung(now));
+            crate::transfer::Moved::add(&mut moved, Flow::Disk, 1);
+            activity.observe(now, moved);
+            disk.handle_activity(&activity);
+        }
+        disk.write_started(HUNG * 97, WriteId::Slice { snapshot: 1, index: 0 }, 1);
+        assert!(disk.is_hung(HUNG * 99));
+    }
+}

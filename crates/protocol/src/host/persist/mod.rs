@@ -1,0 +1,11 @@
+//! What this host saves: its parts of the log and of snapshots, copies of others' parts, and commit records.
+
+pub mod copying;
+pub mod disk;
+pub mod disk_snapshots;
+pub mod earlier_copies;
+pub mod own_reserve;
+pub mod saving;
+pub mod segments;
+pub mod source_stay;
+pub mod witness;

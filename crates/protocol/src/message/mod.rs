@@ -1,0 +1,23 @@
+//! What hosts and coordinators say to each other, by topic.
+
+mod copying;
+mod greeting;
+mod heartbeat;
+mod operator;
+mod recovery;
+mod roster;
+mod saving;
+mod step;
+mod to_host;
+mod to_leader;
+
+pub use self::copying::*;
+pub use self::greeting::*;
+pub use self::heartbeat::*;
+pub use self::operator::*;
+pub use self::recovery::*;
+pub use self::roster::*;
+pub use self::saving::*;
+pub use self::step::*;
+pub use self::to_host::*;
+pub use self::to_leader::*;

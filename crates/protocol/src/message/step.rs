@@ -1,0 +1,61 @@
+//! What a host reports about the open attempt.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::audit::Audit;
+use crate::mismatch::Conduct;
+use crate::plan::StepProfile;
+use crate::saved::Finishes;
+use crate::tensor::{Key, Signature};
+use crate::{HostId, Serial};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Report {
+    Progress(Progress),
+    /// What each member has done, in rank order.
+    Testimony(Vec<Conduct>),
+    Vote {
+        digest: u64,
+    },
+    Trouble(Trouble),
+    /// The sum of this tensor is too large for its integer type.
+    Overflow(Arc<Signature>),
+}
+
+/// What changed on a host since its last report.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Progress {
+    /// Tensors that all its members have submitted.
+    pub ready: Vec<Key>,
+    /// Tensors that a member waits for.
+    pub wanted: Vec<Key>,
+    /// It has started this many rounds of the plan, and will start no more. `ready` has all its other tensors.
+    pub left_plan: Option<u32>,
+    /// Its members contradict each other.
+    pub suspect: bool,
+    /// All its members have called `commit` with the same tensors.
+    pub closed: Option<Closing>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Closing {
+    pub audit: Audit,
+    /// Members that want to leave once this step is committed.
+    pub leaving: Vec<Serial>,
+    pub finishes: Finishes,
+    /// From one host in each attempt.
+    pub profile: Option<StepProfile>,
+}
+
+/// Why an attempt can't finish although nobody is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Trouble {
+    /// Chunks to or from this host may have been lost.
+    Peer(HostId),
+    /// This member went on with its loop without calling `commit`.
+    Abandoned(Serial),
+    /// This member called `abort`.
+    Aborted(Serial),
+}
