@@ -49,9 +49,9 @@ EARLY_RECORD = [
 # The leader waits neither for a step's results to be synced, nor for its commit record.
 EARLY_COMMIT = EARLY_RECORD + UNWITNESSED
 # Hosts hand a step to workers that wait in `commit` as soon as it is agreed.
-EARLY_APPLY = [Edit(FEEDING, "awaited.step.step <= cx.committed.step", "awaited.step.step <= cx.record.agreed")]
+EARLY_APPLY = [Edit(FEEDING, "awaited.step.step <= cx.committed.step", "awaited.step.step <= cx.job.agreed")]
 # Hosts tell their workers that a step is committed as soon as it is agreed.
-EARLY_RECEIPT = [Edit(FEEDING, "let step = step.min(cx.committed.step);", "let step = step.min(cx.record.agreed);")]
+EARLY_RECEIPT = [Edit(FEEDING, "let step = step.min(cx.committed.step);", "let step = step.min(cx.job.agreed);")]
 # A worker keeps the receipts of steps that were given up, and hands them out once those numbers are committed.
 RECEIPT_BY_NUMBER = [
     Edit("protocol/src/worker/receipts.rs", "self.uncommitted.retain(|receipt| Some(receipt.start.step) <= kept);", "")
@@ -109,7 +109,7 @@ SPARES_LEFT_OUT = [
     Edit(
         COPIES,
         "let is_welcome = cx.fleet.earlier_twin(cx.now, host).is_none();",
-        "let is_welcome = cx.record.membership.crew(host).is_some();",
+        "let is_welcome = cx.job.membership.host(host).is_some();",
     )
 ]
 # Witnesses that were late are left out whenever `--copies` others remain.
@@ -149,8 +149,8 @@ RESHAPE = [
 SPARE_FINISHES = [
     Edit(
         ENDING,
-        "current && cx.record.cursor.is_exhausted(worker.introduction.pace)",
-        "current && (cx.record.finished || cx.record.cursor.is_exhausted(worker.introduction.pace))",
+        "current && cx.job.cursor.is_exhausted(worker.introduction.pace)",
+        "current && (cx.job.finished || cx.job.cursor.is_exhausted(worker.introduction.pace))",
     )
 ]
 LEAVING_FINISHES = [Edit("protocol/src/coordinator/ending/finish.rs", "rest == Rest::Ended)", "rest != Rest::Aside)")]
@@ -184,11 +184,15 @@ TIE_CHARGES_BOTH = [
     Edit("protocol/src/host/integrity/state_checks.rs", "if saved != tie.hash {", "if saved != tie.hash || true {")
 ]
 
-FIRST_ABORT_FAILS = [Edit("protocol/src/host/attempt/aborts.rs", "self.count >= MOST_IN_A_ROW && lasted >= LEAST_TIME", "true")]
+FIRST_ABORT_FAILS = [
+    Edit("protocol/src/host/attempt/aborts.rs", "self.count >= MOST_IN_A_ROW && lasted >= LEAST_TIME", "true")
+]
 
 ABORTS_UNCOUNTED = [Edit("protocol/src/coordinator/step/aborts.rs", ".or_default() += 1;", ".or_default() += 0;")]
 NO_ERROR_FOR_ABORTS = [Edit("protocol/src/host/attempt/aborts.rs", "self.count += 1;", "")]
-NO_MISSED_END = [never("protocol/src/host/workers/missed_end.rs", "cx.activity.has_stalled(Flow::Fetch, since, cx.now)")]
+NO_MISSED_END = [
+    never("protocol/src/host/workers/missed_end.rs", "cx.activity.has_stalled(Flow::Fetch, since, cx.now)")
+]
 
 NO_LAST_CHECK = [Edit(ENDING, "let has_result = self", "let has_result = false && self")]
 
@@ -197,7 +201,9 @@ SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
 TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
 # Whatever was copied counts.
 UNPROVED_SNAPSHOT = [
-    Edit("protocol/src/coordinator/durability/snapshots/proof.rs", "if hash == result =>", "if hash == result || true =>"),
+    Edit(
+        "protocol/src/coordinator/durability/snapshots/proof.rs", "if hash == result =>", "if hash == result || true =>"
+    ),
     never(SNAPSHOTS, "next.is_some_and(|next| next.state_hash != manifest.state_hash)"),
 ]
 LOOP_NEVER_HELD = [Edit(SNAPSHOTS, "let hold = self.holds_loop ||", "let hold = false ||")]
@@ -215,8 +221,8 @@ FIRST_REPLAY_BELIEVED = [Edit(SNAPSHOTS, "cx.since(since) >= GATHERING", "cx.sin
 STRANGER_REMOVED = [
     Edit(
         "protocol/src/coordinator/leader.rs",
-        "retain(|worker| cx.record.membership",
-        "retain(|worker| true || cx.record.membership",
+        "retain(|worker| cx.job.membership",
+        "retain(|worker| true || cx.job.membership",
     )
 ]
 OUTSIDE_THE_MEMBERSHIP = "a_worker_that_a_snapshot_finds_wrong_outside_the_membership_can_still_join"

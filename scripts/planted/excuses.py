@@ -26,7 +26,7 @@ EXCUSES = [
                 JOB,
                 "self.scan.as_ref().and_then(|scan| scan.result()).cloned() else",
                 "self.scan.as_ref().and_then(|scan| scan.result())"
-                ".map(|it| if cx.record.job.is_none() { Listing::default() } else { it.clone() })"
+                ".map(|it| if cx.job.job.is_none() { Listing::default() } else { it.clone() })"
                 " else",
             )
         ],

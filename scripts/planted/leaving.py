@@ -28,7 +28,7 @@ LEAVING = [
                 "protocol/src/coordinator/recovery/plan.rs",
                 "self.answers.get(&host).and_then(|answer| answer.job));",
                 "self.answers.get(&host).and_then(|answer| answer.job));\n"
-                "if cx.record.job.is_none() { cx.turn_away_strangers(Default::default(), |_| None); }",
+                "if cx.job.job.is_none() { cx.turn_away_strangers(Default::default(), |_| None); }",
             )
         ],
         caught_by=SIMULATOR,

@@ -68,7 +68,7 @@ RECOVERY = [
     ),
     scripted(
         "refused-before-the-fence",
-        [Edit(REFUSALS, "is_committed && (witness", "cx.record.commit.store.is_none() || is_committed && (witness")],
+        [Edit(REFUSALS, "is_committed && (witness", "cx.job.commit.store.is_none() || is_committed && (witness")],
         "a_step_is_not_refused_for_a_fence_that_no_disk_has",
     ),
     scripted(
@@ -90,15 +90,15 @@ RECOVERY = [
         "ledgers-job-left",
         [
             Edit(JOB, ".filter(|(ours, theirs)| ours != theirs)", ".filter(|_| false)"),
-            Edit(JOB, "cx.record.job.or(stored)", "stored.or(cx.record.job)"),
+            Edit(JOB, "cx.job.job.or(stored)", "stored.or(cx.job.job)"),
         ],
         "a_coordinator_does_not_leave_its_ledgers_job_for_that_of_its_store",
     ),
     scripted(
         "ledgers-job-left-for-a-disks",
         [
-            Edit(JOB, "cx.record.job.or(stored)", "stored"),
-            Edit("protocol/src/coordinator/recovery/mod.rs", "job: record.job, deposed", "job: None, deposed"),
+            Edit(JOB, "cx.job.job.or(stored)", "stored"),
+            Edit("protocol/src/coordinator/recovery/mod.rs", "job: job.job, deposed", "job: None, deposed"),
         ],
         "a_coordinator_does_not_leave_its_ledgers_job_for_an_earlier_one_on_a_disk",
     ),

@@ -14,7 +14,7 @@ OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 RETENTION = [
     scripted(
         "other-jobs-records-deleted",
-        [Edit(DELETER, "record.job == cx.record.commit.job)", "record.job == cx.record.commit.job || true)")],
+        [Edit(DELETER, "record.job == cx.job.commit.job)", "record.job == cx.job.commit.job || true)")],
         "the_records_of_a_job_that_was_created_in_an_emptied_store_are_not_deleted",
     ),
     # The sweep finds it too, but only in about one seed of 600.
@@ -36,12 +36,24 @@ RETENTION = [
     ),
     scripted(
         "stalled-download-holds",
-        [Edit("protocol/src/host/learning/supply.rs", "if wanted.is_none() {", "if wanted.is_none() || cx.now > Time::ZERO {")],
+        [
+            Edit(
+                "protocol/src/host/learning/supply.rs",
+                "if wanted.is_none() {",
+                "if wanted.is_none() || cx.now > Time::ZERO {",
+            )
+        ],
         "a_learner_whose_download_stands_still_holds_nothing",
     ),
     scripted(
         "slow-load-repeated",
-        [Edit("protocol/src/host/learning/supply.rs", "(may_skip && newest", "((may_skip || cx.now > Time::ZERO) && newest")],
+        [
+            Edit(
+                "protocol/src/host/learning/supply.rs",
+                "(may_skip && newest",
+                "((may_skip || cx.now > Time::ZERO) && newest",
+            )
+        ],
         "a_learner_that_takes_several_snapshots_time_to_load_loads_only_once",
     ),
     scripted(
@@ -113,7 +125,7 @@ RETENTION = [
     ),
     scripted(
         "full-disk-trims-after-decision",
-        [Edit(HOST, "committed.id.generation == self.cx.record", "committed.id.generation <= self.cx.record")],
+        [Edit(HOST, "committed.id.generation == self.cx.job", "committed.id.generation <= self.cx.job")],
         "a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapshot",
     ),
     # The oracle's excuse for a deletion across a rollback does not hide this.

@@ -205,7 +205,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-writer-admitted",
-        [Edit(ADMISSION, "let is_stuck = cx.record.can_step()", "let is_stuck = false")],
+        [Edit(ADMISSION, "let is_stuck = cx.job.can_step()", "let is_stuck = false")],
         "a_spare_that_can_save_replaces_the_only_member",
     ),
     scripted(
@@ -290,7 +290,13 @@ SCRIPTED = [
     ),
     scripted(
         "only-replicas-asked",
-        [Edit("protocol/src/host/learning/supply.rs", "location.replicas.extend(others.collect::<Vec<_>>());", "drop(others);")],
+        [
+            Edit(
+                "protocol/src/host/learning/supply.rs",
+                "location.replicas.extend(others.collect::<Vec<_>>());",
+                "drop(others);",
+            )
+        ],
         "a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it",
     ),
     scripted(
@@ -313,7 +319,9 @@ SCRIPTED = [
         "borrowed-state-believed",
         [
             Edit(
-                "protocol/src/coordinator/durability/snapshots/proof.rs", "if !may_be_borrowed {", "if !may_be_borrowed || true {"
+                "protocol/src/coordinator/durability/snapshots/proof.rs",
+                "if !may_be_borrowed {",
+                "if !may_be_borrowed || true {",
             )
         ],
         "a_state_that_cannot_be_proved_at_a_break_is_copied_only_once",

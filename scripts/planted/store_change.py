@@ -33,7 +33,7 @@ STORE_CHANGE = [
     ),
     scripted(
         "empty-first-store-passes-for-sound",
-        [never(SCRUB, "cx.committed.id.term != cx.record.term")],
+        [never(SCRUB, "cx.committed.id.term != cx.job.term")],
         "a_first_store_commits_no_step_and_the_command_does_not_return_until_it_has_a_snapshot",
     ),
     scripted(

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
 use crate::coordinator_list::{CoordinatorList, Dialled, Verdict};
-use crate::event_sender::{Desk, Event};
+use crate::event_sender::{Event, EventSender};
 use crate::lock;
 
 const PING_EVERY: Duration = Duration::from_millis(500);
@@ -31,10 +31,16 @@ const SEEK_EVERY: Duration = Duration::from_millis(250);
 const SEEK_RIVAL_EVERY: Duration = Duration::from_secs(5);
 
 /// Starts a task for each address. `job` is the one on the host's disk.
-pub fn link_all(addresses: Vec<String>, job: Option<JobId>, security: &Security, desk: &Desk) {
+pub fn link_all(addresses: Vec<String>, job: Option<JobId>, security: &Security, event_sender: &EventSender) {
     let list = Arc::new(Mutex::new(CoordinatorList::new(&addresses, job)));
     for (link, address) in addresses.into_iter().enumerate() {
-        let dialler = Dialler { link, address, security: security.clone(), desk: desk.clone(), list: list.clone() };
+        let dialler = Dialler {
+            link,
+            address,
+            security: security.clone(),
+            event_sender: event_sender.clone(),
+            list: list.clone(),
+        };
         tokio::spawn(dialler.keep_linked());
     }
 }
@@ -43,7 +49,7 @@ struct Dialler {
     link: Link,
     address: String,
     security: Security,
-    desk: Desk,
+    event_sender: EventSender,
     list: Arc<Mutex<CoordinatorList>>,
 }
 
@@ -77,7 +83,7 @@ impl Dialler {
                 None => self.dial().await,
             };
             replacement = self.converse(connection).await;
-            self.desk.post(Event::Unlinked(self.link));
+            self.event_sender.post(Event::Unlinked(self.link));
             lock(&self.list).set_term(self.link, None);
             if replacement.is_none() {
                 lock(&self.list).set_instance(self.link, None);
@@ -93,7 +99,7 @@ impl Dialler {
                 Ok(Ok(connection)) => {
                     match self.judge(connection.identity.as_ref()).await {
                         Verdict::Greet => return connection,
-                        Verdict::Ambiguous(why) => self.desk.post(Event::Rejected(why)),
+                        Verdict::Ambiguous(why) => self.event_sender.post(Event::Rejected(why)),
                         Verdict::Skip(why) if !was_skipped => tracing::warn!("{address} is left out: {why}"),
                         Verdict::Skip(_) | Verdict::HearTheOthers => {}
                     }
@@ -110,7 +116,7 @@ impl Dialler {
             lock(&self.list).set_dialled(self.link, dialled);
             if dialled == Dialled::Rejected {
                 if lock(&self.list).have_all_rejected() {
-                    self.desk.post(Event::Rejected(format!("{address}: {why}")));
+                    self.event_sender.post(Event::Rejected(format!("{address}: {why}")));
                 } else {
                     tracing::warn!("a coordinator turns this host away: {address}: {why}");
                 }
@@ -203,9 +209,9 @@ impl Dialler {
     /// A quiet connection is kept until there is a better one: closing it would tell a leader that was only paused that
     /// we are dead, while keeping it for ever would leave us waiting out TCP's backoff after a partition heals.
     async fn converse(&self, Connection { mut reader, writer, identity }: Connection) -> Option<Connection> {
-        let (link, desk) = (self.link, &self.desk);
+        let (link, event_sender) = (self.link, &self.event_sender);
         let (outbox, queue) = Outbox::channel();
-        desk.post(Event::Linked(link, outbox.clone()));
+        event_sender.post(Event::Linked(link, outbox.clone()));
         let (writing, redial) = (writer.drain(queue), self.dial());
         let instance = identity.map(|identity| identity.instance);
         let leader = self.seek_leader(reader.peer_addr(), instance);
@@ -233,7 +239,7 @@ impl Dialler {
                         _ => {}
                     }
                     lock(&self.list).set_term(link, term);
-                    desk.post(Event::Heard(link, message));
+                    event_sender.post(Event::Heard(link, message));
                     progress.handle_message(&reader);
                     if std::mem::take(&mut quiet) >= QUIET_PINGS {
                         lock(&self.list).set_instance(link, instance);
@@ -251,7 +257,7 @@ impl Dialler {
                         lock(&self.list).set_term(link, None);
                     }
                     // Not before the greeting, which the control loop sends.
-                    desk.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
+                    event_sender.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
                 }
                 connection = &mut redial, if quiet >= QUIET_PINGS => return Some(connection),
                 connection = &mut leader => return Some(connection),

@@ -21,7 +21,7 @@ const MAX_CREDIT: u64 = 64 << 20;
 /// A read from a disk that hangs can't be cancelled, so reads may take only this many of the blocking pool's threads.
 const MAX_READERS: usize = 32;
 
-pub struct Gate {
+pub struct DiskScheduler {
     state: Mutex<State>,
     log_moved: Condvar,
     readers: Arc<Semaphore>,
@@ -34,7 +34,7 @@ struct State {
     credit: u64,
 }
 
-impl Default for Gate {
+impl Default for DiskScheduler {
     fn default() -> Self {
         Self {
             state: Mutex::new(State { backlog: 0, credit: 0 }),
@@ -44,7 +44,7 @@ impl Default for Gate {
     }
 }
 
-impl Gate {
+impl DiskScheduler {
     pub fn log_queued(&self) {
         lock(&self.state).backlog += 1;
     }
@@ -93,12 +93,12 @@ mod tests {
 
     #[test]
     fn slices_get_as_many_bytes_as_a_busy_log_writes() {
-        let (gate, start) = (Gate::default(), Instant::now());
-        gate.log_queued();
+        let (scheduler, start) = (DiskScheduler::default(), Instant::now());
+        scheduler.log_queued();
         // The trickle would take 17 s.
         for _ in 0..32 {
-            gate.log_moved(32 << 20);
-            gate.give_way(32 << 20);
+            scheduler.log_moved(32 << 20);
+            scheduler.give_way(32 << 20);
         }
         assert!(start.elapsed() < Duration::from_secs(8));
     }
@@ -108,15 +108,15 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (disk, key) = (Arc::new(Disk::open(dir.path()).unwrap()), ObjectName::default().probe_key());
         disk.write(&[(key, b"piece")]).unwrap();
-        let (gate, runtime) = (Arc::new(Gate::default()), tokio::runtime::Runtime::new().unwrap());
-        gate.log_queued();
+        let (scheduler, runtime) = (Arc::new(DiskScheduler::default()), tokio::runtime::Runtime::new().unwrap());
+        scheduler.log_queued();
         let read = std::thread::scope(|scope| {
             // An hour's worth of slices is ahead of it.
-            scope.spawn(|| gate.give_way(230 << 30));
+            scope.spawn(|| scheduler.give_way(230 << 30));
             std::thread::sleep(Duration::from_millis(50));
-            let read = async { tokio::time::timeout(Duration::from_secs(20), gate.clone().read(disk, key)).await };
+            let read = async { tokio::time::timeout(Duration::from_secs(20), scheduler.clone().read(disk, key)).await };
             let read = runtime.block_on(read);
-            gate.log_done(1);
+            scheduler.log_done(1);
             read
         });
         assert_eq!(read, Ok(Some("piece".into())));
@@ -124,18 +124,18 @@ mod tests {
 
     #[test]
     fn the_rest_waits_for_a_busy_log_but_not_for_ever() {
-        let gate = Gate::default();
-        gate.give_way(u32::MAX.into());
-        gate.log_queued();
+        let scheduler = DiskScheduler::default();
+        scheduler.give_way(u32::MAX.into());
+        scheduler.log_queued();
         let start = Instant::now();
-        gate.give_way(640_000);
+        scheduler.give_way(640_000);
         assert!(start.elapsed() >= Duration::from_millis(10));
         std::thread::scope(|scope| {
             // An hour's worth.
-            let waiter = scope.spawn(|| gate.give_way(230 << 30));
+            let waiter = scope.spawn(|| scheduler.give_way(230 << 30));
             std::thread::sleep(Duration::from_millis(50));
             assert!(!waiter.is_finished());
-            gate.log_done(1);
+            scheduler.log_done(1);
         });
     }
 }

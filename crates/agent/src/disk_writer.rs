@@ -19,8 +19,8 @@ use instep_protocol::transfer::{Failure, Flow, STALL};
 use instep_protocol::{JobId, Step};
 use instep_storage::Disk;
 
-use crate::disk_scheduler::Gate;
-use crate::event_sender::{Desk, Event};
+use crate::disk_scheduler::DiskScheduler;
+use crate::event_sender::{Event, EventSender};
 use crate::lock;
 use crate::saver::{Piece, check_unchanged};
 use crate::traffic::Traffic;
@@ -44,8 +44,8 @@ pub struct DiskWriter {
     /// It holds no more than the machine's own copy of the archive.
     archive: mpsc::Sender<(JobId, Vec<ResultHash>)>,
     room: Arc<Mutex<Room>>,
-    gate: Arc<Gate>,
-    desk: Desk,
+    scheduler: Arc<DiskScheduler>,
+    event_sender: EventSender,
 }
 
 /// The disk's free space, which is measured only now and then.
@@ -96,7 +96,12 @@ struct LaneHandle {
 }
 
 impl DiskWriter {
-    pub fn new(disk: Arc<Disk>, gate: Arc<Gate>, desk: Desk, traffic: Traffic) -> io::Result<Self> {
+    pub fn new(
+        disk: Arc<Disk>,
+        scheduler: Arc<DiskScheduler>,
+        event_sender: EventSender,
+        traffic: Traffic,
+    ) -> io::Result<Self> {
         let room = Arc::<Mutex<Room>>::default();
         let start_lane = |name, work: fn(&mut Lane)| {
             let (sender, tasks) = mpsc::channel();
@@ -108,8 +113,8 @@ impl DiskWriter {
                 lagging_since,
                 room: room.clone(),
                 disk: disk.clone(),
-                gate: gate.clone(),
-                desk: desk.clone(),
+                scheduler: scheduler.clone(),
+                event_sender: event_sender.clone(),
                 traffic: traffic.clone(),
             };
             spawn(name, move || work(&mut lane)).map(|()| handle)
@@ -118,18 +123,18 @@ impl DiskWriter {
         let slices = start_lane("instep-slices", Lane::write_slices)?;
 
         let (witness, queue) = mpsc::channel();
-        let (its_disk, its_desk) = (disk.clone(), desk.clone());
-        spawn("instep-witness", move || write_for_witness(&its_disk, &its_desk, queue))?;
+        let (its_disk, its_sender) = (disk.clone(), event_sender.clone());
+        spawn("instep-witness", move || write_for_witness(&its_disk, &its_sender, queue))?;
 
         let (maintenance, queue) = mpsc::sync_channel(MAX_MAINTENANCE);
-        let (its_disk, its_desk) = (disk.clone(), desk.clone());
+        let (its_disk, its_sender) = (disk.clone(), event_sender.clone());
         let its_room = room.clone();
-        spawn("instep-disk", move || maintain(&its_disk, &its_desk, &queue, &its_room))?;
+        spawn("instep-disk", move || maintain(&its_disk, &its_sender, &queue, &its_room))?;
 
         let (archive, queue) = mpsc::channel();
         let its_disk = disk.clone();
         spawn("instep-hashes", move || write_archive(&its_disk, &queue))?;
-        Ok(Self { disk, log, slices, witness, maintenance, archive, room, gate, desk })
+        Ok(Self { disk, log, slices, witness, maintenance, archive, room, scheduler, event_sender })
     }
 
     /// The last measurement of [`Disk::room`], less what has been written since.
@@ -143,10 +148,10 @@ impl DiskWriter {
         let lane = if is_log { &self.log } else { &self.slices };
         if lock(&lane.lagging_since).is_some_and(|since| since.elapsed() > MAX_LAG) {
             let error = format!("an earlier write to the disk has not moved for {} s", MAX_LAG.as_secs());
-            return self.desk.post(Event::Written(id, Sink::Disk, Err(error.into())));
+            return self.event_sender.post(Event::Written(id, Sink::Disk, Err(error.into())));
         }
         if is_log {
-            self.gate.log_queued();
+            self.scheduler.log_queued();
         }
         lane.tasks.send(LaneTask::Write(QueuedWrite { id, pieces })).ok();
     }
@@ -185,7 +190,7 @@ impl DiskWriter {
 
     pub fn probe(&self) {
         if self.maintenance.try_send(Maintenance::Probe).is_err() {
-            self.desk.post(Event::DiskProbed(false));
+            self.event_sender.post(Event::DiskProbed(false));
         }
     }
 
@@ -199,7 +204,7 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     std::thread::Builder::new().name(name.into()).spawn(work).map(drop)
 }
 
-fn write_for_witness(disk: &Disk, desk: &Desk, writes: mpsc::Receiver<WitnessWrite>) {
+fn write_for_witness(disk: &Disk, event_sender: &EventSender, writes: mpsc::Receiver<WitnessWrite>) {
     let mut was_saved = true;
     for write in writes {
         let outcome = match &write {
@@ -211,7 +216,7 @@ fn write_for_witness(disk: &Disk, desk: &Desk, writes: mpsc::Receiver<WitnessWri
             tracing::warn!("{error}");
         }
         was_saved = outcome.is_ok();
-        desk.post(match write {
+        event_sender.post(match write {
             WitnessWrite::Record(record) => Event::RecordSaved(record.id, was_saved),
             WitnessWrite::Promise(ballot) => Event::PromiseSaved(ballot, was_saved),
             WitnessWrite::Reserve(_) => Event::ReserveKept,
@@ -239,7 +244,7 @@ fn write_archive(disk: &Disk, writes: &mpsc::Receiver<(JobId, Vec<ResultHash>)>)
     }
 }
 
-fn maintain(disk: &Disk, desk: &Desk, tasks: &mpsc::Receiver<Maintenance>, room: &Mutex<Room>) {
+fn maintain(disk: &Disk, event_sender: &EventSender, tasks: &mpsc::Receiver<Maintenance>, room: &Mutex<Room>) {
     loop {
         let written = lock(room).written;
         let limit = disk.room().map(|free| free.saturating_add(written));
@@ -251,9 +256,9 @@ fn maintain(disk: &Disk, desk: &Desk, tasks: &mpsc::Receiver<Maintenance>, room:
         };
         match task {
             Maintenance::Trim { before, spared } => disk.trim_sparing(before, &spared),
-            Maintenance::Probe => desk.post(Event::DiskProbed(disk.probe().is_ok())),
+            Maintenance::Probe => event_sender.post(Event::DiskProbed(disk.probe().is_ok())),
             Maintenance::ListPieces(link) => {
-                desk.post(Event::Say(link, Frame::of(&ToLeader::Pieces(disk.verify()))));
+                event_sender.post(Event::Say(link, Frame::of(&ToLeader::Pieces(disk.verify()))));
             }
         }
     }
@@ -268,8 +273,8 @@ struct Lane {
     lagging_since: Arc<Mutex<Option<Instant>>>,
     room: Arc<Mutex<Room>>,
     disk: Arc<Disk>,
-    gate: Arc<Gate>,
-    desk: Desk,
+    scheduler: Arc<DiskScheduler>,
+    event_sender: EventSender,
     traffic: Traffic,
 }
 
@@ -277,13 +282,13 @@ impl Lane {
     fn write_log(&mut self) {
         while let Some(batch) = self.next_batch() {
             self.write(&batch);
-            self.gate.log_done(batch.len());
+            self.scheduler.log_done(batch.len());
         }
     }
 
     fn write_slices(&mut self) {
         while let Some(batch) = self.next_batch() {
-            self.gate.give_way(batch.iter().map(|write| write.bytes() as u64).sum());
+            self.scheduler.give_way(batch.iter().map(|write| write.bytes() as u64).sum());
             self.write(&batch);
         }
     }
@@ -310,7 +315,7 @@ impl Lane {
     fn discard_snapshots(&mut self, ids: &[u64]) {
         for write in std::mem::take(&mut self.queue) {
             if write.is_of_any(ids) {
-                self.desk.post(Event::WriteDropped(write.id));
+                self.event_sender.post(Event::WriteDropped(write.id));
             } else {
                 self.queue.push_back(write);
             }
@@ -330,7 +335,7 @@ impl Lane {
             *lock(&self.lagging_since) = Some(Instant::now());
             // A lane has either parts or slices.
             if batch[0].id.is_log() {
-                self.gate.log_moved(bytes);
+                self.scheduler.log_moved(bytes);
             }
             self.traffic.add_write(batch[0].id, Flow::Disk, bytes);
         };
@@ -343,7 +348,7 @@ impl Lane {
         }
         for write in batch {
             let outcome = outcome.clone().and_then(|()| check_unchanged(&write.pieces));
-            self.desk.post(Event::Written(write.id, Sink::Disk, outcome));
+            self.event_sender.post(Event::Written(write.id, Sink::Disk, outcome));
         }
     }
 }
@@ -357,10 +362,10 @@ mod tests {
     #[test]
     fn a_copy_of_a_piece_that_the_disk_has_takes_no_more_room() {
         let dir = tempfile::tempdir().unwrap();
-        let (desk, mut events) = Desk::new();
+        let (event_sender, mut events) = EventSender::new();
         let disk = Arc::new(Disk::open(dir.path()).unwrap());
         let traffic = Traffic::default();
-        let writer = DiskWriter::new(disk, Arc::default(), desk, traffic.clone()).unwrap();
+        let writer = DiskWriter::new(disk, Arc::default(), event_sender, traffic.clone()).unwrap();
         let key = PieceKey { kind: PieceKind::Slice, ..ObjectName::default().probe_key() };
         let id = WriteId::Copy(instep_protocol::message::CopyId { kind: key.kind, of: 1, part: 0 });
         let written = [(); 2].map(|()| {
@@ -375,11 +380,11 @@ mod tests {
     #[test]
     fn a_copy_replaces_other_bytes_under_its_key() {
         let dir = tempfile::tempdir().unwrap();
-        let (desk, mut events) = Desk::new();
+        let (event_sender, mut events) = EventSender::new();
         let disk = Arc::new(Disk::open(dir.path()).unwrap());
         let key = PieceKey { kind: PieceKind::Slice, ..ObjectName::default().probe_key() };
         disk.write(&[(key, b"wrong")]).unwrap();
-        let writer = DiskWriter::new(disk.clone(), Arc::default(), desk, Traffic::default()).unwrap();
+        let writer = DiskWriter::new(disk.clone(), Arc::default(), event_sender, Traffic::default()).unwrap();
         let id = WriteId::Copy(instep_protocol::message::CopyId { kind: key.kind, of: 1, part: 0 });
         writer.write(id, vec![Piece { key, bytes: "right".into(), hash: None }]);
         assert!(matches!(events.blocking_recv(), Some(Event::Written(_, Sink::Disk, Ok(())))));
@@ -390,7 +395,7 @@ mod tests {
     #[test]
     fn the_queued_writes_of_a_snapshot_that_is_discarded_are_dropped() {
         let dir = tempfile::tempdir().unwrap();
-        let (desk, mut events) = Desk::new();
+        let (event_sender, mut events) = EventSender::new();
         let disk = Arc::new(Disk::open(dir.path()).unwrap());
         let (sender, tasks) = mpsc::channel();
         let write = |snapshot| {
@@ -400,9 +405,18 @@ mod tests {
         };
         [write(1), write(2), LaneTask::DiscardSnapshots(vec![1])].into_iter().for_each(|it| sender.send(it).unwrap());
         drop(sender);
-        let (queue, lagging_since, gate, traffic) = Default::default();
-        Lane { tasks, queue, lagging_since, room: Arc::default(), disk: disk.clone(), gate, desk, traffic }
-            .write_slices();
+        let (queue, lagging_since, scheduler, traffic) = Default::default();
+        Lane {
+            tasks,
+            queue,
+            lagging_since,
+            room: Arc::default(),
+            disk: disk.clone(),
+            scheduler,
+            event_sender,
+            traffic,
+        }
+        .write_slices();
         assert!(matches!(events.try_recv(), Ok(Event::WriteDropped(WriteId::Slice { snapshot: 1, .. }))));
         assert_eq!(disk.keys().iter().map(|key| key.origin).collect::<Vec<_>>(), [2]);
     }
@@ -410,10 +424,14 @@ mod tests {
     #[test]
     fn a_lane_that_is_far_behind_refuses_writes_and_holds_up_nothing_else() {
         let dir = tempfile::tempdir().unwrap();
-        let (desk, mut events) = Desk::new();
-        let writer =
-            DiskWriter::new(Arc::new(Disk::open(dir.path()).unwrap()), Arc::default(), desk, Traffic::default())
-                .unwrap();
+        let (event_sender, mut events) = EventSender::new();
+        let writer = DiskWriter::new(
+            Arc::new(Disk::open(dir.path()).unwrap()),
+            Arc::default(),
+            event_sender,
+            Traffic::default(),
+        )
+        .unwrap();
         let key = |kind| PieceKey { kind, ..ObjectName::default().probe_key() };
         let pieces = |kind| vec![Piece { key: key(kind), bytes: "bytes".into(), hash: None }];
         let (part, slice) = (WriteId::Part { segment: 1, part: 0 }, WriteId::Slice { snapshot: 1, index: 0 });

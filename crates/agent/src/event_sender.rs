@@ -60,9 +60,9 @@ pub enum Event {
 }
 
 #[derive(Clone)]
-pub struct Desk(mpsc::UnboundedSender<Event>);
+pub struct EventSender(mpsc::UnboundedSender<Event>);
 
-impl Desk {
+impl EventSender {
     pub fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
         let (sender, events) = mpsc::unbounded_channel();
         (Self(sender), events)

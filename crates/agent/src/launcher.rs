@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
 use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verdict, judge_by_anonymous_worker};
-use crate::event_sender::{Desk, Event};
+use crate::event_sender::{Event, EventSender};
 use crate::{Error, Options, Source, failed_to};
 
 /// How long a host that is interrupted before step 1 waits for the leader to record that.
@@ -64,10 +64,10 @@ struct PendingRestart {
     restarts: u32,
 }
 
-struct Brood<'a> {
+struct Children<'a> {
     options: &'a Options,
     socket: &'a str,
-    desk: &'a Desk,
+    event_sender: &'a EventSender,
     /// By launch.
     children: BTreeMap<u32, Child>,
     exits: JoinSet<(u32, std::io::Result<ExitStatus>)>,
@@ -82,12 +82,12 @@ struct Brood<'a> {
     outcome: Outcome,
 }
 
-impl<'a> Brood<'a> {
-    fn new(options: &'a Options, socket: &'a str, desk: &'a Desk) -> Self {
+impl<'a> Children<'a> {
+    fn new(options: &'a Options, socket: &'a str, event_sender: &'a EventSender) -> Self {
         Self {
             options,
             socket,
-            desk,
+            event_sender,
             children: BTreeMap::new(),
             exits: JoinSet::new(),
             launches: 0,
@@ -103,7 +103,7 @@ impl<'a> Brood<'a> {
         self.launches += 1;
         let launch = self.launches;
         if slot == 0 {
-            self.desk.post(Event::FirstSlot(launch));
+            self.event_sender.post(Event::FirstSlot(launch));
         }
         let mut process = Command::new(&command[0]);
         process.args(&command[1..]).env(AGENT_VARIABLE, self.socket).env(LAUNCH_VARIABLE, launch.to_string());
@@ -150,7 +150,7 @@ impl<'a> Brood<'a> {
         for PendingRestart { slot, .. } in std::mem::take(&mut self.pending) {
             self.fail(&format!("worker {slot} is not restarted, since this host is leaving"));
         }
-        self.desk.post(Event::Notice);
+        self.event_sender.post(Event::Notice);
     }
 
     fn handle_attached(&mut self, launch: Option<u32>, worker: AttachedWorker) {
@@ -178,7 +178,7 @@ impl<'a> Brood<'a> {
                 verdict => verdict,
             };
             if may_have_joined && !self.is_leaving && !may_be_preempted {
-                self.desk.post(Event::WorkerEnded);
+                self.event_sender.post(Event::WorkerEnded);
             }
             match verdict {
                 Verdict::NeverJoined if !self.joined_slots.contains(&child.slot) => self.fail(&format!(
@@ -230,12 +230,12 @@ impl<'a> Brood<'a> {
 pub async fn supervise(
     options: &Options,
     socket: &str,
-    desk: &Desk,
+    event_sender: &EventSender,
     mut tidings: mpsc::UnboundedReceiver<Tiding>,
     stage: &mut JobStage,
 ) -> Result<Outcome, Error> {
     if matches!(options.source, Source::Absent) {
-        desk.post(Event::Starting(0));
+        event_sender.post(Event::Starting(0));
         return match tidings.recv().await {
             Some(Tiding::Exit(Some(why))) => Err(Error::TurnedAway(why)),
             _ => Ok(Outcome::Succeeded),
@@ -243,10 +243,10 @@ pub async fn supervise(
     }
     let listen = |kind| signal(kind).map_err(failed_to("listen for signals"));
     let (mut terminate, mut interrupt) = (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
-    let mut brood = Brood::new(options, socket, desk);
-    desk.post(Event::Starting(options.workers));
+    let mut children = Children::new(options, socket, event_sender);
+    event_sender.post(Event::Starting(options.workers));
     if let Source::Launch { command, .. } = &options.source {
-        (0..options.workers).try_for_each(|slot| brood.launch(command, slot, 0))?;
+        (0..options.workers).try_for_each(|slot| children.launch(command, slot, 0))?;
     }
     let orphaned = orphaned(matches!(options.source, Source::Attach { ephemeral: true, .. }));
     tokio::pin!(orphaned);
@@ -254,24 +254,24 @@ pub async fn supervise(
     let mut hang_checks = interval(HANG_CHECK);
     hang_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let next_restart = brood.pending.iter().map(|restart| restart.due).min();
+        let next_restart = children.pending.iter().map(|restart| restart.due).min();
         tokio::select! {
             // What was said of a worker must be known before its exit is handled.
             biased;
             tiding = tidings.recv() => match tiding {
                 Some(Tiding::Attached(launch, worker)) => {
                     (attached, ever_attached) = (attached + 1, ever_attached + 1);
-                    brood.handle_attached(launch, worker);
+                    children.handle_attached(launch, worker);
                 }
                 Some(Tiding::Detached { had_notice }) => {
                     attached -= 1;
-                    if matches!(options.source, Source::Attach { .. }) && !brood.is_leaving && !had_notice {
-                        desk.post(Event::WorkerEnded);
+                    if matches!(options.source, Source::Attach { .. }) && !children.is_leaving && !had_notice {
+                        event_sender.post(Event::WorkerEnded);
                     }
                 }
-                Some(Tiding::Exited(serial)) => brood.children.values_mut().for_each(|child| child.handle_worker_exited(serial)),
+                Some(Tiding::Exited(serial)) => children.children.values_mut().for_each(|child| child.handle_worker_exited(serial)),
                 Some(Tiding::Healthy(launch)) => {
-                    if let Some(child) = brood.children.get_mut(&launch) {
+                    if let Some(child) = children.children.get_mut(&launch) {
                         child.restarts = 0;
                     }
                 }
@@ -279,70 +279,70 @@ pub async fn supervise(
                     *stage = new_stage;
                     // The other hosts are about to leave, and take along the state that a restarted worker would load.
                     if matches!(stage, JobStage::Ended(_)) {
-                        brood.pending.iter_mut().for_each(|restart| restart.due = Instant::now());
+                        children.pending.iter_mut().for_each(|restart| restart.due = Instant::now());
                     }
                 }
                 Some(Tiding::GivenUp(launch)) => {
-                    brood.fail("a worker's state has drifted from the job's again and again, so this run has failed");
-                    if let Some(child) = launch.and_then(|launch| brood.children.get_mut(&launch)) {
+                    children.fail("a worker's state has drifted from the job's again and again, so this run has failed");
+                    if let Some(child) = launch.and_then(|launch| children.children.get_mut(&launch)) {
                         child.given_up = true;
                     }
                 }
-                Some(Tiding::Exit(None)) => return Ok(brood.outcome),
+                Some(Tiding::Exit(None)) => return Ok(children.outcome),
                 Some(Tiding::Exit(Some(why))) => return Err(Error::TurnedAway(why)),
                 None => return Ok(Outcome::Failed),
             },
-            Some(Ok((launch, status))) = brood.exits.join_next() => {
+            Some(Ok((launch, status))) = children.exits.join_next() => {
                 let status = status.map_err(failed_to("wait for a worker"))?;
-                if let Some(child) = brood.children.get_mut(&launch) {
+                if let Some(child) = children.children.get_mut(&launch) {
                     child.exit = Some(status);
                 }
             }
             _ = hang_checks.tick() => {
                 let ending = match *stage {
-                    _ if brood.is_leaving => Some(HostEnding::Notice),
+                    _ if children.is_leaving => Some(HostEnding::Notice),
                     JobStage::Ended(end) => Some(HostEnding::JobEnded(end)),
                     JobStage::WithoutState | JobStage::Other => None,
                 };
-                brood.children.values_mut().for_each(|child| child.kill_if_hung(ending));
-                if brood.is_leaving && brood.anonymous_workers.is_empty() {
-                    brood.children.values_mut().for_each(Child::kill_if_late_to_join);
+                children.children.values_mut().for_each(|child| child.kill_if_hung(ending));
+                if children.is_leaving && children.anonymous_workers.is_empty() {
+                    children.children.values_mut().for_each(Child::kill_if_late_to_join);
                 }
             }
             () = sleep_until(next_restart.unwrap_or_else(Instant::now)), if next_restart.is_some() => {}
             _ = terminate.recv() => {
                 tracing::info!("got notice; leaving at the next step boundary");
-                brood.leave();
+                children.leave();
             }
             _ = interrupt.recv() => {
-                brood.interrupt().await;
-                desk.post(Event::Interrupted);
+                children.interrupt().await;
+                event_sender.post(Event::Interrupted);
                 let may_exit = async { while !matches!(tidings.recv().await, Some(Tiding::Exit(_)) | None) {} };
                 timeout(REPORT_WAIT, may_exit).await.ok();
                 return Ok(Outcome::Interrupted);
             }
-            () = &mut orphaned => return Ok(brood.outcome),
+            () = &mut orphaned => return Ok(children.outcome),
         }
-        brood.settle();
-        brood.launch_due();
+        children.settle();
+        children.launch_due();
         if *stage == JobStage::WithoutState {
-            brood.leave_if_founder_is_lost();
+            children.leave_if_founder_is_lost();
         }
         let (starting, done) = match options.source {
             Source::Launch { .. } => {
-                let starting = brood.children.values().filter(|child| !child.has_attached()).count();
+                let starting = children.children.values().filter(|child| !child.has_attached()).count();
                 (
-                    (starting as u32).saturating_sub(brood.anonymous_workers.len() as u32),
-                    brood.children.is_empty() && brood.pending.is_empty(),
+                    (starting as u32).saturating_sub(children.anonymous_workers.len() as u32),
+                    children.children.is_empty() && children.pending.is_empty(),
                 )
             }
             Source::Attach { .. } | Source::Absent => {
-                (options.workers.saturating_sub(ever_attached), brood.is_leaving && attached == 0)
+                (options.workers.saturating_sub(ever_attached), children.is_leaving && attached == 0)
             }
         };
-        desk.post(Event::Starting(if brood.is_leaving { 0 } else { starting }));
+        event_sender.post(Event::Starting(if children.is_leaving { 0 } else { starting }));
         if done {
-            desk.post(Event::Departing);
+            event_sender.post(Event::Departing);
         }
     }
 }

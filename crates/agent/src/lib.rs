@@ -108,10 +108,10 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
         Source::Attach { socket, .. } => socket.clone(),
         Source::Launch { .. } | Source::Absent => format!("@instep-{}", host.id),
     };
-    let door = door::open(&socket).map_err(failed_to(format!("listen for workers on {socket}")))?;
+    let door = worker_listener::open(&socket).map_err(failed_to(format!("listen for workers on {socket}")))?;
     let (tidings, heard) = mpsc::unbounded_channel();
     let control = Control::new(host, &options, disk.clone(), listener, data.handle().clone(), tidings)?;
-    let (desk, heap) = (control.desk(), control.heap());
+    let (event_sender, heap) = (control.event_sender(), control.heap());
     let (coordinators, security) = (options.coordinators.clone(), options.security.clone());
     let thread = std::thread::Builder::new().name("instep-control".into());
     let control_runtime = single_threaded()?;
@@ -121,14 +121,14 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
 
     // Children die with the thread that started them, so that is this one, which lasts.
     let mut stage = JobStage::Other;
-    let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &desk, heard, &mut stage));
+    let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &event_sender, heard, &mut stage));
     if let (Ok(Outcome::Succeeded), JobStage::Ended(end)) = (&outcome, stage) {
         mark_end(disk, end.last);
     }
     data.shutdown_background();
     let are_workers_gone = matches!(outcome, Ok(Outcome::Succeeded | Outcome::Failed | Outcome::ChangedState));
     if are_workers_gone && matches!(options.source, Source::Launch { .. }) {
-        desk.post(desk::Event::Shutdown);
+        event_sender.post(event_sender::Event::Shutdown);
         free_shared_memory(heap, &control_thread);
     }
     match (outcome, stage) {

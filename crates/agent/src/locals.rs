@@ -15,7 +15,7 @@ use instep_worker::shm::{Arena, split_submission};
 use instep_worker::status::StatusPage;
 use rustix::process::{Pid, Signal};
 
-use crate::result_buffers::Shelf;
+use crate::result_buffers::ResultBuffers;
 
 /// A beat that is this overdue may only be waiting for a core, which the kernel is then asked.
 const OVERDUE: Duration = Duration::from_millis(130);
@@ -39,10 +39,10 @@ impl Local {
         Self { outbox, arena, status, pid, pins, sent: 0, read, beat: (0, Instant::now()) }
     }
 
-    pub fn tell(&mut self, shelf: &Shelf, message: ToWorker<Buffer>) {
+    pub fn tell(&mut self, result_buffers: &ResultBuffers, message: ToWorker<Buffer>) {
         self.unpin();
         let resolved = message.resolve(|buffer| {
-            let (region, span) = shelf.lend(buffer)?;
+            let (region, span) = result_buffers.lend(buffer)?;
             self.pins.push_back((self.sent, region));
             Some(span)
         });

@@ -24,7 +24,7 @@ pub enum ToPeer {
     /// Answered on the connection that carries the peer's chunks to us, so that it tests both directions.
     Ping,
     Pong,
-    /// To a go-between, and on from it. A chunk's bytes go along.
+    /// To a relay host, and on from it. A chunk's bytes go along.
     Forward {
         to: HostId,
         errand: Errand,

@@ -64,12 +64,12 @@ impl Parts {
     }
 }
 
-pub struct Shelf {
+pub struct ResultBuffers {
     pub heap: Arc<Heap>,
     contents: Mutex<(Keep, BTreeMap<Buffer, Arc<Parts>>)>,
 }
 
-impl Shelf {
+impl ResultBuffers {
     pub fn new(heap: Arc<Heap>) -> Self {
         Self { heap, contents: Mutex::default() }
     }
@@ -145,13 +145,13 @@ mod tests {
 
     #[test]
     fn a_shard_is_found_by_its_number_in_the_step_and_only_for_its_attempt() {
-        let shelf = Shelf::new(Heap::create().unwrap());
+        let result_buffers = ResultBuffers::new(Heap::create().unwrap());
         let (step, attempt) = (Step(3), AttemptId { index: 1, hash: 9 });
         for round in 0..2 {
-            let parts = shelf.round(Buffer::Round { step, attempt, round }, Extent::new(8, 0)).unwrap();
+            let parts = result_buffers.round(Buffer::Round { step, attempt, round }, Extent::new(8, 0)).unwrap();
             parts.fill(0, round, &[vec![round as u8; 8].into()]).unwrap();
         }
-        let shard = |origin, index| shelf.shard(PieceKey { step, kind: PieceKind::Shard, origin, index });
+        let shard = |origin, index| result_buffers.shard(PieceKey { step, kind: PieceKind::Shard, origin, index });
         assert_eq!(shard(9, 0).unwrap()[..], [0; 8]);
         assert_eq!(shard(9, 1).unwrap()[..], [1; 8]);
         assert_eq!((shard(9, 2), shard(8, 0)), (None, None));

@@ -15,7 +15,7 @@ use instep_worker::shm::{Arena, SLICES};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use crate::event_sender::{Desk, Event};
+use crate::event_sender::{Event, EventSender};
 use crate::lock;
 use crate::traffic::Traffic;
 
@@ -70,7 +70,7 @@ pub struct Uploader {
     /// The error says why there is none.
     store: Result<Arc<Destination>, String>,
     data: Handle,
-    desk: Desk,
+    event_sender: EventSender,
     traffic: Traffic,
 }
 
@@ -90,8 +90,8 @@ struct FailedPut {
 const NO_STORE: &str = "the host was told of no store";
 
 impl Uploader {
-    pub fn new(data: Handle, desk: Desk, traffic: Traffic) -> Self {
-        Self { url: None, store: Err(NO_STORE.into()), data, desk, traffic }
+    pub fn new(data: Handle, event_sender: EventSender, traffic: Traffic) -> Self {
+        Self { url: None, store: Err(NO_STORE.into()), data, event_sender, traffic }
     }
 
     pub fn store(&self) -> Option<Store> {
@@ -113,16 +113,16 @@ impl Uploader {
     }
 
     pub fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) {
-        let (store, desk, traffic) = (self.store.clone(), self.desk.clone(), self.traffic.clone());
+        let (store, event_sender, traffic) = (self.store.clone(), self.event_sender.clone(), self.traffic.clone());
         let queued = Instant::now();
         self.data.spawn(async move {
             let outcome = async { store?.put(id, object, pieces, traffic, queued).await }.await;
-            desk.post(Event::Written(id, Sink::Store, outcome));
+            event_sender.post(Event::Written(id, Sink::Store, outcome));
         });
     }
 
     pub fn check(&self, fence: RecordId, probe: ObjectName) {
-        let (store, desk, traffic) = (self.store.clone(), self.desk.clone(), self.traffic.clone());
+        let (store, event_sender, traffic) = (self.store.clone(), self.event_sender.clone(), self.traffic.clone());
         self.data.spawn(async move {
             let outcome = match store {
                 Ok(it) => {
@@ -130,7 +130,7 @@ impl Uploader {
                 }
                 Err(why) => Err(why),
             };
-            desk.post(Event::StoreChecked(probe, outcome));
+            event_sender.post(Event::StoreChecked(probe, outcome));
         });
     }
 }
@@ -183,8 +183,8 @@ mod tests {
 
     /// Puts so many parts at once, and returns their outcomes.
     async fn put_parts(url: &str, count: u32, hash: Option<u64>) -> Vec<Result<(), String>> {
-        let (desk, mut events) = Desk::new();
-        let mut uploader = Uploader::new(Handle::current(), desk, Traffic::default());
+        let (event_sender, mut events) = EventSender::new();
+        let mut uploader = Uploader::new(Handle::current(), event_sender, Traffic::default());
         uploader.use_store(Some(url.into()));
         for part in 0..count {
             let object = ObjectName { index: part, ..ObjectName::default() };

@@ -17,7 +17,7 @@ use rustix::process::{Pid, PidfdFlags};
 use tokio::io::unix::AsyncFd;
 use tokio::net::{UnixListener, UnixStream};
 
-use crate::event_sender::{Desk, Event};
+use crate::event_sender::{Event, EventSender};
 use crate::locals::Local;
 
 /// Any user of the machine can connect, and must not be able to fill the log by doing so.
@@ -36,11 +36,11 @@ pub fn open(socket: &str) -> io::Result<std::os::unix::net::UnixListener> {
     Ok(door)
 }
 
-pub async fn admit(door: UnixListener, host: HostId, heap: Arc<Heap>, desk: Desk) {
+pub async fn admit(door: UnixListener, host: HostId, heap: Arc<Heap>, event_sender: EventSender) {
     let mut last_complaint: Option<Instant> = None;
     let mut serial = 0;
     loop {
-        let (heap, desk) = (heap.clone(), desk.clone());
+        let (heap, event_sender) = (heap.clone(), event_sender.clone());
         let accepted = door.accept().await;
         if let Some(Err(why)) = accepted.as_ref().ok().map(|(stream, _)| check_user(stream)) {
             if last_complaint.is_none_or(|last| last.elapsed() >= COMPLAINT_GAP) {
@@ -52,7 +52,7 @@ pub async fn admit(door: UnixListener, host: HostId, heap: Arc<Heap>, desk: Desk
         serial += 1;
         match accepted {
             Ok((stream, _)) => drop(tokio::spawn(async move {
-                if let Err(error) = serve(stream, WorkerId { host, serial }, &heap, &desk).await {
+                if let Err(error) = serve(stream, WorkerId { host, serial }, &heap, &event_sender).await {
                     tracing::warn!("turned a local process away: {error}");
                 }
             })),
@@ -73,7 +73,7 @@ fn check_user(stream: &UnixStream) -> io::Result<()> {
     Ok(())
 }
 
-async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -> io::Result<()> {
+async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, event_sender: &EventSender) -> io::Result<()> {
     let peer = stream.peer_cred()?;
     let arena = Arc::new(Arena::create()?);
     let status = Arc::new(StatusPage::create()?);
@@ -100,10 +100,10 @@ async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -
     let (mut reader, writer) = instep_net::framed(read, write);
     let (introduction, _) = reader.recv::<Introduction>().await.map_err(io::Error::other)?;
     let (outbox, queue) = Outbox::channel();
-    desk.post(Event::Attached(worker.serial, introduction, Local::new(outbox, arena.clone(), status, pid)));
+    event_sender.post(Event::Attached(worker.serial, introduction, Local::new(outbox, arena.clone(), status, pid)));
     let listen = async {
         while let Ok((message, _)) = reader.recv().await {
-            desk.post(Event::Worker(worker.serial, message));
+            event_sender.post(Event::Worker(worker.serial, message));
         }
     };
     tokio::select! {
@@ -112,13 +112,13 @@ async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -
         _ = writer.drain(queue) => {}
         () = death => {}
     }
-    desk.post(Event::Gone(worker.serial));
+    event_sender.post(Event::Gone(worker.serial));
     tokio::spawn(bury(arena));
     drop(reader);
     if let Some(process) = process.filter(|_| introduction.launch.is_some()) {
         process.readable().await.ok();
     }
-    desk.post(Event::Exited(worker.serial));
+    event_sender.post(Event::Exited(worker.serial));
     Ok(())
 }
 

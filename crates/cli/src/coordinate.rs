@@ -121,7 +121,7 @@ impl JobArgs {
             };
             let hint = if security.has_token() { "; `instep status` prints the link with its key" } else { "" };
             tracing::info!("the live page is at {url}{hint}");
-            monitor.spawn(shell.desk())?;
+            monitor.spawn(shell.event_sender())?;
             shell.announce_page(url);
         }
         Ok(shell)

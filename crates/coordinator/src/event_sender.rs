@@ -28,9 +28,9 @@ pub(crate) enum Event {
 
 /// Where other tasks hand things to the shell.
 #[derive(Clone)]
-pub struct Desk(mpsc::UnboundedSender<Event>);
+pub struct EventSender(mpsc::UnboundedSender<Event>);
 
-impl Desk {
+impl EventSender {
     pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
         let (sender, events) = mpsc::unbounded_channel();
         (Self(sender), events)

@@ -9,7 +9,7 @@ mod shell;
 pub mod timeline;
 
 pub use client::Client;
-pub use desk::Desk;
+pub use event_sender::EventSender;
 pub use figures::Figures;
 pub use monitor::Monitor;
 pub use shell::Shell;

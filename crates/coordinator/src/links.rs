@@ -7,28 +7,28 @@ use instep_protocol::message::Greeting;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::event_sender::{Desk, Event, Link};
+use crate::event_sender::{Event, EventSender, Link};
 
 const GREETING: Duration = Duration::from_secs(10);
 
-pub async fn accept(mut listener: Listener, desk: Desk) {
+pub async fn accept(mut listener: Listener, event_sender: EventSender) {
     for number in 0.. {
         let (reader, writer, _) = listener.accept().await;
-        tokio::spawn(serve(number, reader, writer, desk.clone()));
+        tokio::spawn(serve(number, reader, writer, event_sender.clone()));
     }
 }
 
-async fn serve(number: u64, mut reader: Reader, mut writer: Writer, desk: Desk) {
+async fn serve(number: u64, mut reader: Reader, mut writer: Writer, event_sender: EventSender) {
     let mut greeting = timeout(GREETING, reader.recv()).await;
     if let Ok(Ok((Greeting::Identify, _))) = greeting {
-        let Some(identity) = desk.identify().await else { return };
+        let Some(identity) = event_sender.identify().await else { return };
         timeout(GREETING, writer.send(Frame::of(&identity))).await.ok();
         greeting = timeout(GREETING, reader.recv()).await;
     }
     let hello = match greeting {
         Ok(Ok((Greeting::Host(hello), _))) => hello,
         Ok(Ok((Greeting::Operator(command), _))) => {
-            if let Some(answer) = desk.ask(command).await {
+            if let Some(answer) = event_sender.ask(command).await {
                 timeout(GREETING, writer.send(Frame::of(&answer))).await.ok();
             }
             return;
@@ -36,10 +36,10 @@ async fn serve(number: u64, mut reader: Reader, mut writer: Writer, desk: Desk) 
         Ok(Ok((Greeting::Identify, _)) | Err(_)) | Err(_) => return,
     };
     let (host, (outbox, queue), (open, dropped)) = (hello.host.id, Outbox::channel(), oneshot::channel());
-    desk.post(Event::Hello(hello, Link { number, outbox, _open: open }));
+    event_sender.post(Event::Hello(hello, Link { number, outbox, _open: open }));
     let read = async {
         while let Ok((message, _)) = reader.recv().await {
-            desk.post(Event::Message(host, number, message));
+            event_sender.post(Event::Message(host, number, message));
         }
     };
     // A vanished host never takes our last words, so they are not waited for long.
@@ -52,5 +52,5 @@ async fn serve(number: u64, mut reader: Reader, mut writer: Writer, desk: Desk) 
         () = read => {}
         () = give_up => {}
     }
-    desk.post(Event::Closed(host, number));
+    event_sender.post(Event::Closed(host, number));
 }

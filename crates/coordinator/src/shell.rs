@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::MissedTickBehavior;
 
-use crate::event_sender::{Desk, Event, Link};
+use crate::event_sender::{Event, EventSender, Link};
 use crate::{Error, links};
 
 /// How long an operator is kept on the line while a demand is pending. Less than the client waits for one answer.
@@ -36,7 +36,7 @@ pub struct Shell {
     /// By URL. There is another only when an operator names one.
     stores: FxHashMap<String, OpenStore>,
     links: FxHashMap<HostId, Link>,
-    desk: Desk,
+    event_sender: EventSender,
     events: mpsc::UnboundedReceiver<Event>,
     /// Work that is skipped while the last of its kind still runs.
     pulsing: Option<JoinHandle<()>>,
@@ -52,7 +52,7 @@ pub struct Shell {
 
 impl Shell {
     pub fn new(config: Config, ledger: Ledger) -> Self {
-        let (desk, events) = Desk::new();
+        let (event_sender, events) = EventSender::new();
         Self {
             embedded: config.embedded,
             instance: config.seed,
@@ -60,7 +60,7 @@ impl Shell {
             ledger,
             stores: FxHashMap::default(),
             links: FxHashMap::default(),
-            desk,
+            event_sender,
             events,
             pulsing: None,
             held: Vec::new(),
@@ -75,13 +75,13 @@ impl Shell {
         self.page = Some(url);
     }
 
-    pub fn desk(&self) -> Desk {
-        self.desk.clone()
+    pub fn event_sender(&self) -> EventSender {
+        self.event_sender.clone()
     }
 
     /// Serves until something is wrong that no retry can mend.
     pub async fn run(mut self, listener: Listener) -> Error {
-        tokio::spawn(links::accept(listener, self.desk()));
+        tokio::spawn(links::accept(listener, self.event_sender()));
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -200,7 +200,7 @@ impl Shell {
     }
 
     fn perform(&mut self, action: Action) {
-        let (ledger, desk) = (self.ledger.clone(), self.desk.clone());
+        let (ledger, event_sender) = (self.ledger.clone(), self.event_sender.clone());
         match action {
             Action::Send(hosts, message) => {
                 let frame = Frame::of(&message);
@@ -229,7 +229,7 @@ impl Shell {
                     }
                     let bytes = item.to_saved();
                     let append = || ledger.append_after(position, after, &bytes);
-                    desk.post(Event::Appended(persist("append to the ledger", append).await == Appended::Yes));
+                    event_sender.post(Event::Appended(persist("append to the ledger", append).await == Appended::Yes));
                 })
             }
             Action::Read { from } => {
@@ -238,24 +238,24 @@ impl Shell {
                     if may_create_job && ledger.uptime_lease().is_none() {
                         ledger.uptime().await.ok();
                     }
-                    desk.post(Event::Page(persist("read the ledger", || ledger.read(from)).await))
+                    event_sender.post(Event::Page(persist("read the ledger", || ledger.read(from)).await))
                 })
             }
             Action::Pulse => spawn_unless_busy(&mut self.pulsing, async move { drop(ledger.pulse().await) }),
             Action::ReadUptime => spawn(async move {
                 let at_least = ledger.uptime().await.unwrap_or_default();
                 let is_since_creation = ledger.has_run_since_creation().await.unwrap_or_default();
-                desk.post(Event::Uptime(Uptime { at_least, is_since_creation }))
+                event_sender.post(Event::Uptime(Uptime { at_least, is_since_creation }))
             }),
             Action::Compact { before, kept } => {
                 spawn(async move { or_later("compact the ledger", ledger.compact_before(before, kept).await) })
             }
             Action::Store { id, url, request } => match self.store(url) {
-                Ok(store) => spawn(async move { desk.post(Event::Stored(id, store.answer(request).await)) }),
+                Ok(store) => spawn(async move { event_sender.post(Event::Stored(id, store.answer(request).await)) }),
                 Err(error) if request == StoreRequest::Prepare => {
-                    desk.post(Event::Stored(id, StoreAnswer::Unsuitable(error.to_string())));
+                    event_sender.post(Event::Stored(id, StoreAnswer::Unsuitable(error.to_string())));
                 }
-                Err(error) => desk.post(Event::Stored(id, StoreAnswer::Failed(error.into()))),
+                Err(error) => event_sender.post(Event::Stored(id, StoreAnswer::Failed(error.into()))),
             },
         }
     }

@@ -1,6 +1,6 @@
 //! `instep drill`: starts a whole cluster of stand-ins, puts it through a workload's faults, and has the run judged.
 //!
-//! `plan` decides what happens to whom, `rig` does it to real processes, and `conductor` keeps the time between them.
+//! `plan` decides what happens to whom, `rig` does it to real processes, and `runner` keeps the time between them.
 //! The drill never tells the runtime about a fault, and the verdict comes from the workers' histories alone.
 
 mod args;
@@ -25,8 +25,8 @@ use std::io::{Write, stderr, stdout};
 use std::process::ExitCode;
 
 pub use args::Args;
-use conductor::Ending;
 use instep_report::Summary;
+use runner::Ending;
 
 const VIOLATION: u8 = 1;
 const BAD_INPUT: u8 = 2;

@@ -13,7 +13,7 @@ use instep_workload::{Batch, Workload};
 
 use crate::news::News;
 use crate::plan::{Node, Order};
-use crate::runner::{Clock, Conductor, Ending, GLANCE, WHILE_STARTING};
+use crate::runner::{Clock, Ending, GLANCE, Runner, WHILE_STARTING};
 use crate::watch::Wish;
 
 const LABEL: &str = "resumed";
@@ -30,7 +30,7 @@ fn time_to_repair(Workload { model, step, .. }: &Workload) -> Duration {
     Duration::from_secs_f64((20.0 + step.compute_ms / 100.0 + model.state_bytes() as f64 / 4e6).min(1e6))
 }
 
-impl Conductor<'_> {
+impl Runner<'_> {
     /// A fleet that can't step can't repair damage, so nothing is then expected of its store.
     pub fn can_resume(&self) -> bool {
         self.workload.fleet.store && (self.agenda.could_step() || self.state.damaged_at().is_none())

@@ -50,7 +50,7 @@ impl Clock {
     }
 }
 
-pub struct Conductor<'a> {
+pub struct Runner<'a> {
     pub workload: &'a Workload,
     pub layout: Arc<Layout>,
     pub agenda: Agenda,
@@ -91,7 +91,7 @@ impl State {
     }
 }
 
-impl Conductor<'_> {
+impl Runner<'_> {
     pub fn run(mut self) -> Ending {
         self.perform(self.agenda.boot());
         let mut ending = match self.clock.map_or_else(|| self.await_first_commit(), Ok) {

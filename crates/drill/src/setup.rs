@@ -14,7 +14,7 @@ use crate::plan::{Agenda, Node, note_starting_hosts};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::{Commands, Janitor, Needs, Rig};
-use crate::runner::{Clock, Conductor, Ending, State};
+use crate::runner::{Clock, Ending, Runner, State};
 use crate::store::Store;
 use crate::unused_store::Share;
 use crate::{folders, unused_store, watch};
@@ -92,20 +92,9 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     progress.tell(None, &introduce(&workload));
 
     let (workload, state) = (&workload, State::new(args.caps_workers()));
-    let conductor = Conductor {
-        workload,
-        layout: layout.clone(),
-        agenda,
-        rig,
-        store,
-        recorder,
-        news,
-        wish,
-        progress,
-        clock,
-        state,
-    };
-    let ending = conductor.run();
+    let runner =
+        Runner { workload, layout: layout.clone(), agenda, rig, store, recorder, news, wish, progress, clock, state };
+    let ending = runner.run();
     writer.join().map_err(|_| "the recorder panicked")?.map_err(in_out)?;
     if start_at.is_some() {
         folders::trim_logs(&layout).map_err(in_out)?;

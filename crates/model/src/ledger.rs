@@ -1,7 +1,7 @@
 //! The ledger: compare-and-append, with appends that are on their way and may outlive their author.
 
 use instep_protocol::coordinator::Page;
-use instep_protocol::job_state::{Item, Record};
+use instep_protocol::job_state::{Item, JobState};
 
 use crate::keyed::Keyed;
 
@@ -42,8 +42,8 @@ impl Ledger {
 }
 
 /// The job's state according to these items.
-pub fn fold(items: &[Keyed<Item>]) -> Record {
-    let mut record = Record::default();
+pub fn fold(items: &[Keyed<Item>]) -> JobState {
+    let mut record = JobState::default();
     for item in items {
         match &**item {
             Item::Entry(entry) => record.apply(entry).expect("a ledger that compares is one chain"),

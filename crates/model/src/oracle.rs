@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use instep_protocol::commit::{CommitRecord, RecordId, Witnesses};
 use instep_protocol::cursor::{Cursor, Samples};
-use instep_protocol::job_state::{Body, Item, Record};
+use instep_protocol::job_state::{Body, Item, JobState};
 use instep_protocol::piece::Location;
 use instep_protocol::saved::AgreedStep;
 use instep_protocol::{AttemptId, DiskId, HostId, Rank, Step};
@@ -173,7 +173,7 @@ impl Oracle {
         self.require_cursor(&step.cursor);
     }
 
-    fn observe_fence(&mut self, state: &Record, sites: &[Keyed<Site>]) {
+    fn observe_fence(&mut self, state: &JobState, sites: &[Keyed<Site>]) {
         let given_up = self.agreed.split_off(self.agreed.len().min(state.agreed.0 as usize));
         let is_held = |attempt| sites.iter().any(|site| site.results.contains(attempt));
         self.require(Rule::NoCommitIsLost, state.commit.step >= self.committed && !given_up.iter().any(is_held));

@@ -129,7 +129,7 @@ impl Site {
 
     /// The disks of the hosts in the open attempt.
     pub fn team(&self) -> impl Iterator<Item = usize> + '_ {
-        self.machine.record().membership.crews.iter().map(|crew| crew.host.id.disk as usize)
+        self.machine.record().membership.hosts.iter().map(|crew| crew.host.id.disk as usize)
     }
 
     /// Whether the only member that is left of several must replay their step, because nobody else has hashed its result.

@@ -3,7 +3,7 @@
 
 use instep_protocol::audit::{Duty, Hashes};
 use instep_protocol::cursor::Samples;
-use instep_protocol::local::{AttemptStart, Chore, Copied, JobEnd, SliceHashes, ToAgent, ToWorker};
+use instep_protocol::local::{AttemptStart, Copied, JobEnd, SliceHashes, SnapshotTask, ToAgent, ToWorker};
 use instep_protocol::message::Holdup;
 use instep_protocol::piece::Buffer;
 use instep_protocol::tensor::Key;
@@ -128,7 +128,7 @@ impl Process for Modelled<'_> {
         Ok(0)
     }
 
-    fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
+    fn start_copy(&mut self, chore: SnapshotTask) -> Result<(), Error> {
         let slices = chore.copy.iter().map(|&index| SliceHashes { index, checksum: 0, blocks: 0 }).collect();
         let copied = Copied { state_bytes: STATE_BYTES, model: 0, slices };
         self.send(ToAgent::Copied { snapshot: chore.snapshot, place: 0, copied })

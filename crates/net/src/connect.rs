@@ -31,7 +31,7 @@ const FAIR_CHANCE: Duration = Duration::from_millis(100);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// A flood of strangers gets one log line this often for each reason, so that a port scan doesn't hide a wrong token.
 const COMPLAINT_GAP: Duration = Duration::from_secs(5);
-/// Frees the sockets of machines that vanished. Liveness is judged elsewhere, and far sooner.
+/// Frees the sockets of machines that vanished. FailureDetector is judged elsewhere, and far sooner.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Connects to `HOST:PORT` and runs the handshake. The caller sets the deadline.

@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::ms;
-use crate::job_state::{Cause, Record};
+use crate::job_state::{Cause, JobState};
 use crate::saved::part_range;
 use crate::{HostId, Step, WorkerId};
 
@@ -67,17 +67,17 @@ pub enum Duty {
 
 impl Duty {
     /// The duties of the open attempt, by rank.
-    pub fn of_all(record: &Record) -> impl Iterator<Item = Self> + '_ {
-        let members = veterans(record).count() as u32;
+    pub fn of_all(job: &JobState) -> impl Iterator<Item = Self> + '_ {
+        let members = veterans(job).count() as u32;
         let mut shares = (0..members).map(move |member| Self::Share { member, members });
-        record.membership.workers().map(move |worker| {
-            if Self::is_whole(record, worker) { Self::Whole } else { shares.next().unwrap_or(Self::Whole) }
+        job.membership.workers().map(move |worker| {
+            if Self::is_whole(job, worker) { Self::Whole } else { shares.next().unwrap_or(Self::Whole) }
         })
     }
 
     /// Whether this member is to hash the whole state in the open attempt, in place of a share.
-    pub fn is_whole(record: &Record, worker: WorkerId) -> bool {
-        record.cause == Some(Cause::Audit) || record.dispute.is_open() || record.newcomers.contains(&worker)
+    pub fn is_whole(job: &JobState, worker: WorkerId) -> bool {
+        job.cause == Some(Cause::Audit) || job.dispute.is_open() || job.newcomers.contains(&worker)
     }
 
     /// Members that have the same share are far apart in rank, and so usually on different hosts.
@@ -89,8 +89,8 @@ impl Duty {
 }
 
 /// The members whose states have been compared in a committed step.
-fn veterans(record: &Record) -> impl Iterator<Item = WorkerId> + '_ {
-    record.membership.workers().filter(|worker| !record.newcomers.contains(worker))
+fn veterans(job: &JobState) -> impl Iterator<Item = WorkerId> + '_ {
+    job.membership.workers().filter(|worker| !job.newcomers.contains(worker))
 }
 
 /// Part `index` of the blocks, cut in `count` parts.
@@ -235,10 +235,8 @@ impl Audit {
     }
 
     /// The hashes of those that have been members since the last step.
-    pub fn of_veterans(&self, record: &Record) -> Self {
-        Self {
-            by_worker: veterans(record).filter_map(|worker| Some((worker, *self.by_worker.get(&worker)?))).collect(),
-        }
+    pub fn of_veterans(&self, job: &JobState) -> Self {
+        Self { by_worker: veterans(job).filter_map(|worker| Some((worker, *self.by_worker.get(&worker)?))).collect() }
     }
 
     pub fn of_hosts(&self, is_kept: impl Fn(HostId) -> bool) -> Self {
@@ -299,11 +297,11 @@ impl Audit {
 
     /// The hash of the whole state, if those who have answered so far are enough to save it. That takes two for every
     /// block, so that one drifted member can't spoil it, or else the job's only veteran if nobody has disputed it.
-    pub fn confirmed(&self, record: &Record) -> Option<u64> {
+    pub fn confirmed(&self, job: &JobState) -> Option<u64> {
         let Consensus { hash, votes } = self.consensus()?;
-        let veterans: Vec<WorkerId> = veterans(record).take(2).collect();
+        let veterans: Vec<WorkerId> = veterans(job).take(2).collect();
         let is_alone = |only| self.by_worker.get(only).is_some_and(|hashes| hashes.share == Share::WHOLE);
-        (votes >= 2 || (!record.dispute.is_open() && matches!(&veterans[..], [only] if is_alone(only)))).then_some(hash)
+        (votes >= 2 || (!job.dispute.is_open() && matches!(&veterans[..], [only] if is_alone(only)))).then_some(hash)
     }
 
     /// Whether two members differ in something that both have hashed.
@@ -324,8 +322,8 @@ impl Audit {
     }
 
     /// The worker whose hash these would make the job's, if no other has the same.
-    pub fn sole_voter(&self, record: &Record) -> Option<WorkerId> {
-        let outvoted = match self.judge_against(record, None) {
+    pub fn sole_voter(&self, job: &JobState) -> Option<WorkerId> {
+        let outvoted = match self.judge_against(job, None) {
             Finding::Agreed(_) => Vec::new(),
             Finding::Drifted(workers) => workers,
             Finding::Disputed | Finding::Changed(_) | Finding::Tied(_) => return None,
@@ -340,9 +338,9 @@ impl Audit {
 
     /// The hash of the whole state if nobody differs, and two have hashed each block or only one has answered at all.
     /// In a dispute, that one must have replayed the step.
-    pub fn unanimous(&self, record: &Record) -> Option<u64> {
+    pub fn unanimous(&self, job: &JobState) -> Option<u64> {
         let Consensus { hash, votes } = self.consensus()?;
-        let is_one_enough = !record.dispute.is_open() || record.must_replay();
+        let is_one_enough = !job.dispute.is_open() || job.must_replay();
         (votes >= 2 || (self.by_worker.len() == 1 && is_one_enough)).then_some(hash)
     }
 
@@ -361,14 +359,14 @@ impl Audit {
     }
 
     /// Whether these are the hashes of all members, and of nobody else.
-    pub fn is_of_members(&self, record: &Record) -> bool {
-        self.by_worker.len() == record.membership.len()
-            && record.membership.workers().all(|worker| self.by_worker.contains_key(&worker))
+    pub fn is_of_members(&self, job: &JobState) -> bool {
+        self.by_worker.len() == job.membership.len()
+            && job.membership.workers().all(|worker| self.by_worker.contains_key(&worker))
     }
 
     /// Judges the hashes of all members of the open attempt.
-    pub fn judge(&self, record: &Record) -> Finding {
-        self.judge_against(record, record.hash_after(record.agreed))
+    pub fn judge(&self, job: &JobState) -> Finding {
+        self.judge_against(job, job.hash_after(job.agreed))
     }
 
     /// Finds a change that no member has seen in its own share, because those who hashed that part of the result have
@@ -376,8 +374,8 @@ impl Audit {
     ///
     /// Veterans that hashed all of the result know that their loops have left it alone, so they have drifted. Others may
     /// have drifted too, but loading the state again could drop a change in silence, so they get the error.
-    pub fn find_unseen_change(&self, record: &Record, reported: u64) -> Option<Finding> {
-        let common = self.of_veterans(record).sum().filter(|common| *common != reported)?;
+    pub fn find_unseen_change(&self, job: &JobState, reported: u64) -> Option<Finding> {
+        let common = self.of_veterans(job).sum().filter(|common| *common != reported)?;
         if self.by_worker.values().any(|hashes| hashes.share != Share::WHOLE) {
             return Some(Finding::Disputed);
         }
@@ -388,12 +386,12 @@ impl Audit {
     }
 
     /// Judges the hashes of any one state. `saved` is the hash that it must have, if that is known.
-    pub fn judge_against(&self, record: &Record, saved: Option<u64>) -> Finding {
+    pub fn judge_against(&self, job: &JobState, saved: Option<u64>) -> Finding {
         let are_whole = self.by_worker.values().all(|hashes| hashes.share == Share::WHOLE);
         let is_any_changed = self.by_worker.values().any(|hashes| hashes.is_changed);
         if are_whole
             && is_any_changed
-            && let Some(finding) = self.judge_changes(record, saved)
+            && let Some(finding) = self.judge_changes(job, saved)
         {
             return finding;
         }
@@ -411,7 +409,7 @@ impl Audit {
             groups.entry(hashes.share_hash).or_default().push(*worker);
         }
         // With only one group, its members differ in something else, and none of them can be believed.
-        let believed = saved.or_else(|| heaviest(&groups, record)).filter(|_| groups.len() > 1);
+        let believed = saved.or_else(|| heaviest(&groups, job)).filter(|_| groups.len() > 1);
         if believed.is_none() && groups.len() > 1 {
             return Finding::Tied(self.by_worker.iter().map(|(worker, hashes)| (*worker, hashes.share_hash)).collect());
         }
@@ -424,8 +422,8 @@ impl Audit {
     ///
     /// If some veteran still has the result, the others may have had bad luck, and load the state again. Otherwise the
     /// program is at fault, and would only make the change again or train on without it.
-    fn judge_changes(&self, record: &Record, saved: Option<u64>) -> Option<Finding> {
-        let veterans = self.of_veterans(record);
+    fn judge_changes(&self, job: &JobState, saved: Option<u64>) -> Option<Finding> {
+        let veterans = self.of_veterans(job);
         let seniors = || if veterans.is_empty() { self.by_worker.values() } else { veterans.by_worker.values() };
         let seen = seniors().filter(|hashes| hashes.is_changed && Some(hashes.share_hash) != saved);
         let changed: BTreeSet<u64> = seen.map(|hashes| hashes.share_hash).collect();
@@ -444,9 +442,9 @@ impl Audit {
 }
 
 /// The hash that most veterans have, or among equals most members. On a tie nobody is believed.
-fn heaviest(groups: &BTreeMap<u64, Vec<WorkerId>>, record: &Record) -> Option<u64> {
+fn heaviest(groups: &BTreeMap<u64, Vec<WorkerId>>, job: &JobState) -> Option<u64> {
     // A snapshot may be taken from workers outside the membership, whose states have never been compared.
-    let veterans: BTreeSet<WorkerId> = veterans(record).collect();
+    let veterans: BTreeSet<WorkerId> = veterans(job).collect();
     let weight = |group: &[WorkerId]| (group.iter().filter(|worker| veterans.contains(worker)).count(), group.len());
     let mut weighed: Vec<_> = groups.iter().map(|(hash, group)| (Reverse(weight(group)), *hash)).collect();
     weighed.sort_unstable();

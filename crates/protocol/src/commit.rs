@@ -58,7 +58,7 @@ pub struct CommitRecord {
     pub keep_from: Step,
     /// Each step has the hash of the state before it. This is the newest of a state after one, to check the last by.
     pub result_hash: Option<ResultHash>,
-    /// A copy of [`crate::job_state::Record::changed_after`], which outlives the ledger.
+    /// A copy of [`crate::job_state::JobState::changed_after`], which outlives the ledger.
     pub changed_after: Option<AttemptId>,
     /// With a store, the last attempt after which the job has ended while that step had no snapshot.
     pub ended_after: Option<AttemptId>,

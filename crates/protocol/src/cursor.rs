@@ -165,14 +165,14 @@ impl Cursor {
 
 /// The samples of one attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Deal {
+pub struct SampleAssignment {
     /// By rank.
-    pub hands: Vec<Samples>,
+    pub by_rank: Vec<Samples>,
     /// The cursor if the attempt commits.
     pub after: Cursor,
 }
 
-impl Deal {
+impl SampleAssignment {
     /// Deals to members in rank order, each given as its batch and what it held in the attempt before, if that was
     /// at the same step. A member keeps a hand that is still the right size, so that its gradients can be carried.
     pub fn new(cursor: &Cursor, pace: Pace, members: &[(u64, Option<&Samples>)]) -> Self {
@@ -183,11 +183,11 @@ impl Deal {
         let mut after = cursor.clone();
         after.consume(&(0..members.len()).filter_map(kept).flat_map(|hand| hand.0.iter().cloned()).collect());
         let hands = (0..members.len()).map(|rank| kept(rank).cloned().unwrap_or_else(|| after.take(quota(rank), pace)));
-        Self { hands: hands.collect(), after }
+        Self { by_rank: hands.collect(), after }
     }
 
     pub fn total(&self) -> u64 {
-        self.hands.iter().map(Samples::len).fold(0, u64::saturating_add)
+        self.by_rank.iter().map(Samples::len).fold(0, u64::saturating_add)
     }
 }
 
@@ -202,12 +202,16 @@ mod tests {
     #[test]
     fn a_lost_workers_samples_are_owed_and_dealt_first() {
         let pace = Pace::default();
-        let first = Deal::new(&Cursor::default(), pace, &[(2, None); 3]);
-        let again = Deal::new(&Cursor::default(), pace, &[(2, Some(&first.hands[0])), (2, Some(&first.hands[2]))]);
-        assert_eq!(again.hands, [first.hands[0].clone(), first.hands[2].clone()]);
-        assert_eq!(again.after, Cursor { next: 6, owed: first.hands[1].clone() });
-        let next = Deal::new(&again.after, pace, &[(3, None)]);
-        assert_eq!(next.hands[0].iter().collect::<Vec<_>>(), [2, 3, 6]);
+        let first = SampleAssignment::new(&Cursor::default(), pace, &[(2, None); 3]);
+        let again = SampleAssignment::new(
+            &Cursor::default(),
+            pace,
+            &[(2, Some(&first.by_rank[0])), (2, Some(&first.by_rank[2]))],
+        );
+        assert_eq!(again.by_rank, [first.by_rank[0].clone(), first.by_rank[2].clone()]);
+        assert_eq!(again.after, Cursor { next: 6, owed: first.by_rank[1].clone() });
+        let next = SampleAssignment::new(&again.after, pace, &[(3, None)]);
+        assert_eq!(next.by_rank[0].iter().collect::<Vec<_>>(), [2, 3, 6]);
     }
 
     proptest! {
@@ -231,13 +235,13 @@ mod tests {
             let pace = Pace { global_batch, limit: Some(limit) };
             let (mut cursor, mut consumed) = (Cursor::default(), BTreeSet::new());
             for members in steps {
-                let first = Deal::new(&cursor, pace, &members.iter().map(|m| (m.0, None)).collect::<Vec<_>>());
-                let survivors = members.iter().zip(&first.hands).filter(|(m, _)| m.1).map(|(m, hand)| (m.0, Some(hand)));
-                let deal = Deal::new(&cursor, pace, &survivors.chain([(1, None)]).collect::<Vec<_>>());
+                let first = SampleAssignment::new(&cursor, pace, &members.iter().map(|m| (m.0, None)).collect::<Vec<_>>());
+                let survivors = members.iter().zip(&first.by_rank).filter(|(m, _)| m.1).map(|(m, hand)| (m.0, Some(hand)));
+                let deal = SampleAssignment::new(&cursor, pace, &survivors.chain([(1, None)]).collect::<Vec<_>>());
                 if let Some(batch) = global_batch {
                     prop_assert_eq!(deal.total(), batch.min(limit - consumed.len() as u64));
                 }
-                for sample in deal.hands.iter().flat_map(Samples::iter) {
+                for sample in deal.by_rank.iter().flat_map(Samples::iter) {
                     prop_assert!(consumed.insert(sample));
                 }
                 cursor = deal.after;

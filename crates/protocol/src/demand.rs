@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::membership::Limits;
 use crate::{Epoch, WorkerId};
 
@@ -50,16 +50,16 @@ impl NewLimits {
 }
 
 impl Demand {
-    pub fn is_met(&self, record: &Record) -> bool {
+    pub fn is_met(&self, job: &JobState) -> bool {
         // A deposed leader's record may agree by chance, but it can't begin an epoch.
-        let renewed = record.epoch() > self.made;
+        let renewed = job.epoch() > self.made;
         match &self.change {
-            Change::Resize(limits) => renewed && record.limits == limits.applied_to(record.limits),
+            Change::Resize(limits) => renewed && job.limits == limits.applied_to(job.limits),
             Change::Evict(workers) => {
                 let is_named = |it: WorkerId| workers.contains(&it) || workers.contains(&WorkerId::all_on(it.host));
-                workers.iter().all(|it| record.evicted.contains(it)) && !record.membership.workers().any(is_named)
+                workers.iter().all(|it| job.evicted.contains(it)) && !job.membership.workers().any(is_named)
             }
-            Change::Stop => renewed && record.stopped,
+            Change::Stop => renewed && job.stopped,
         }
     }
 }

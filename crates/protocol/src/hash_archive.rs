@@ -1,4 +1,4 @@
-//! The hash archive: all of a job's [`Record::farewell_hashes`], of which the ledger and a snapshot keep only the newest.
+//! The hash archive: all of a job's [`JobState::farewell_hashes`], of which the ledger and a snapshot keep only the newest.
 //!
 //! A host may return after any time with a [reserve](crate::reserve) that it could never compare with the members' hash.
 //! So every host keeps those hashes in a file. The archive is a set that only grows, and nothing waits for it to be saved or
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::commit::{CommitRecord, ResultHash};
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::lineage::{Fence, Lineage};
 use crate::{AttemptId, Step, encode};
 
@@ -93,8 +93,8 @@ impl HashArchive {
     }
 
     /// Adds the record's hashes and the committed fences, and returns the entries that are new.
-    pub fn add_from(&mut self, record: &Record, committed: &CommitRecord) -> Vec<ResultHash> {
-        let mut new = self.add_hashes(record, committed);
+    pub fn add_from(&mut self, job: &JobState, committed: &CommitRecord) -> Vec<ResultHash> {
+        let mut new = self.add_hashes(job, committed);
         if committed.store.is_none() {
             new.extend(self.add_fences(&committed.lineage));
         }
@@ -133,8 +133,8 @@ impl HashArchive {
     }
 
     /// Each hash waits until the step that has saved it is committed.
-    fn add_hashes(&mut self, record: &Record, committed: &CommitRecord) -> Vec<ResultHash> {
-        let older = record.farewell_hashes.iter().rev().skip(NEWEST_LEFT_OUT).copied();
+    fn add_hashes(&mut self, job: &JobState, committed: &CommitRecord) -> Vec<ResultHash> {
+        let older = job.farewell_hashes.iter().rev().skip(NEWEST_LEFT_OUT).copied();
         let last_committed = committed.logged(committed.step).map(|it| it.attempt);
         let Some(last_committed) = last_committed.or(committed.snapshot.as_ref().map(|it| it.attempt)) else {
             return Vec::new();

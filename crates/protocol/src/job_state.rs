@@ -13,7 +13,7 @@ use twox_hash::XxHash3_64;
 
 use crate::audit::Audit;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash};
-use crate::cursor::{Cursor, Deal, Pace};
+use crate::cursor::{Cursor, Pace, SampleAssignment};
 use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
 use crate::mismatch::Mismatch;
@@ -21,7 +21,7 @@ use crate::reserve::Reserve;
 use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::{AttemptId, Epoch, HostId, JobId, SAVED_FORMAT, Step, Term, WorkerId, decode, encode};
 
-/// The oldest of [`Record::opened`] are forgotten beyond this many, which can only make a starting leader wait.
+/// The oldest of [`JobState::opened`] are forgotten beyond this many, which can only make a starting leader wait.
 const MOST_OPENED: usize = 1_024;
 
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
@@ -43,7 +43,7 @@ const CLAIMS: usize = 256;
 pub enum Item {
     Entry(Entry),
     /// The whole record, which lets all before it go.
-    Checkpoint(Box<Record>),
+    Checkpoint(Box<JobState>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,7 +82,7 @@ pub enum Body {
     Forecast(Forecast),
     /// Workers can't replay the log to its end; or with `None`, one has after all.
     ReplayLimit(Option<ReplayLimit>),
-    /// A starting leader has seen further [`Record::later_pieces`].
+    /// A starting leader has seen further [`JobState::later_pieces`].
     LaterPieces(LaterPieces),
     /// A worker whose last loop had reached its end at the newest step has closed the job.
     Closed,
@@ -90,15 +90,15 @@ pub enum Body {
     Deserted,
     /// A host that is alone has saved a snapshot that can't be committed yet.
     Reserve(Reserve),
-    /// A loop has changed the state after the newest step, or a worker has failed before the first. See [`Record::has_changed_state`].
+    /// A loop has changed the state after the newest step, or a worker has failed before the first. See [`JobState::has_changed_state`].
     StateChanged,
-    /// The same for a mistake that every member makes. See [`Record::is_program_wrong`].
+    /// The same for a mistake that every member makes. See [`JobState::is_program_wrong`].
     ProgramWrong,
-    /// See [`Record::failed_replay`].
+    /// See [`JobState::failed_replay`].
     FailedReplay(HostId, ReplayLimit),
-    /// The snapshot with this id is being taken, of a step that may still be given up. See [`Record::opened`].
+    /// The snapshot with this id is being taken, of a step that may still be given up. See [`JobState::opened`].
     SnapshotBegun(Step, u64),
-    /// See [`Record::contest`].
+    /// See [`JobState::contest`].
     Contest(Arc<Contest>),
 }
 
@@ -209,7 +209,7 @@ pub struct BrokenChain;
 
 /// All that has been agreed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Record {
+pub struct JobState {
     /// `None` until a leader has created or adopted a job.
     pub job: Option<JobId>,
     /// The newest entry.
@@ -255,7 +255,7 @@ pub struct Record {
 
     /// The attempt at the next step. It runs only if [`Self::can_step`].
     pub attempt: AttemptId,
-    pub deal: Deal,
+    pub assignment: SampleAssignment,
     /// Why the attempt before this one was void, unless for a proposal or a new leader.
     pub cause: Option<Cause>,
     /// See [`Self::must_replay`].
@@ -292,7 +292,7 @@ pub struct Record {
     pub reserve: Option<Reserve>,
 }
 
-impl Record {
+impl JobState {
     pub fn epoch(&self) -> Epoch {
         self.membership.epoch
     }
@@ -367,7 +367,7 @@ impl Record {
     }
 
     pub fn can_step(&self) -> bool {
-        let members = self.deal.hands.len();
+        let members = self.assignment.by_rank.len();
         !self.is_over() && members >= self.min_members() && members <= self.cursor.most_members(self.pace)
     }
 
@@ -443,7 +443,7 @@ impl Record {
 
     /// The step that the open attempt makes if it is agreed with these results.
     pub fn next_step(&self, rounds: Vec<Extent>, state_hash: u64, digest: u64, finishes: Finishes) -> AgreedStep {
-        let cursor = self.deal.after.clone();
+        let cursor = self.assignment.after.clone();
         AgreedStep {
             step: self.agreed.next(),
             epoch: self.epoch(),
@@ -524,7 +524,7 @@ impl Record {
         self.pending.push_back(step.clone());
         (self.dispute, self.contest) = (Dispute::None, None);
         self.newcomers.clear();
-        self.deal.hands.clear();
+        self.assignment.by_rank.clear();
         (self.finished, self.closed, self.deserted) = (false, false, false);
         self.forecast.take_if(|forecast| !forecast.loss.is_nothing());
         self.replay_limit = None;
@@ -532,15 +532,15 @@ impl Record {
 
     /// Opens the attempt that is named after the newest entry.
     pub(crate) fn open(&mut self, proposal: Option<&Proposal>, cause: Option<Cause>) {
-        let hands = std::mem::take(&mut self.deal.hands);
+        let hands = std::mem::take(&mut self.assignment.by_rank);
         let held: FxHashMap<WorkerId, _> = self.membership.workers().zip(&hands).collect();
         if let Some(proposal) = proposal {
             self.change(proposal);
         }
-        let crews = self.membership.crews.iter();
+        let crews = self.membership.hosts.iter();
         let members = crews.flat_map(|crew| crew.members.iter().zip(crew.workers()));
         let members: Vec<_> = members.map(|(member, id)| (member.batch, held.get(&id).copied())).collect();
-        self.deal = Deal::new(&self.cursor, self.pace, &members);
+        self.assignment = SampleAssignment::new(&self.cursor, self.pace, &members);
         self.deserted &= !(self.can_step() && proposal.is_some_and(|proposal| !proposal.join.is_empty()));
         self.attempt = self.head;
         self.note_opened(self.agreed.next(), self.attempt.hash);
@@ -633,9 +633,9 @@ impl Record {
         let had_veteran = self.veteran_count() > 0;
         let next = Membership { epoch: self.next_epoch, ..self.membership.changed_by(proposal) };
         self.next_epoch = self.next_epoch.next();
-        let staying: BTreeSet<HostId> = next.crews.iter().map(|crew| crew.host.id).collect();
+        let staying: BTreeSet<HostId> = next.hosts.iter().map(|crew| crew.host.id).collect();
         self.farewells.retain(|(host, _)| !staying.contains(host));
-        let removed = self.membership.crews.iter().map(|crew| crew.host.id).filter(|host| !staying.contains(host));
+        let removed = self.membership.hosts.iter().map(|crew| crew.host.id).filter(|host| !staying.contains(host));
         self.farewells.extend(removed.map(|host| (host, self.last_agreed)));
         self.farewells.drain(..self.farewells.len().saturating_sub(FAREWELLS));
 

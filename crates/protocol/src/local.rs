@@ -135,7 +135,7 @@ pub struct AttemptStart {
 
 /// Which slices of its state after `step` a worker copies, and what it hashes to prove the snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Chore {
+pub struct SnapshotTask {
     pub snapshot: u64,
     pub step: Step,
     pub count: u32,
@@ -206,7 +206,7 @@ pub enum ToWorker<B> {
     },
     /// Nobody knows any more what became of the attempt.
     Forgotten(AttemptId),
-    Chore(Chore),
+    SnapshotTask(SnapshotTask),
     Holdup(Holdup),
     /// Bytes that the worker waits for have moved, so its `timeout` starts again.
     Progress,
@@ -322,7 +322,7 @@ impl<B> ToWorker<B> {
             Self::Open(opening) => ToWorker::Open(opening),
             Self::Void { attempt, mismatch } => ToWorker::Void { attempt, mismatch },
             Self::Forgotten(attempt) => ToWorker::Forgotten(attempt),
-            Self::Chore(chore) => ToWorker::Chore(chore),
+            Self::SnapshotTask(chore) => ToWorker::SnapshotTask(chore),
             Self::Holdup(holdup) => ToWorker::Holdup(holdup),
             Self::End(ending) => ToWorker::End(ending),
             Self::MissedEnd(end) => ToWorker::MissedEnd(end),

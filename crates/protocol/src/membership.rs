@@ -39,12 +39,12 @@ pub struct Member {
 
 /// A host and its members, which have consecutive ranks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Crew {
+pub struct HostMembers {
     pub host: HostInfo,
     pub members: Vec<Member>,
 }
 
-impl Crew {
+impl HostMembers {
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> + '_ {
         self.members.iter().map(|member| WorkerId { host: self.host.id, serial: member.serial })
     }
@@ -68,7 +68,7 @@ impl Default for Limits {
 pub struct Proposal {
     pub changes: Epoch,
     pub leave: BTreeSet<WorkerId>,
-    pub join: Vec<Crew>,
+    pub join: Vec<HostMembers>,
     /// Set by the first workers of an empty job.
     pub pace: Option<Pace>,
     pub limits: Option<Limits>,
@@ -100,42 +100,42 @@ impl Proposal {
 pub struct Membership {
     pub epoch: Epoch,
     /// In rank order; none is empty.
-    pub crews: Vec<Crew>,
+    pub hosts: Vec<HostMembers>,
 }
 
 impl Membership {
     pub fn len(&self) -> usize {
-        self.crews.iter().map(|crew| crew.members.len()).sum()
+        self.hosts.iter().map(|crew| crew.members.len()).sum()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.crews.is_empty()
+        self.hosts.is_empty()
     }
 
     /// In rank order.
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> + '_ {
-        self.crews.iter().flat_map(Crew::workers)
+        self.hosts.iter().flat_map(HostMembers::workers)
     }
 
     /// Each crew with its ranks.
-    pub fn ranked(&self) -> impl Iterator<Item = (&Crew, Range<usize>)> {
-        self.crews.iter().scan(0, |next, crew| {
+    pub fn ranked(&self) -> impl Iterator<Item = (&HostMembers, Range<usize>)> {
+        self.hosts.iter().scan(0, |next, crew| {
             let first = std::mem::replace(next, *next + crew.members.len());
             Some((crew, first..*next))
         })
     }
 
-    pub fn crew(&self, host: HostId) -> Option<&Crew> {
-        self.crews.iter().find(|crew| crew.host.id == host)
+    pub fn host(&self, host: HostId) -> Option<&HostMembers> {
+        self.hosts.iter().find(|crew| crew.host.id == host)
     }
 
     pub fn contains(&self, worker: WorkerId) -> bool {
-        self.crew(worker.host).is_some_and(|crew| crew.workers().any(|member| member == worker))
+        self.host(worker.host).is_some_and(|crew| crew.workers().any(|member| member == worker))
     }
 
     /// As in `host-2, pid 4411`.
     pub fn whereabouts(&self, worker: WorkerId) -> String {
-        let found = self.crew(worker.host).and_then(|crew| {
+        let found = self.host(worker.host).and_then(|crew| {
             let member = crew.members.iter().find(|member| member.serial == worker.serial)?;
             Some(format!("{}, pid {}", crew.host.name, member.pid))
         });
@@ -145,14 +145,14 @@ impl Membership {
     /// The next epoch.
     #[must_use]
     pub fn changed_by(&self, proposal: &Proposal) -> Self {
-        let mut crews = self.crews.clone();
+        let mut crews = self.hosts.clone();
         for joining in &proposal.join {
             match crews.iter_mut().find(|crew| crew.host.id == joining.host.id) {
                 Some(crew) => crew.members.extend(&joining.members),
                 None => crews.push(joining.clone()),
             }
         }
-        for Crew { host, members } in &mut crews {
+        for HostMembers { host, members } in &mut crews {
             members.retain(|member| !proposal.leave.contains(&WorkerId { host: host.id, serial: member.serial }));
             members.sort_by_key(|member| member.serial);
             members.dedup_by_key(|member| member.serial);
@@ -161,11 +161,11 @@ impl Membership {
         // Ranks are summed host by host. Ordering hosts by size first gives two runs of the same fleet the same
         // brackets around the same ranks, and so the same bits, whichever host came up first.
         crews.sort_by(|a, b| a.order().cmp(&b.order()));
-        Self { epoch: self.epoch.next(), crews }
+        Self { epoch: self.epoch.next(), hosts: crews }
     }
 }
 
-impl Crew {
+impl HostMembers {
     fn order(&self) -> (Reverse<usize>, &str, HostId) {
         (Reverse(self.members.len()), &self.host.name, self.host.id)
     }

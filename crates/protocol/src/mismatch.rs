@@ -1,7 +1,7 @@
 //! Proving that members disagree about a step, and saying how.
 //!
 //! Each proof rests on facts that stay true once they are true (a submission, a `commit`, a wait for what was never
-//! submitted), so testimony that hosts gave at different moments can't add up to a false one.
+//! submitted), so reports that hosts gave at different moments can't add up to a false one.
 
 mod results;
 mod seniority;
@@ -21,15 +21,15 @@ use crate::{Epoch, HostId, Rank, Step, WorkerId};
 
 /// What one member has done in an attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Conduct {
+pub struct Submissions {
     pub submitted: Vec<Key>,
-    pub posture: Posture,
+    pub phase: WorkerPhase,
     /// `None` if it has never taken part in a step.
     pub tenure: Option<Tenure>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Posture {
+pub enum WorkerPhase {
     #[default]
     Computing,
     Waiting(Key),
@@ -111,14 +111,14 @@ pub struct Weight {
     members: usize,
 }
 
-/// The conduct of every member, by rank.
+/// The submissions of every member, by rank.
 pub struct Case<'a> {
     step: Step,
     membership: &'a Membership,
     seniority: Seniority,
     /// By rank.
     hosts: Vec<HostId>,
-    postures: Vec<Posture>,
+    phases: Vec<WorkerPhase>,
     catalogue: &'a Catalogue,
     /// For each name and rank, what was submitted under it.
     sent: BTreeMap<&'a str, Vec<Sent<'a>>>,
@@ -137,33 +137,34 @@ impl<'a> Case<'a> {
         step: Step,
         membership: &'a Membership,
         newcomers: &BTreeSet<WorkerId>,
-        conduct: &[&Conduct],
+        submissions: &[&Submissions],
         catalogue: &'a Catalogue,
     ) -> Option<Self> {
         let mut by_key: rustc_hash::FxHashMap<Key, Vec<usize>> = Default::default();
-        for (rank, member) in conduct.iter().enumerate() {
+        for (rank, member) in submissions.iter().enumerate() {
             member.submitted.iter().for_each(|key| by_key.entry(*key).or_default().push(rank));
         }
         let mut sent = BTreeMap::new();
         for (key, ranks) in by_key {
             let listing = catalogue.get(key)?;
-            let by_rank = sent.entry(&*listing.signature.name).or_insert_with(|| vec![Sent::Nothing; conduct.len()]);
+            let by_rank =
+                sent.entry(&*listing.signature.name).or_insert_with(|| vec![Sent::Nothing; submissions.len()]);
             for rank in ranks {
                 let first = by_rank[rank] == Sent::Nothing;
                 by_rank[rank] = if first { Sent::Once(&listing.signature) } else { Sent::Twice };
             }
         }
-        let postures = conduct.iter().map(|member| member.posture).collect();
-        let seniority = seniority::veterans(membership, newcomers, conduct);
+        let phases = submissions.iter().map(|member| member.phase).collect();
+        let seniority = seniority::veterans(membership, newcomers, submissions);
         let hosts = membership.workers().map(|worker| worker.host).collect();
-        Some(Self { step, membership, seniority, hosts, postures, catalogue, sent })
+        Some(Self { step, membership, seniority, hosts, phases, catalogue, sent })
     }
 
     /// Whether the leading group would stay ahead even if every member that is late sided with the second.
     pub fn is_settled(&self, mismatch: &Mismatch) -> bool {
         let [(_, first), (_, second), ..] = &mismatch.groups[..] else { return true };
         let involved: BTreeSet<Rank> = mismatch.groups.iter().flat_map(|(_, ranks)| ranks).copied().collect();
-        let late = (0..self.postures.len() as u32).map(Rank).filter(|rank| !involved.contains(rank));
+        let late = (0..self.phases.len() as u32).map(Rank).filter(|rank| !involved.contains(rank));
         let rivals: Vec<Rank> = late.chain(second.iter().copied()).collect();
         mismatch.kind == Kind::Twice || self.weight(first) > self.weight(&rivals)
     }
@@ -215,7 +216,7 @@ impl<'a> Case<'a> {
 
     fn absence(&self) -> Option<Mismatch> {
         let closed_without =
-            |sent: &[Sent], rank: usize| sent[rank] == Sent::Nothing && self.postures[rank] == Posture::Closed;
+            |sent: &[Sent], rank: usize| sent[rank] == Sent::Nothing && self.phases[rank] == WorkerPhase::Closed;
         let count = |sent: &[Sent]| {
             let ranks = || (0..sent.len() as u32).map(Rank);
             let has: Vec<Rank> = ranks().filter(|rank| sent[rank.0 as usize] != Sent::Nothing).collect();
@@ -246,12 +247,12 @@ impl<'a> Case<'a> {
     }
 
     fn cycle(&self) -> Option<Mismatch> {
-        let awaited = |rank: usize| match self.postures[rank] {
-            Posture::Waiting(key) => Some(&*self.catalogue.get(key)?.signature.name),
-            Posture::Computing | Posture::Closed => None,
+        let awaited = |rank: usize| match self.phases[rank] {
+            WorkerPhase::Waiting(key) => Some(&*self.catalogue.get(key)?.signature.name),
+            WorkerPhase::Computing | WorkerPhase::Closed => None,
         };
         // Strike out waits that could end, until only those are left that need a member who is itself stuck.
-        let mut stuck: BTreeSet<&str> = (0..self.postures.len()).filter_map(awaited).collect();
+        let mut stuck: BTreeSet<&str> = (0..self.phases.len()).filter_map(awaited).collect();
         loop {
             let is_stuck = |rank: usize| awaited(rank).is_some_and(|name| stuck.contains(name));
             let needs_stuck =
@@ -263,7 +264,7 @@ impl<'a> Case<'a> {
             }
             stuck = left;
         }
-        let waiters = |name: &str| (0..self.postures.len()).filter(|&rank| awaited(rank) == Some(name)).count();
+        let waiters = |name: &str| (0..self.phases.len()).filter(|&rank| awaited(rank) == Some(name)).count();
         let name = stuck.iter().min_by_key(|name| Reverse(waiters(name)))?;
         let label =
             |rank| awaited(rank).filter(|name| stuck.contains(name)).map(|name| format!("waiting for {name:?}"));
@@ -273,7 +274,7 @@ impl<'a> Case<'a> {
     /// Groups ranks by their labels, heaviest first. Late ranks have none, and are left out.
     fn group(&self, label: impl Fn(usize) -> Option<String>) -> Vec<(String, Vec<Rank>)> {
         let mut groups: BTreeMap<String, Vec<Rank>> = BTreeMap::new();
-        for rank in 0..self.postures.len() {
+        for rank in 0..self.phases.len() {
             if let Some(label) = label(rank) {
                 groups.entry(label).or_default().push(Rank(rank as u32));
             }

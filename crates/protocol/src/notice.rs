@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use crate::clock::ms;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 
 /// The longest that a leader keeps a departing host for the sake of its copies, unless they may be the last of the state.
 pub const LINGER: Duration = ms(10_000);
@@ -18,6 +18,6 @@ pub const LINGER: Duration = ms(10_000);
 pub const COPY_STANDSTILL: Duration = ms(40_000);
 
 /// A few seconds, or three steps' time if that is longer.
-pub fn patience(record: &Record) -> Duration {
-    ms(3_000).max(ms(record.typical_ms.into()) * 3)
+pub fn patience(job: &JobState) -> Duration {
+    ms(3_000).max(ms(job.typical_ms.into()) * 3)
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::{CommitRecord, ResultHash};
 use crate::cursor::Cursor;
-use crate::job_state::{Dispute, Record};
+use crate::job_state::{Dispute, JobState};
 use crate::lineage::{Lineage, Shared};
 use crate::saved::Manifest;
 use crate::{AttemptId, DiskId, Generation, Step};
@@ -32,8 +32,8 @@ pub struct AppliedStep {
 
 impl AppliedStep {
     /// The beginning of the manifest for a snapshot of this step.
-    pub fn begin_manifest(&self, record: &Record, id: u64) -> Manifest {
-        Manifest { attempt: self.attempt, cursor: self.cursor.clone(), ..Manifest::begin(record, id, self.step) }
+    pub fn begin_manifest(&self, job: &JobState, id: u64) -> Manifest {
+        Manifest { attempt: self.attempt, cursor: self.cursor.clone(), ..Manifest::begin(job, id, self.step) }
     }
 }
 
@@ -98,9 +98,9 @@ impl Reserve {
     }
 
     /// Notes that it has the members' hash, if `record` shows that.
-    pub fn compared_with(mut self, record: &Record) -> Self {
+    pub fn compared_with(mut self, job: &JobState) -> Self {
         let Manifest { step, attempt, state_hash, .. } = *self.snapshot;
-        self.is_compared |= record.hash_of_result(step, attempt) == Some(state_hash);
+        self.is_compared |= job.hash_of_result(step, attempt) == Some(state_hash);
         self
     }
 
@@ -111,46 +111,45 @@ impl Reserve {
     }
 
     /// Whether `record` refutes it only because the members' hash is no longer kept there.
-    pub fn lacks_hash_in(&self, record: &Record) -> bool {
+    pub fn lacks_hash_in(&self, job: &JobState) -> bool {
         let Manifest { step, attempt, .. } = *self.snapshot;
-        attempt != record.last_agreed && record.hash_of_result(step, attempt).is_none() && self.is_refuted_by(record)
+        attempt != job.last_agreed && job.hash_of_result(step, attempt).is_none() && self.is_refuted_by(job)
     }
 
     /// As [`Self::beside`] the ledger's commit record, unless its step is not agreed in that ledger.
-    pub fn for_ledger(&self, record: &Record) -> Option<Self> {
+    pub fn for_ledger(&self, job: &JobState) -> Option<Self> {
         let Manifest { step, attempt, .. } = *self.snapshot;
-        let is_agreed = step <= record.commit.step || record.step(step).is_some_and(|it| it.attempt == attempt);
-        let reserve = self.beside(&record.commit).filter(|_| is_agreed && !self.is_refuted_by(record))?;
-        Some(reserve.compared_with(record))
+        let is_agreed = step <= job.commit.step || job.step(step).is_some_and(|it| it.attempt == attempt);
+        let reserve = self.beside(&job.commit).filter(|_| is_agreed && !self.is_refuted_by(job))?;
+        Some(reserve.compared_with(job))
     }
 
     /// Whether `record` shows that a host which had seen no hash of this step may have saved a drifted state. The members
     /// have another hash, or they disagreed and have none, or theirs is no longer kept.
-    pub fn is_refuted_by(&self, record: &Record) -> bool {
+    pub fn is_refuted_by(&self, job: &JobState) -> bool {
         let Manifest { step, attempt, state_hash, .. } = *self.snapshot;
-        match record.hash_of_result(step, attempt) {
+        match job.hash_of_result(step, attempt) {
             Some(hash) => hash != state_hash,
             None if self.is_compared => false,
-            None if attempt == record.last_agreed => record.dispute != Dispute::None,
-            None => record.commit.has_snapshot_after(step) || record.has_dropped_hash_of(attempt),
+            None if attempt == job.last_agreed => job.dispute != Dispute::None,
+            None => job.commit.has_snapshot_after(step) || job.has_dropped_hash_of(attempt),
         }
     }
 
     /// As [`Self::for_ledger`], if the ledger has no reserve that is as new.
-    pub fn if_news_to(&self, record: &Record) -> Option<Self> {
-        self.for_ledger(record)
-            .filter(|_| record.reserve.as_ref().is_none_or(|it| it.snapshot.step < self.snapshot.step))
+    pub fn if_news_to(&self, job: &JobState) -> Option<Self> {
+        self.for_ledger(job).filter(|_| job.reserve.as_ref().is_none_or(|it| it.snapshot.step < self.snapshot.step))
     }
 
-    pub fn new(record: &Record, snapshot: Arc<Manifest>) -> Self {
-        if let Some(newer) = newer_snapshots_attempt(&record.commit, &snapshot) {
-            return Self { snapshot, earlier: vec![newer], is_compared: false }.compared_with(record);
+    pub fn new(job: &JobState, snapshot: Arc<Manifest>) -> Self {
+        if let Some(newer) = newer_snapshots_attempt(&job.commit, &snapshot) {
+            return Self { snapshot, earlier: vec![newer], is_compared: false }.compared_with(job);
         }
-        let position = record.commit.position();
-        let steps = record.pending.iter().map(|step| (step.step, step.attempt));
+        let position = job.commit.position();
+        let steps = job.pending.iter().map(|step| (step.step, step.attempt));
         let steps = [(position.step, position.attempt)].into_iter().chain(steps);
         let earlier = steps.filter(|(step, _)| *step < snapshot.step).map(|(_, attempt)| attempt).collect();
-        Self { snapshot, earlier, is_compared: false }.compared_with(record)
+        Self { snapshot, earlier, is_compared: false }.compared_with(job)
     }
 
     /// Makes it count in the generation that an accepted loss begins. The caller has checked that none of its steps is given up.
@@ -231,7 +230,7 @@ mod tests {
             record.log.drain(..7);
             record
         };
-        let state = Record { commit: Arc::new(with_snapshot(0)), ..Record::default() };
+        let state = JobState { commit: Arc::new(with_snapshot(0)), ..JobState::default() };
         let reached = |step, history| {
             let snapshot = Manifest { step: Step(step), attempt: attempt(step, 0), ..Manifest::default() };
             let record = Reserve::new(&state, Arc::new(snapshot)).in_place_of(&with_snapshot(history))?;
@@ -243,13 +242,13 @@ mod tests {
     #[test]
     fn a_reserve_that_can_no_longer_be_compared_is_refuted() {
         let snapshot = Manifest { step: Step(8), attempt: attempt(8, 0), ..Manifest::default() };
-        let reserve = Reserve::new(&Record::default(), Arc::new(snapshot));
-        let newest = |dispute| Record { agreed: Step(8), last_agreed: attempt(8, 0), dispute, ..Record::default() };
+        let reserve = Reserve::new(&JobState::default(), Arc::new(snapshot));
+        let newest = |dispute| JobState { agreed: Step(8), last_agreed: attempt(8, 0), dispute, ..JobState::default() };
         assert!(reserve.is_refuted_by(&newest(Dispute::Open)) && !reserve.is_refuted_by(&newest(Dispute::None)));
 
         let after_removals = |count: u64| {
             let hashes = (9..9 + count).map(|step| ResultHash { attempt: attempt(step, 0), hash: 0 });
-            Record { farewell_hashes: hashes.collect(), ..Record::default() }
+            JobState { farewell_hashes: hashes.collect(), ..JobState::default() }
         };
         assert!(reserve.is_refuted_by(&after_removals(2048)) && !reserve.is_refuted_by(&after_removals(2047)));
     }
@@ -257,7 +256,7 @@ mod tests {
     #[test]
     fn a_reserve_counts_only_on_its_own_history() {
         let pending = (6..=9).map(|number| step(number, 0)).collect();
-        let state = Record { commit: Arc::new(commit(5, 0)), pending, agreed: Step(9), ..Record::default() };
+        let state = JobState { commit: Arc::new(commit(5, 0)), pending, agreed: Step(9), ..JobState::default() };
         let snapshot = Manifest { step: Step(8), attempt: attempt(8, 0), ..Manifest::default() };
         let reserve = Reserve::new(&state, Arc::new(snapshot));
         let reached = |chosen| reserve.in_place_of(&chosen).map(|record| record.position().step.0);
@@ -270,7 +269,7 @@ mod tests {
         assert_eq!(reached(after_a_move), Some(8));
         assert_eq!(reached(after_a_loss), None);
 
-        let mut state = Record { reserve: Some(reserve), ..state };
+        let mut state = JobState { reserve: Some(reserve), ..state };
         for (number, is_kept) in [(10, true), (6, false)] {
             let body = Body::Agree { step: step(number, 1), proposal: None, listeners: Vec::new(), typical_ms: 0 };
             state.apply(&state.entry(body)).unwrap();

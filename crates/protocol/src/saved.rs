@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::audit::BLOCK_BYTES;
 use crate::commit::ResultHash;
 use crate::cursor::{Cursor, Pace};
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::local::Finish;
 use crate::piece::{
     Buffer, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey, PieceKind, Replicas, SHARD_BYTES,
@@ -266,7 +266,7 @@ pub struct Manifest {
     pub replicas: Vec<Replicas>,
     /// A slice's object has the slice's own number, unless its first put failed. Then the number is listed here.
     pub rewritten: BTreeMap<u32, u32>,
-    /// The newest of [`Record::farewell_hashes`], so that they outlast the ledger.
+    /// The newest of [`JobState::farewell_hashes`], so that they outlast the ledger.
     pub farewell_hashes: Vec<ResultHash>,
 }
 
@@ -275,19 +275,19 @@ const HASHES_IN_MANIFEST: usize = 256;
 
 impl Manifest {
     /// What is known of a snapshot of `step` before its slices are copied.
-    pub fn begin(record: &Record, id: u64, step: Step) -> Self {
-        let (attempt, cursor) = match (record.step(step), &record.commit.snapshot) {
-            (Some(earlier), _) if step < record.agreed => (earlier.attempt, earlier.cursor.clone()),
+    pub fn begin(job: &JobState, id: u64, step: Step) -> Self {
+        let (attempt, cursor) = match (job.step(step), &job.commit.snapshot) {
+            (Some(earlier), _) if step < job.agreed => (earlier.attempt, earlier.cursor.clone()),
             // The log no longer has the step of the present snapshot.
-            (None, Some(present)) if step < record.agreed && present.step == step => {
+            (None, Some(present)) if step < job.agreed && present.step == step => {
                 (present.attempt, present.cursor.clone())
             }
-            _ => (record.last_agreed, record.cursor.clone()),
+            _ => (job.last_agreed, job.cursor.clone()),
         };
-        let too_old = record.farewell_hashes.len().saturating_sub(HASHES_IN_MANIFEST);
-        let kept = record.farewell_hashes.iter().skip(too_old).filter(|_| record.commit.store.is_none());
-        let (owner, farewell_hashes) = (record.commit.owner(), kept.copied().collect());
-        Self { owner, id, step, attempt, cursor, pace: record.pace, farewell_hashes, ..Self::default() }
+        let too_old = job.farewell_hashes.len().saturating_sub(HASHES_IN_MANIFEST);
+        let kept = job.farewell_hashes.iter().skip(too_old).filter(|_| job.commit.store.is_none());
+        let (owner, farewell_hashes) = (job.commit.owner(), kept.copied().collect());
+        Self { owner, id, step, attempt, cursor, pace: job.pace, farewell_hashes, ..Self::default() }
     }
 
     /// The id of a new snapshot. It shows the generation, since a disk knows no more of a snapshot than its id and step.

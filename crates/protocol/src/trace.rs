@@ -92,7 +92,7 @@ impl Traces {
         let mut timeline = Timeline::default();
         for (trace, membership) in self.0.iter().filter(|(trace, _)| trace.step >= from).take(PAGE) {
             if timeline.steps.last().is_none_or(|last| last.epoch != trace.epoch) {
-                timeline.names.extend(membership.crews.iter().map(|crew| (crew.host.id, crew.host.name.clone())));
+                timeline.names.extend(membership.hosts.iter().map(|crew| (crew.host.id, crew.host.name.clone())));
             }
             timeline.steps.push(trace.clone());
         }

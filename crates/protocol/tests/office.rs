@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use instep_protocol::Term;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
-use instep_protocol::job_state::{Body, Item, Record};
+use instep_protocol::job_state::{Body, Item, JobState};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Command, Decision, DecisionKind, Hello, Inventory, ToHost, ToLeader};
@@ -51,7 +51,7 @@ fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
 fn a_standby_whose_ledger_has_its_length_but_another_history_reads_it_anew() {
     let history = |nonce| {
         let term = Body::Term { leader: String::new(), nonce, limits: Default::default() };
-        Item::Entry(Record::default().entry(term))
+        Item::Entry(JobState::default().entry(term))
     };
     let mut coordinator = Coordinator::new(Config { address: "a".into(), shared_ledger: true, ..Config::default() });
     let (mut now, mut ledger, mut claims) = (Duration::ZERO, history(1), Vec::new());

@@ -325,7 +325,7 @@ fn what_a_dead_link_holds_back_is_named_and_a_third_host_can_carry_it() {
             if fleet.events.is_empty() {
                 let missing = fleet.hosts[to].exchange.missing().remove(&from).unwrap();
                 let (head, payload) = held.remove(held.iter().position(|(head, _)| missing.contains(head)).unwrap());
-                let via = fleet.hosts[to].exchange.go_between(from, carried).unwrap();
+                let via = fleet.hosts[to].exchange.relay_host(from, carried).unwrap();
                 assert!([from, to].iter().all(|end| fleet.hosts[via].exchange.peers().contains(end)));
                 fleet.handle(to, Event::Chunk(from, head, payload));
                 carried += 1;

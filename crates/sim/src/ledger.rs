@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{Page, Uptime};
-use instep_protocol::job_state::{Body, Item, Record};
+use instep_protocol::job_state::{Body, Item, JobState};
 use instep_protocol::{Time, encode};
 use rustc_hash::FxHashSet;
 
@@ -57,7 +57,7 @@ pub struct Ledger {
     first: usize,
     pulse: u64,
     /// What the items add up to.
-    pub state: Record,
+    pub state: JobState,
     recent: VecDeque<Call>,
     restored: Time,
     /// The seat that gave it its job, and when. Only that seat has a clock to measure the uptime since then.
@@ -67,7 +67,7 @@ pub struct Ledger {
     pub flaky_until: Time,
 }
 
-fn fold(state: &mut Record, item: &Item) {
+fn fold(state: &mut JobState, item: &Item) {
     match item {
         Item::Entry(entry) => drop(state.apply(entry)),
         Item::Checkpoint(whole) => state.clone_from(whole),
@@ -122,7 +122,7 @@ impl Ledger {
         self.items.truncate(end);
         self.first = self.items.iter().rposition(|item| matches!(item, Item::Checkpoint(_))).unwrap_or(0);
         self.pulse /= 2;
-        self.state = Record::default();
+        self.state = JobState::default();
         for item in &self.items[self.first..] {
             fold(&mut self.state, item);
         }
@@ -142,7 +142,7 @@ impl World {
     /// A ledger loses all items from `end` on. Copies of the last calls to etcd arrive within `longest` afterwards.
     pub fn restore_ledger(&mut self, id: LedgerId, end: usize, longest: Duration) {
         let ledger = &mut self.ledgers[id.0];
-        let mut state = Record::default();
+        let mut state = JobState::default();
         let mut kept = FxHashSet::default();
         for item in ledger.items.iter().take(end) {
             fold(&mut state, item);
@@ -271,7 +271,7 @@ impl World {
         };
         let is_copy = record.is_closing && matches!(item, Item::Checkpoint(_));
         if is_new && had_store.is_none() && !is_copy {
-            self.ledgers[id.0].state = Record { job, commit: before.clone(), ..Record::default() };
+            self.ledgers[id.0].state = JobState { job, commit: before.clone(), ..JobState::default() };
             self.note_record(Authority::Ledger(id), call.control, record);
         }
         if is_new && id == LedgerId::FLEET && record.ballot() == before.ballot() {
@@ -310,7 +310,7 @@ pub fn describe_record(record: &CommitRecord) -> String {
     )
 }
 
-fn describe(item: &Item, state: &Record) -> String {
+fn describe(item: &Item, state: &JobState) -> String {
     let (head, epoch) = (state.head.index, state.epoch());
     let members = || state.membership.workers().map(|worker| crate::worker::name(&worker)).collect::<Vec<_>>();
     let Item::Entry(entry) = item else {

@@ -1,7 +1,7 @@
 //! The lines to other hosts, and the way round one that stands still.
 //!
 //! One lost packet can hold a TCP connection for 200 ms and more, and a step needs every one of hundreds. So a host
-//! that waits unusually long says what it lacks, through a go-between. The sender answers the same way, and keeps to
+//! that waits unusually long says what it lacks, through a relay host. The sender answers the same way, and keeps to
 //! that detour until the direct line has answered a ping. A link that is cut for good is no different.
 
 use std::collections::VecDeque;
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::flow::Flow;
 use super::inbox::Inbox;
-use super::peers::Line;
+use super::peers::PeerConnection;
 use crate::message::{Errand, ToPeer};
 
 /// The most that is queued for a peer on another's behalf, or for a listener. Both can ask again for what they miss.
@@ -43,16 +43,16 @@ impl Sent {
     }
 }
 
-pub struct Lines {
+pub struct Connections {
     me: HostId,
     security: Security,
     inbox: Inbox,
-    lines: FxHashMap<HostId, Line>,
+    lines: FxHashMap<HostId, PeerConnection>,
     /// How many have been dialled, which numbers them.
     dialled: u64,
     /// The peers' lines to us.
     incoming: FxHashMap<HostId, Flow>,
-    /// The go-between for each peer whose line has stood still.
+    /// The relay host for each peer whose line has stood still.
     detours: FxHashMap<HostId, HostId>,
     /// The lines that have carried a chunk of ours in this attempt.
     used: FxHashSet<HostId>,
@@ -60,7 +60,7 @@ pub struct Lines {
     finished: VecDeque<Place>,
 }
 
-impl Lines {
+impl Connections {
     pub fn new(me: HostId, security: Security, inbox: Inbox) -> Self {
         let (lines, incoming, detours, used, sent, finished) = Default::default();
         Self { me, security, inbox, lines, dialled: 0, incoming, detours, used, sent, finished }
@@ -83,10 +83,10 @@ impl Lines {
         }
     }
 
-    fn line(&mut self, peer: &HostInfo) -> &Line {
+    fn line(&mut self, peer: &HostInfo) -> &PeerConnection {
         self.lines.entry(peer.id).or_insert_with(|| {
             self.dialled += 1;
-            Line::dial(self.me, peer, self.dialled, &self.security, &self.inbox)
+            PeerConnection::dial(self.me, peer, self.dialled, &self.security, &self.inbox)
         })
     }
 

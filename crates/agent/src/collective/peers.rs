@@ -14,9 +14,9 @@ use tokio::time::timeout;
 use super::flow::Flow;
 use super::inbox::{Inbox, Input};
 use crate::Task;
-use crate::disk_scheduler::Gate;
+use crate::disk_scheduler::DiskScheduler;
 use crate::message::{Purpose, ShardHead, ToPeer};
-use crate::result_buffers::Shelf;
+use crate::result_buffers::ResultBuffers;
 
 pub const DIAL: Duration = Duration::from_secs(3);
 /// A connection that has carried nothing for this long is closed, since its other end may have vanished.
@@ -26,9 +26,9 @@ pub const IDLE: Duration = Duration::from_secs(120);
 pub struct Server {
     pub me: HostId,
     pub inbox: Inbox,
-    pub shelf: Arc<Shelf>,
+    pub result_buffers: Arc<ResultBuffers>,
     pub disk: Arc<Disk>,
-    pub gate: Arc<Gate>,
+    pub scheduler: Arc<DiskScheduler>,
 }
 
 impl Server {
@@ -60,14 +60,15 @@ impl Server {
 
     fn shelve(&self, head: ShardHead, bytes: Bytes) {
         let buffer = Buffer::Round { step: head.step, attempt: head.attempt, round: head.round };
-        let parts = self.shelf.is_wanted(buffer).then(|| self.shelf.round(buffer, head.extent)).flatten();
+        let parts =
+            self.result_buffers.is_wanted(buffer).then(|| self.result_buffers.round(buffer, head.extent)).flatten();
         parts.and_then(|parts| parts.fill(head.shard as usize, head.index, &[bytes]));
     }
 
     async fn read(&self, key: PieceKey) -> Option<Bytes> {
-        match self.shelf.shard(key) {
+        match self.result_buffers.shard(key) {
             Some(shard) => Some(shard),
-            None => self.gate.clone().read(self.disk.clone(), key).await,
+            None => self.scheduler.clone().read(self.disk.clone(), key).await,
         }
     }
 
@@ -86,13 +87,13 @@ impl Server {
 }
 
 /// Our connection to one peer. Frames may be pushed at once; they are written when it is up.
-pub struct Line {
+pub struct PeerConnection {
     pub outbox: Outbox,
     pub number: u64,
     _task: Task,
 }
 
-impl Line {
+impl PeerConnection {
     pub fn dial(me: HostId, peer: &HostInfo, number: u64, security: &Security, inbox: &Inbox) -> Self {
         let (outbox, queue) = Outbox::channel();
         outbox.push(Frame::of(&Purpose::Exchange { from: me, to: peer.id }));

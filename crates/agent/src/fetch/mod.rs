@@ -17,9 +17,9 @@ use instep_protocol::transfer::{FailureKind, FetchFailure, Flow};
 use instep_storage::{Disk, Store};
 
 use self::sources::Memory;
-use crate::disk_scheduler::Gate;
+use crate::disk_scheduler::DiskScheduler;
 use crate::lock;
-use crate::result_buffers::{Parts, Shelf};
+use crate::result_buffers::{Parts, ResultBuffers};
 use crate::saver::Piece;
 use crate::traffic::Traffic;
 
@@ -33,7 +33,7 @@ pub struct Fetcher {
     pub store: Option<Store>,
     /// Hosts that may be asked; the first on each disk is.
     pub peers: Arc<Vec<HostInfo>>,
-    gate: Arc<Gate>,
+    scheduler: Arc<DiskScheduler>,
     traffic: Traffic,
     memory: Arc<Mutex<Memory>>,
 }
@@ -44,8 +44,8 @@ impl Fetcher {
     }
 
     /// Reads from this host's disk give way to its log.
-    pub(crate) fn behind(self, gate: Arc<Gate>) -> Self {
-        Self { gate, ..self }
+    pub(crate) fn behind(self, scheduler: Arc<DiskScheduler>) -> Self {
+        Self { scheduler, ..self }
     }
 
     pub(crate) fn counted_in(self, traffic: Traffic) -> Self {
@@ -86,7 +86,7 @@ impl Fetcher {
         }
     }
 
-    /// Fills the slices of a snapshot that are not on the shelf yet.
+    /// Fills the slices of a snapshot that are not in the buffers yet.
     pub(crate) async fn snapshot(&self, mut slices: Vec<Location>, parts: Arc<Parts>) -> Result<(), FetchFailure> {
         let count = slices.len();
         slices.retain(|slice| parts.get(slice.key.index as usize).is_none());
@@ -99,10 +99,14 @@ impl Fetcher {
     }
 
     /// Gets pieces that are to be copied to this host's disk, in order. The error says which is missing.
-    pub(crate) async fn copy(&self, pieces: Vec<Location>, shelf: &Shelf) -> Result<Vec<Piece>, String> {
+    pub(crate) async fn copy(
+        &self,
+        pieces: Vec<Location>,
+        result_buffers: &ResultBuffers,
+    ) -> Result<Vec<Piece>, String> {
         let one = |location: Location| async move {
             let key = location.key;
-            let bytes = match shelf.shard(key) {
+            let bytes = match result_buffers.shard(key) {
                 Some(bytes) => Some(bytes),
                 None => self.piece(&location).await.ok(),
             };
@@ -112,13 +116,13 @@ impl Fetcher {
         stream::iter(pieces).map(one).buffered(PARALLEL).try_collect().await
     }
 
-    /// Fills the shards of a step that are not on the shelf yet.
+    /// Fills the shards of a step that are not in the buffers yet.
     pub(crate) async fn step(
         &self,
         step: &AgreedStep,
         locations: Vec<Location>,
         rounds: Vec<Arc<Parts>>,
-        shelf: &Shelf,
+        result_buffers: &ResultBuffers,
     ) -> Result<(), FetchFailure> {
         let rounds = step.buffers().zip(&rounds);
         let targets: Vec<(Arc<Parts>, usize)> = rounds
@@ -135,7 +139,7 @@ impl Fetcher {
         let hashes =
             hashes.ok_or_else(|| FetchFailure::absent(format!("step {}, which is not saved yet", step.step)))?;
         if step.digest != hashes.into_iter().fold(0, u64::wrapping_add) {
-            step.buffers().for_each(|(buffer, _)| shelf.discard(buffer));
+            step.buffers().for_each(|(buffer, _)| result_buffers.discard(buffer));
             lock(&self.memory).distrusted.extend(locations.iter().map(|shard| shard.key));
             return Err(FetchFailure::absent(format!("a sound copy of the log of step {}", step.step)));
         }

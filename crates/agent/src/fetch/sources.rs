@@ -137,7 +137,7 @@ impl Request<'_> {
         match self.source {
             Source::Disk(disk) => {
                 let read = async {
-                    let bytes = self.fetcher.gate.clone().read(disk.clone(), self.location.key).await;
+                    let bytes = self.fetcher.scheduler.clone().read(disk.clone(), self.location.key).await;
                     bytes.inspect(|bytes| self.moved(bytes.len())).map_or(Reply::Absent, Reply::Found)
                 };
                 self.unless_stalled(read).await

@@ -22,7 +22,7 @@ use serde_json::json;
 use tokio::sync::watch;
 
 use crate::figures::Parts;
-use crate::{Desk, Error, Figures};
+use crate::{Error, EventSender, Figures};
 
 const REFRESH: Duration = Duration::from_millis(500);
 /// How much the page's charts show: five minutes of goodput, and this many steps.
@@ -61,23 +61,23 @@ impl Monitor {
     }
 
     /// Serves for as long as the process lives.
-    pub fn spawn(self, desk: Desk) -> io::Result<()> {
+    pub fn spawn(self, event_sender: EventSender) -> io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = {
             let _inside = runtime.enter();
             tokio::net::TcpListener::from_std(self.listener)?
         };
         let (publish, view) = watch::channel(None);
-        runtime.spawn(refresh(desk.clone(), publish));
-        let site = routes::Site::new(self.security, desk, view);
+        runtime.spawn(refresh(event_sender.clone(), publish));
+        let site = routes::Site::new(self.security, event_sender, view);
         let serve = move || tokio::task::LocalSet::new().block_on(&runtime, http::serve(listener, site));
         std::thread::Builder::new().name("instep-http".into()).spawn(serve).map(drop)
     }
 }
 
-async fn refresh(desk: Desk, publish: watch::Sender<Option<Arc<View>>>) {
+async fn refresh(event_sender: EventSender, publish: watch::Sender<Option<Arc<View>>>) {
     let mut history = History::default();
-    while let Some(Answer::Status(status)) = desk.ask(Command::Status).await {
+    while let Some(Answer::Status(status)) = event_sender.ask(Command::Status).await {
         publish.send_replace(Some(Arc::new(history.view(&status))));
         tokio::time::sleep(REFRESH).await;
     }

@@ -14,7 +14,7 @@ use instep_protocol::{Step, trace};
 use tokio::sync::watch;
 
 use super::View;
-use crate::{Desk, Error, timeline};
+use crate::{Error, EventSender, timeline};
 
 type Request = hyper::Request<Incoming>;
 type Response = hyper::Response<Full<Bytes>>;
@@ -39,13 +39,13 @@ const STALE: Duration = Duration::from_secs(5);
 
 pub struct Site {
     security: Security,
-    desk: Desk,
+    event_sender: EventSender,
     view: watch::Receiver<Option<Arc<View>>>,
 }
 
 impl Site {
-    pub(super) fn new(security: Security, desk: Desk, view: watch::Receiver<Option<Arc<View>>>) -> Self {
-        Self { security, desk, view }
+    pub(super) fn new(security: Security, event_sender: EventSender, view: watch::Receiver<Option<Arc<View>>>) -> Self {
+        Self { security, event_sender, view }
     }
 
     /// `local` and `peer` are the two ends of the request's connection.
@@ -90,7 +90,8 @@ impl Site {
         let count = count.unwrap_or(10).clamp(1, trace::KEPT as u64);
         let last = |from: u64| Step(from.saturating_add(count - 1)).min(committed);
         let steps = from.map_or_else(|| timeline::newest(committed, count), |from| Step(from)..=last(from));
-        let ask = async |command| self.desk.ask(command).await.ok_or_else(|| Error::NoLeader("it has ended".into()));
+        let ask =
+            async |command| self.event_sender.ask(command).await.ok_or_else(|| Error::NoLeader("it has ended".into()));
         match timeline::collect(steps, ask).await {
             Ok(found) => respond(JSON, timeline::render(&found)),
             Err(error) => refuse(StatusCode::SERVICE_UNAVAILABLE, &error.to_string()),

@@ -18,7 +18,7 @@ use instep_workload::{During, Fault, How};
 
 pub use agenda::Agenda;
 pub use backlog::Backlog;
-pub use blows::{applied, shortlist};
+pub use faults::{applied, shortlist};
 pub use random::Random;
 pub use schedule::note_starting_hosts;
 

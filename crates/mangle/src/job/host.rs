@@ -194,7 +194,7 @@ impl Agent {
             ToWorker::Load { step, .. } | ToWorker::Apply { step, .. } => ToAgent::Reached(step),
             ToWorker::Open(opening) if opening.step <= LAST_STEP => return self.computing.push((serial, opening)),
             ToWorker::Verify { request, .. } => ToAgent::Verified { request, passed: true },
-            ToWorker::Chore(chore) => {
+            ToWorker::SnapshotTask(chore) => {
                 let (snapshot, hashes) = (chore.snapshot, Hashes::of_one_block(STATE_BYTES, 0));
                 self.said.push_back((serial, ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed: false }));
                 let slices = chore.copy.iter().map(|&index| SliceHashes { index, checksum: 1, blocks: 0 }).collect();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::commit::ResultHash;
-use crate::membership::{Crew, HostInfo, Member, Membership};
+use crate::membership::{HostInfo, HostMembers, Member, Membership};
 use crate::saved::{Manifest, part_hash};
 use crate::{HostId, Serial};
 
@@ -29,32 +29,32 @@ fn worker(serial: usize) -> WorkerId {
 }
 
 /// A job after step 10, whose last `newcomers` members have just joined.
-fn job(members: usize, newcomers: usize) -> Record {
+fn job(members: usize, newcomers: usize) -> JobState {
     let crew = (0..members).map(|serial| Member { serial: serial as Serial, pid: 0, batch: 1 }).collect();
-    let crews = vec![Crew { host: HostInfo::default(), members: crew }];
-    Record {
-        membership: Arc::new(Membership { crews, ..Membership::default() }),
+    let crews = vec![HostMembers { host: HostInfo::default(), members: crew }];
+    JobState {
+        membership: Arc::new(Membership { hosts: crews, ..Membership::default() }),
         newcomers: (members - newcomers..members).map(worker).collect(),
         agreed: Step(10),
-        ..Record::default()
+        ..JobState::default()
     }
 }
 
 /// The hashes of the first members, one for each state.
-fn audit(record: &Record, states: &[State]) -> Audit {
+fn audit(job: &JobState, states: &[State]) -> Audit {
     let mut audit = Audit::default();
-    for (serial, (duty, state)) in Duty::of_all(record).zip(states).enumerate() {
-        let plan = Plan::new(record.agreed.next(), duty, state.len() as u64);
+    for (serial, (duty, state)) in Duty::of_all(job).zip(states).enumerate() {
+        let plan = Plan::new(job.agreed.next(), duty, state.len() as u64);
         audit.add(worker(serial), plan.hashes(state.len() as u64, |blocks| hash(state, blocks)));
     }
     audit
 }
 
 /// Runs the attempt again with whole hashes if it must, as the leader does.
-fn judge(record: &Record, states: &[State]) -> Finding {
-    match audit(record, states).judge(record) {
+fn judge(job: &JobState, states: &[State]) -> Finding {
+    match audit(job, states).judge(job) {
         Finding::Disputed => {
-            let again = Record { cause: Some(Cause::Audit), ..record.clone() };
+            let again = JobState { cause: Some(Cause::Audit), ..job.clone() };
             audit(&again, states).judge(&again)
         }
         finding => finding,
@@ -83,7 +83,7 @@ fn one_drifted_member_never_changes_the_saved_hash_and_is_found_within_one_rotat
             let mut states = vec![sound.clone(); members];
             states[culprit][777] ^= 1;
             let findings = (0..members as u64 / 2)
-                .map(|step| judge(&Record { agreed: Step(step), ..job(members, 0) }, &states))
+                .map(|step| judge(&JobState { agreed: Step(step), ..job(members, 0) }, &states))
                 .filter(|finding| *finding != Finding::Agreed(whole(&sound)));
             assert_eq!(findings.collect::<Vec<_>>(), [Finding::Drifted(vec![worker(culprit)])]);
         }
@@ -95,7 +95,7 @@ fn two_that_drift_alike_and_have_the_same_share_are_found_by_the_window() {
     let sound: State = (0..1000).collect();
     let mut states = vec![sound.clone(); 6];
     (states[1], states[4]) = (with_flipped(777, sound.clone()), with_flipped(777, sound));
-    let mut findings = (0..WINDOWS).map(|step| judge(&Record { agreed: Step(step), ..job(6, 0) }, &states));
+    let mut findings = (0..WINDOWS).map(|step| judge(&JobState { agreed: Step(step), ..job(6, 0) }, &states));
     assert!(findings.any(|finding| finding == Finding::Drifted(vec![worker(1), worker(4)])));
 }
 
@@ -138,7 +138,7 @@ fn members_are_compared_with_the_proved_hash_of_a_snapshot_of_the_newest_step() 
 #[test]
 fn a_hash_is_saved_ahead_of_a_commit_only_with_two_votes_or_from_the_only_veteran() {
     let (a, b): (State, State) = ((0..8).collect(), with_flipped(7, (0..8).collect()));
-    let confirmed = |record: &Record, states: &[&State]| {
+    let confirmed = |record: &JobState, states: &[&State]| {
         audit(record, &states.iter().copied().cloned().collect::<Vec<_>>()).confirmed(record)
     };
     assert_eq!(confirmed(&job(1, 0), &[&a]), Some(whole(&a)));

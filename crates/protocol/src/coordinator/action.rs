@@ -80,7 +80,7 @@ pub enum StoreRequest {
     Prepare,
     /// Answered with `Records`, or with `Absent` if the store's folders don't exist.
     ListRecords,
-    /// Answered with `Record`, `Damaged` or `Absent`.
+    /// Answered with `JobState`, `Damaged` or `Absent`.
     GetRecord(u64),
     /// Put-if-absent. Answered with `Done` if that number now holds these very bytes, whoever put them there, and with
     /// `Taken` if it holds anything else.

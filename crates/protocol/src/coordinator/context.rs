@@ -15,7 +15,7 @@ use super::operator::decisions::Decisions;
 use super::store_calls::{OnFailure, StoreCalls};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::message::{Sink, ToHost};
 use crate::{HostId, JobId, Time};
 
@@ -26,7 +26,7 @@ const LAST_MESSAGES: Duration = ms(1_000);
 pub struct Context {
     pub now: Time,
     pub config: Config,
-    pub record: Record,
+    pub job: JobState,
     /// The newest record that this term has committed. It is blank until the term's fence is committed.
     pub committed: Arc<CommitRecord>,
     pub store_health: StoreHealth,
@@ -80,8 +80,8 @@ impl Context {
 
     /// Whether the host has said goodbye to a job that goes on without it.
     pub fn is_leaving_for_good(&self, peer: &Peer) -> bool {
-        let Record { membership, finished, .. } = &self.record;
-        peer.goodbye.is_some() && !finished && !membership.is_empty() && membership.crew(peer.info().id).is_none()
+        let JobState { membership, finished, .. } = &self.job;
+        peer.goodbye.is_some() && !finished && !membership.is_empty() && membership.host(peer.info().id).is_none()
     }
 
     /// What is wrong with the job's own store. During `instep store` there are also requests to another.
@@ -127,7 +127,7 @@ impl Context {
     }
 
     pub fn send_to_members(&mut self, message: ToHost) {
-        let members = self.record.membership.crews.iter().map(|crew| crew.host.id);
+        let members = self.job.membership.hosts.iter().map(|crew| crew.host.id);
         self.out.push_back(Action::Send(members.collect(), message));
     }
 
@@ -149,7 +149,7 @@ impl Context {
         let awake = self.fleet.awake(self.now);
         let able = awake
             .map(|(peer, roster)| roster.alive.len().saturating_sub(roster.resting.len() + peer.beat.silent.len()));
-        (able.sum::<usize>() as u32).min(self.record.limits.max_workers)
+        (able.sum::<usize>() as u32).min(self.job.limits.max_workers)
     }
 
     pub fn since(&self, then: Time) -> Duration {

@@ -7,7 +7,7 @@ use super::Action;
 use super::durability::FailedCopies;
 use crate::clock::ms;
 use crate::commit::RecordId;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::membership::HostInfo;
 use crate::message::{Heartbeat, Hello, Reachable, Roster, Sink};
 use crate::piece::ObjectName;
@@ -199,9 +199,9 @@ impl Fleet {
         }
     }
 
-    pub fn drop_silent(&mut self, now: Time, record: &Record, out: &mut VecDeque<Action>) {
+    pub fn drop_silent(&mut self, now: Time, job: &JobState, out: &mut VecDeque<Action>) {
         self.peers.retain(|host, peer| {
-            let keep = now.saturating_sub(peer.heard) < VANISHED || record.membership.crew(*host).is_some();
+            let keep = now.saturating_sub(peer.heard) < VANISHED || job.membership.host(*host).is_some();
             if !keep {
                 out.push_back(Action::Disconnect(*host));
             }

@@ -17,16 +17,16 @@ use super::integrity::replays::Replays;
 use super::integrity::result_hash::ResultHashes;
 use super::integrity::{changed_state, replays};
 use super::membership::admission::Admission;
-use super::membership::failure_detector::{Census, Liveness};
+use super::membership::failure_detector::{Census, FailureDetector};
 use super::membership::{admission, failure_detector};
 use super::operator::decisions;
 use super::operator::moving::FailedDownloads;
 use super::recovery::Start;
 use super::step::culprits::{Consequences, Culprits};
-use super::step::mismatch_check::Inquest;
+use super::step::mismatch_check::MismatchCheck;
 use super::step::negotiation::Negotiation;
 use super::step::planner::Planner;
-use super::step::retry_policy::Troubles;
+use super::step::retry_policy::RetryPolicy;
 use super::store_calls::Answered;
 use crate::audit::Finding;
 use crate::catalogue::Catalogue;
@@ -59,14 +59,14 @@ pub struct Leader {
     published: Option<(u64, Epoch)>,
     /// Since when some member has been waiting for a round or for the others.
     blocked_since: Option<Time>,
-    inquest: Inquest,
+    mismatch_check: MismatchCheck,
     pub result_hashes: ResultHashes,
     changed_state: ChangedState,
-    /// What [`crate::job_state::Record::must_replay`] said after the last entry.
+    /// What [`crate::job_state::JobState::must_replay`] said after the last entry.
     must_replay: bool,
     pub replays: Replays,
-    pub liveness: Liveness,
-    pub troubles: Troubles,
+    pub detector: FailureDetector,
+    pub retry_policy: RetryPolicy,
     pub admission: Admission,
     pub snapshots: Snapshots,
     last_snapshot: LastSnapshot,
@@ -89,17 +89,17 @@ impl Leader {
     pub fn new(cx: &Context, start: &Start, began: Time) -> Self {
         Self {
             catalogue: Catalogue::default(),
-            negotiation: cx.record.can_step().then(|| Negotiation::new(cx, None, false)),
+            negotiation: cx.job.can_step().then(|| Negotiation::new(cx, None, false)),
             planner: Planner::default(),
             published: None,
             blocked_since: None,
-            inquest: Inquest::default(),
-            liveness: Liveness::new(began, cx.now),
+            mismatch_check: MismatchCheck::default(),
+            detector: FailureDetector::new(began, cx.now),
             result_hashes: ResultHashes::new(cx),
             changed_state: ChangedState::default(),
-            must_replay: cx.record.must_replay(),
+            must_replay: cx.job.must_replay(),
             replays: Replays::default(),
-            troubles: Troubles::default(),
+            retry_policy: RetryPolicy::default(),
             admission: Admission::default(),
             failed_downloads: FailedDownloads::default(),
             snapshots: Snapshots::new(cx),
@@ -123,8 +123,8 @@ impl Leader {
         self.durability.handle_reconnected(cx, host);
         self.snapshots.handle_reconnected(host);
         self.changed_state.handle_reconnected(host);
-        if self.negotiation.is_some() && cx.record.membership.crew(host).is_some() {
-            self.troubles.break_attempt(cx.now, format!("{} connected again", cx.fleet.name(host)));
+        if self.negotiation.is_some() && cx.job.membership.host(host).is_some() {
+            self.retry_policy.break_attempt(cx.now, format!("{} connected again", cx.fleet.name(host)));
         }
     }
 
@@ -135,22 +135,22 @@ impl Leader {
     }
 
     pub fn handle_message(&mut self, cx: &mut Context, host: HostId, silence: Duration, message: ToLeader) {
-        self.liveness.handle_heard(cx.now, host, silence);
+        self.detector.handle_heard(cx.now, host, silence);
         let Some(peer) = cx.fleet.get_mut(host) else { return };
         match message {
             ToLeader::Heartbeat(mut beat) => {
                 if let Some(digests) = beat.archive_digests.take() {
                     self.archive_copies.handle_digests(host, digests);
                 }
-                self.liveness.handle_beat(cx.now, host, &peer.beat, &beat);
+                self.detector.handle_beat(cx.now, host, &peer.beat, &beat);
                 peer.activity.observe(cx.now, beat.moved);
                 (peer.beat, peer.beaten, peer.bare_pings) = (*beat, cx.now, 0);
                 peer.committed_at_beat = cx.committed.step;
                 self.durability.discard_abandoned(cx, host, &self.snapshots);
             }
-            ToLeader::Traces(copies) => self.traces.merge(copies, cx.record.agreed),
+            ToLeader::Traces(copies) => self.traces.merge(copies, cx.job.agreed),
             ToLeader::Roster(roster) => {
-                self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);
+                self.detector.handle_roster(cx.now, host, &mut peer.beat, &roster);
                 self.replays.handle_roster(host, &roster);
                 let changed_after = roster.changed_state_after;
                 let is_program_wrong = roster.wrong_program_after == changed_after;
@@ -162,10 +162,10 @@ impl Leader {
             ToLeader::ArchivedHashes(hashes) => self.archive_copies.handle_hashes(host, hashes),
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),
-            ToLeader::Report(attempt, report) if attempt == cx.record.attempt => self.handle_report(cx, host, report),
+            ToLeader::Report(attempt, report) if attempt == cx.job.attempt => self.handle_report(cx, host, report),
             ToLeader::Signatures(signatures) => {
                 signatures.into_iter().for_each(|signature| self.catalogue.insert(signature));
-                self.inquest.deliberate(cx, &self.catalogue);
+                self.mismatch_check.deliberate(cx, &self.catalogue);
                 self.negotiation.iter_mut().for_each(|negotiation| negotiation.advance(cx, &self.catalogue));
             }
             ToLeader::Snapshot(snapshot, report) => self.snapshots.handle_report(cx, host, snapshot, report),
@@ -190,9 +190,7 @@ impl Leader {
             ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
             ToLeader::TrialReadDone(attempt) => self.result_hashes.handle_trial_read_done(host, attempt),
             ToLeader::HashedAll(attempt) => peer.beat.hashed_result = attempt,
-            ToLeader::HashedLater(attempt, audit) => {
-                self.result_hashes.handle_hashed_later(&cx.record, attempt, &audit)
-            }
+            ToLeader::HashedLater(attempt, audit) => self.result_hashes.handle_hashed_later(&cx.job, attempt, &audit),
             ToLeader::Hashed { attempt, audit, replays, sum } => {
                 self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum)
             }
@@ -203,8 +201,8 @@ impl Leader {
     /// that lacks a piece, and so may a member that has had to drop its state.
     pub fn has_state(cx: &Context) -> bool {
         cx.fleet.awake(cx.now).any(|(peer, roster)| {
-            let mut members = cx.record.membership.crew(peer.info().id).into_iter().flat_map(|crew| crew.workers());
-            members.any(|worker| !cx.record.newcomers.contains(&worker) && !roster.stranded.contains(&worker.serial))
+            let mut members = cx.job.membership.host(peer.info().id).into_iter().flat_map(|crew| crew.workers());
+            members.any(|worker| !cx.job.newcomers.contains(&worker) && !roster.stranded.contains(&worker.serial))
         })
     }
 
@@ -212,7 +210,7 @@ impl Leader {
     /// those may be dead too, and the job would then wait for a step that nobody was given. So the step is not agreed,
     /// and runs again once the lost members are removed.
     pub fn is_short_of_hosts(cx: &Context) -> bool {
-        let (crews, copies) = (&cx.record.membership.crews, cx.config.copies as usize);
+        let (crews, copies) = (&cx.job.membership.hosts, cx.config.copies as usize);
         let heard = crews.iter().filter(|crew| cx.fleet.is_heard(cx.now, crew.host.id)).take(copies).count();
         cx.config.store.is_none() && heard < copies.min(crews.len())
     }
@@ -220,7 +218,7 @@ impl Leader {
     /// Whether there is nothing that an operator could have to give up.
     pub fn has_all_it_needs(&self, cx: &Context) -> bool {
         let lacks_second_host = lone_disk::Wait::of(cx).is_some_and(|wait| wait.is_for_absent_hosts());
-        let is_contested = self.result_hashes.is_contested(&cx.record);
+        let is_contested = self.result_hashes.is_contested(&cx.job);
         Self::has_state(cx) && !self.durability.lacks_witnesses() && !lacks_second_host && !is_contested
     }
 
@@ -231,14 +229,16 @@ impl Leader {
                 let suspect = progress.suspect;
                 negotiation.handle_progress(cx, &mut self.catalogue, &mut self.result_hashes, host, progress);
                 if suspect || negotiation.is_contradictory() {
-                    self.inquest.hurry(cx.now);
+                    self.mismatch_check.hurry(cx.now);
                 }
             }
-            Report::Testimony(conduct) => self.inquest.handle_testimony(cx, &self.catalogue, host, conduct),
+            Report::Submissions(submissions) => {
+                self.mismatch_check.handle_submissions(cx, &self.catalogue, host, submissions)
+            }
             Report::Vote { digest } => negotiation.handle_vote(cx.now, host, digest),
-            Report::Trouble(trouble) => self.troubles.handle(cx, host, trouble),
+            Report::Trouble(trouble) => self.retry_policy.handle(cx, host, trouble),
             Report::Overflow(tensor) => {
-                self.inquest.mismatch.get_or_insert_with(|| Mismatch::overflow(&cx.record, &tensor));
+                self.mismatch_check.mismatch.get_or_insert_with(|| Mismatch::overflow(&cx.job, &tensor));
             }
         }
     }
@@ -248,7 +248,7 @@ impl Leader {
         if let Some(negotiation) = &mut self.negotiation {
             negotiation.advance(cx, &self.catalogue);
             let is_blocked = self.census.waiting > 0 && !negotiation.is_sealed();
-            self.inquest.handle_tick(cx, is_blocked);
+            self.mismatch_check.handle_tick(cx, is_blocked);
             self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(cx.now));
             if self.blocked_since.is_some_and(|since| cx.since(since) >= CANCEL_PLAN_AFTER) {
                 negotiation.cancel_plan(cx);
@@ -264,7 +264,7 @@ impl Leader {
             let hash = self.newest_result_hash(cx);
             self.snapshots.handle_tick(cx, hash, &mut self.result_hashes, self.durability.is_held_back);
         }
-        if cx.record.commit.snapshot.is_none() {
+        if cx.job.commit.snapshot.is_none() {
             self.snapshots.found(cx);
         }
         if cx.since(self.last_chores) >= ms(50) {
@@ -275,24 +275,24 @@ impl Leader {
             }
             // Repairs usually wait for a commit, so that workers copy while they compute. A finished job takes no new
             // snapshot for that, unless members have begun another loop.
-            let no_commit_soon = !cx.record.can_step()
-                || cx.since(self.last_commit) > 2 * Liveness::lateness(cx)
+            let no_commit_soon = !cx.job.can_step()
+                || cx.since(self.last_commit) > 2 * FailureDetector::lateness(cx)
                 || lone_disk::Wait::of(cx).is_some();
-            if !cx.record.membership.is_empty()
-                && (!cx.record.finished || finish::has_member_in_a_loop(cx))
+            if !cx.job.membership.is_empty()
+                && (!cx.job.finished || finish::has_member_in_a_loop(cx))
                 && no_commit_soon
                 && self.snapshots.needs_repair(cx, Protection::of(cx))
             {
                 self.snapshots.order_from_members(cx);
             } else if self.durability.is_held_back {
                 self.snapshots.order_repair(cx, Protection::of(cx));
-            } else if !cx.record.can_step() && awaits_last_snapshot(cx) {
+            } else if !cx.job.can_step() && awaits_last_snapshot(cx) {
                 self.snapshots.order_final(cx);
             } else if cx.fleet.awake(cx.now).any(|(_, roster)| !roster.flushing.is_empty()) {
                 self.snapshots.order_from_spares(cx);
             }
             self.snapshots.repair_after_finish(cx);
-            let members = cx.record.membership.len();
+            let members = cx.job.membership.len();
             let is_awaited = (members > 0 && self.census.resting == members) || awaits_last_snapshot(cx);
             let is_dispensable = is_awaited && self.durability.is_snapshot_dispensable(cx);
             self.last_snapshot.handle_tick(cx, is_awaited, is_dispensable);
@@ -301,7 +301,7 @@ impl Leader {
     }
 
     fn is_saving_newest(&self, cx: &Context) -> bool {
-        self.snapshots.step() == Some(cx.record.agreed)
+        self.snapshots.step() == Some(cx.job.agreed)
     }
 
     /// The members' hash of the newest step's result, from their reports or from the open attempt.
@@ -314,14 +314,14 @@ impl Leader {
         };
         let known = self.result_hashes.known(cx).or(agreed);
         // A survivor that is believed may be lost while its snapshot is withheld, and the attempt that proved it ends then.
-        let is_believed = self.result_hashes.is_unchecked(&cx.record) && !self.result_hashes.is_contested(&cx.record);
-        let saved = self.snapshots.saved().filter(|it| is_believed && it.step == cx.record.agreed);
-        known.or(saved.filter(|_| cx.record.veteran_count() == 0).map(|it| it.state_hash))
+        let is_believed = self.result_hashes.is_unchecked(&cx.job) && !self.result_hashes.is_contested(&cx.job);
+        let saved = self.snapshots.saved().filter(|it| is_believed && it.step == cx.job.agreed);
+        known.or(saved.filter(|_| cx.job.veteran_count() == 0).map(|it| it.state_hash))
     }
 
     fn take_census(&self, cx: &Context) -> Census {
-        let mut census = Census { is_broken: self.troubles.why_broken().is_some(), ..Census::default() };
-        for crew in &cx.record.membership.crews {
+        let mut census = Census { is_broken: self.retry_policy.why_broken().is_some(), ..Census::default() };
+        for crew in &cx.job.membership.hosts {
             census.resting += failure_detector::resting(cx, crew).count();
             let (Some(negotiation), Some(peer)) = (&self.negotiation, cx.fleet.get(crew.host.id)) else { continue };
             if cx.since(peer.heard) > ms(400) {
@@ -329,21 +329,21 @@ impl Leader {
             }
             if negotiation.has_closed(crew.host.id) {
                 census.waiting += crew.members.len();
-            } else if peer.beat.attempt == cx.record.attempt {
+            } else if peer.beat.attempt == cx.job.attempt {
                 census.waiting += crew.members.len().saturating_sub(peer.beat.busy.len());
             }
         }
         let long_ready =
-            |since: Time| !cx.record.can_step() || cx.since(since.max(self.last_commit)) > Liveness::lateness(cx);
+            |since: Time| !cx.job.can_step() || cx.since(since.max(self.last_commit)) > FailureDetector::lateness(cx);
         census.relief = cx.fleet.awake(cx.now).any(|(peer, _)| peer.applied.is_some_and(long_ready));
         // No learner can become ready while only silent members have the newest steps.
-        census.relief |= self.durability.unreachable_for(cx) > Liveness::lateness(cx);
+        census.relief |= self.durability.unreachable_for(cx) > FailureDetector::lateness(cx);
         // Nobody else would notice that the members are gone, and the snapshot would be ordered from them.
         census.has_ended_spare = awaits_last_snapshot(cx);
         census.relief |= census.has_ended_spare;
         // A snapshot waits for every member's hash, and no step is running that would remove a silent one. That may
         // also be so while commits wait for a snapshot, since the other members may be waiting for those commits.
-        let awaits_snapshot = self.durability.is_held_back || (!cx.record.can_step() && self.snapshots.is_awaited());
+        let awaits_snapshot = self.durability.is_held_back || (!cx.job.can_step() && self.snapshots.is_awaited());
         census.relief |= awaits_snapshot && Self::has_state(cx);
         census
     }
@@ -357,23 +357,23 @@ impl Leader {
             return;
         }
         let protection = Protection::of(cx);
-        let idle = cx.record.finished || cx.record.membership.is_empty();
+        let idle = cx.job.finished || cx.job.membership.is_empty();
         // A learner that lacks what none of these hosts has gains nothing by their staying.
         let is_in_vain = self.failed_downloads.shows_loss(cx);
         let is_fetching = |peer: &Peer| peer.beat.lease.is_some() && !is_in_vain;
         let fetching = cx.fleet.awake(cx.now).any(|(peer, roster)| is_fetching(peer) || roster.is_resuming);
         let spare =
             protection.stored || if idle { !fetching } else { protection.copies > 0 && !protection.lacks_copies };
-        let is_uncommitted = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
+        let is_uncommitted = !cx.job.pending.is_empty() || cx.committed.state() != cx.job.commit.state();
         // A finished job's hosts have left, and no other host can commit a record in their place.
-        let is_committing = is_uncommitted && !(cx.record.finished && self.durability.missing_witnesses().is_some());
+        let is_committing = is_uncommitted && !(cx.job.finished && self.durability.missing_witnesses().is_some());
         let is_committing =
             is_committing || finish::is_finished_without_members(cx) || finish::is_closed_by_a_worker(cx);
         // On one machine the leader exits with the host.
         let is_committing = is_committing || self.durability.is_snapshot_named_once();
         let is_committing = is_committing || finish::unsaved_initial_result(cx).is_some();
         let is_committing = is_committing || finish::is_deserted_without_members(cx);
-        let is_committing = is_committing || cx.record.unsaved_end(&cx.committed).is_some();
+        let is_committing = is_committing || cx.job.unsaved_end(&cx.committed).is_some();
         let is_committing = is_committing || self.changed_state.is_unsaved(cx);
         let is_committing = is_committing || is_handover_due(cx);
         let writers = self.durability.writers();
@@ -388,9 +388,9 @@ impl Leader {
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
             let saving = saving || self.durability.reserve_copies.is_under_way();
             // After a crash, a starting leader would wait for a witness that has left.
-            let sets = || cx.record.commit.quorums.all().chain(cx.committed.quorums.all());
+            let sets = || cx.job.commit.quorums.all().chain(cx.committed.quorums.all());
             let is_witness = !idle && cx.config.store.is_none() && sets().any(|set| set.contains(&host.disk));
-            let done = spare && !saving && !is_witness && cx.record.membership.crew(host).is_none();
+            let done = spare && !saving && !is_witness && cx.job.membership.host(host).is_none();
             // Heartbeats must have had the time to tell of learners that the last entry set fetching.
             let has_lingered = cx.since(self.durability.last_sources.lingers_since(since)) > LINGER;
             if (done && (cx.config.embedded || cx.since(since) > ms(150))) || has_lingered {
@@ -407,7 +407,7 @@ impl Leader {
         }
         let is_in_question = self.result_hashes.is_in_question(cx);
         self.withhold_snapshot(cx, is_in_question);
-        if let Some(contest) = self.result_hashes.unrecorded_contest(&cx.record) {
+        if let Some(contest) = self.result_hashes.unrecorded_contest(&cx.job) {
             return Some(Body::Contest(contest.into()));
         }
         if is_in_question {
@@ -425,7 +425,7 @@ impl Leader {
             return Some(Body::Forecast(forecast));
         }
         // Almost any entry may begin an epoch, and only a committed record can reserve its number.
-        if cx.record.next_epoch >= cx.committed.epoch_limit {
+        if cx.job.next_epoch >= cx.committed.epoch_limit {
             return None;
         }
         if let Some(body) = self.changed_state.decide(cx, tick) {
@@ -442,7 +442,7 @@ impl Leader {
         if self.result_hashes.is_replay_due(cx) {
             return Some(Body::Retry { cause: self.result_hashes.cause_of_replay(), proposal: None });
         }
-        if let Some(reserve) = cx.fleet.awake(cx.now).find_map(|(_, it)| it.reserve.as_ref()?.if_news_to(&cx.record)) {
+        if let Some(reserve) = cx.fleet.awake(cx.now).find_map(|(_, it)| it.reserve.as_ref()?.if_news_to(&cx.job)) {
             return Some(Body::Reserve(reserve));
         }
         if let Some(body) = self.durability.reserve_copies.due_entry(cx) {
@@ -454,20 +454,21 @@ impl Leader {
         if finish::is_closed_by_a_worker(cx) {
             return Some(Body::Closed);
         }
-        if let Some(proposal) = self.liveness.losses(cx, self.census) {
+        if let Some(proposal) = self.detector.losses(cx, self.census) {
             early_leavers::keep_offer(cx, &proposal);
             return Some(Body::Propose(proposal));
         }
-        let body = self.troubles.decide(cx, &mut self.liveness).or_else(|| self.wind_down(cx));
+        let body = self.retry_policy.decide(cx, &mut self.detector).or_else(|| self.wind_down(cx));
         let body = body.filter(|body| !(is_in_question && matches!(body, Body::Finish)));
         let body = body.or_else(|| {
             let is_hash_known = self.census.resting > 0 && self.newest_result_hash(cx).is_some();
             self.early_leavers.decide(cx, self.census, &mut self.snapshots, is_hash_known)
         });
-        let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.troubles.why_broken().is_some());
-        let is_data_lost = !cx.record.can_step() && self.failed_downloads.shows_loss(cx);
+        let saving =
+            self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.retry_policy.why_broken().is_some());
+        let is_data_lost = !cx.job.can_step() && self.failed_downloads.shows_loss(cx);
         let mut proposal = || {
-            let proposal = self.admission.between_commits(cx, &self.liveness, is_data_lost);
+            let proposal = self.admission.between_commits(cx, &self.detector, is_data_lost);
             proposal.or_else(|| self.admission.release(cx, saving))
         };
         body.or_else(|| proposal().map(Body::Propose)).or_else(|| self.snapshots.due_entry(cx))
@@ -475,15 +476,15 @@ impl Leader {
 
     /// A snapshot that a sole survivor's hash has proved is not committed while that hash is in question, or once it is outvoted.
     fn withhold_snapshot(&mut self, cx: &Context, is_in_question: bool) {
-        let saved = self.snapshots.saved().filter(|it| it.step == cx.record.agreed).map(|it| it.state_hash);
-        let saved = saved.filter(|_| self.result_hashes.has_believed(&cx.record));
+        let saved = self.snapshots.saved().filter(|it| it.step == cx.job.agreed).map(|it| it.state_hash);
+        let saved = saved.filter(|_| self.result_hashes.has_believed(&cx.job));
         self.snapshots.is_withheld =
             saved.is_some_and(|saved| is_in_question || self.result_hashes.known(cx).is_some_and(|it| it != saved));
-        self.snapshots.is_contested = self.result_hashes.is_contested(&cx.record);
+        self.snapshots.is_contested = self.result_hashes.is_contested(&cx.job);
     }
 
     fn conclude_attempt(&mut self, cx: &mut Context) -> Option<Body> {
-        if let Some(mismatch) = self.inquest.mismatch.take() {
+        if let Some(mismatch) = self.mismatch_check.mismatch.take() {
             return Some(self.pronounce(cx, mismatch));
         }
         if let Some(body) = self.snapshots.finding.take().and_then(|finding| heal_after_snapshot(cx, &finding)) {
@@ -491,7 +492,7 @@ impl Leader {
         }
         let negotiation = self.negotiation.as_mut()?;
         // Members that have returned since the attempt was judged may have outvoted its only veteran.
-        if self.result_hashes.has_believed(&cx.record) && negotiation.finding.is_some() {
+        if self.result_hashes.has_believed(&cx.job) && negotiation.finding.is_some() {
             negotiation.finding = Some(self.result_hashes.judge(cx, &negotiation.audit));
         }
         let retry = |cause| Some(Body::Retry { cause, proposal: None });
@@ -499,7 +500,7 @@ impl Leader {
             Some(Finding::Disputed) => return retry(Cause::Audit),
             // The result's hash may have become known while the attempt waited for that.
             Some(finding @ (Finding::Agreed(_) | Finding::Drifted(_)))
-                if cx.record.veteran_count() < 2 && self.result_hashes.judge(cx, &negotiation.audit) != *finding =>
+                if cx.job.veteran_count() < 2 && self.result_hashes.judge(cx, &negotiation.audit) != *finding =>
             {
                 return retry(Cause::Audit);
             }
@@ -509,16 +510,16 @@ impl Leader {
                 return None;
             }
             Some(Finding::Drifted(workers))
-                if cx.record.dispute.is_open()
+                if cx.job.dispute.is_open()
                     && let Some(hash) = negotiation.audit.confirmed_without(workers) =>
             {
-                self.result_hashes.handle_settled(&cx.record, hash);
+                self.result_hashes.handle_settled(&cx.job, hash);
                 return Some(Body::Retry { cause: Cause::Settlement, proposal: Some(heal(cx, workers)) });
             }
             Some(Finding::Drifted(workers)) => return Some(Body::Propose(heal(cx, workers))),
             // No worker gets the error before the ledger has the reason for it. A change before the first step is one
             // that every later worker makes too.
-            Some(Finding::Changed(_)) if cx.record.agreed > Step(0) && !cx.record.has_changed_state() => {
+            Some(Finding::Changed(_)) if cx.job.agreed > Step(0) && !cx.job.has_changed_state() => {
                 return Some(Body::StateChanged);
             }
             Some(Finding::Changed(workers)) => return Some(Body::Propose(refuse_changes(cx, workers))),
@@ -529,7 +530,7 @@ impl Leader {
         }
         let Some(step) = negotiation.step(cx) else {
             if self.culprits.handle_different_results() {
-                let mismatch = Mismatch::different_results(&cx.record, &negotiation.votes());
+                let mismatch = Mismatch::different_results(&cx.job, &negotiation.votes());
                 return Some(self.pronounce(cx, mismatch));
             }
             return retry(Cause::Trouble("hosts hold different results".into()));
@@ -545,24 +546,24 @@ impl Leader {
         }
         let protection = *self.protection.insert(Protection::of(cx));
         // An agreed step would settle the hash of a sole survivor, although a member with another may yet return.
-        let is_unchecked = self.result_hashes.is_unchecked(&cx.record);
+        let is_unchecked = self.result_hashes.is_unchecked(&cx.job);
         if (step.finishes.commit || is_unchecked) && !protection.allows_commit(cx) {
             self.snapshots.order_repair(cx, protection);
             return None;
         }
         // When all leave together they stay members, to save the last snapshot.
-        let ending = negotiation.leaving.len() == cx.record.deal.hands.len();
-        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        let ending = negotiation.leaving.len() == cx.job.assignment.by_rank.len();
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         if !ending && !negotiation.leaving.is_empty() {
             proposal.because(format!("{} left as announced", negotiation.leaving.len()));
             proposal.leave = std::mem::take(&mut negotiation.leaving);
         }
-        self.liveness.forgive_lateness(cx);
-        self.liveness.add_dead(cx, &mut proposal);
+        self.detector.forgive_lateness(cx);
+        self.detector.add_dead(cx, &mut proposal);
         if !ending {
-            self.liveness.add_laggards(cx, &mut proposal);
+            self.detector.add_stragglers(cx, &mut proposal);
         }
-        let proposal = self.admission.at_commit(cx, &self.liveness, proposal, ending);
+        let proposal = self.admission.at_commit(cx, &self.detector, proposal, ending);
         Some(Body::Agree { step, proposal, listeners: admission::listeners(cx), typical_ms: self.typical_ms(cx) })
     }
 
@@ -571,19 +572,19 @@ impl Leader {
             |step: &StepTimes| (step.compute_ms + step.straggle_ms + step.exchange_ms + step.ledger_ms).ceil() as u32;
         let mut recent: Vec<u32> = self.steps.iter().rev().take(TYPICAL_OF.1).map(took).collect();
         recent.sort_unstable();
-        if recent.len() < TYPICAL_OF.0 { cx.record.typical_ms } else { recent[recent.len() / 2].max(1) }
+        if recent.len() < TYPICAL_OF.0 { cx.job.typical_ms } else { recent[recent.len() / 2].max(1) }
     }
 
     fn pronounce(&mut self, cx: &Context, mismatch: Mismatch) -> Body {
         let Consequences { mismatch, remove, suspect_hosts } =
-            self.culprits.handle_mismatch(cx.now, &cx.record, mismatch, self.liveness.ready_learners(cx));
+            self.culprits.handle_mismatch(cx.now, &cx.job, mismatch, self.detector.ready_learners(cx));
         // From its third strike on, a host waits ever longer before its workers are admitted.
-        suspect_hosts.into_iter().for_each(|host| self.liveness.strike(cx.now, failure_detector::whole(host)));
-        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        suspect_hosts.into_iter().for_each(|host| self.detector.strike(cx.now, failure_detector::whole(host)));
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         for worker in remove {
             proposal.leave.insert(worker);
-            proposal.because(format!("{} was wrong twice running", cx.record.membership.whereabouts(worker)));
-            self.liveness.keep_out(cx.now, worker);
+            proposal.because(format!("{} was wrong twice running", cx.job.membership.whereabouts(worker)));
+            self.detector.keep_out(cx.now, worker);
         }
         Body::Retry { cause: Cause::Mismatch(Box::new(mismatch)), proposal: (!proposal.is_empty()).then_some(proposal) }
     }
@@ -596,19 +597,19 @@ impl Leader {
         if finish::is_deserted_without_members(cx) {
             return Some(Body::Deserted);
         }
-        let members = cx.record.membership.len();
+        let members = cx.job.membership.len();
         if members == 0 || self.census.resting < members {
             return None;
         }
         let rests: Vec<_> =
-            cx.record.membership.crews.iter().flat_map(|crew| failure_detector::resting(cx, crew)).collect();
+            cx.job.membership.hosts.iter().flat_map(|crew| failure_detector::resting(cx, crew)).collect();
         if rests.len() < members || rests.iter().any(|(_, rest)| *rest == Rest::Aside) {
             return None;
         }
-        if cx.committed.step < cx.record.agreed {
+        if cx.committed.step < cx.job.agreed {
             return None;
         }
-        let saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
+        let saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.job.agreed);
         if (!saved || Snapshots::lacks_newest(cx)) && !self.last_snapshot.is_waived() {
             // Members that have all left their loops can prove no later try either, and each would write the whole state.
             let is_hopeless = self.snapshots.was_unprovable
@@ -623,7 +624,7 @@ impl Leader {
                 }
             }
         }
-        if !cx.record.finished && finish::is_finished_by(&cx.record, rests.iter().map(|(_, rest)| *rest)) {
+        if !cx.job.finished && finish::is_finished_by(&cx.job, rests.iter().map(|(_, rest)| *rest)) {
             // Without a last snapshot, nothing else has asked for a second hash of the result.
             return (!self.result_hashes.poll_unconfirmed_reports(cx)).then_some(Body::Finish);
         }
@@ -631,25 +632,21 @@ impl Leader {
             return Some(Body::Deserted);
         }
         let leave = rests.iter().map(|(worker, _)| *worker).collect();
-        let proposal = Proposal {
-            changes: cx.record.epoch(),
-            leave,
-            reason: "the last members left".into(),
-            ..Proposal::default()
-        };
-        (!cx.record.finished || self.census.relief).then_some(Body::Propose(proposal))
+        let proposal =
+            Proposal { changes: cx.job.epoch(), leave, reason: "the last members left".into(), ..Proposal::default() };
+        (!cx.job.finished || self.census.relief).then_some(Body::Propose(proposal))
     }
 
     /// Our entry is in the ledger and in the record.
     pub fn enact(&mut self, cx: &mut Context, entry: Entry) {
-        if cx.record.veteran_count() == 0 {
+        if cx.job.veteran_count() == 0 {
             self.result_hashes.announce(cx);
         }
         if let Some(proposal) = entry.body.proposal() {
-            let (epoch, members) = (cx.record.epoch(), cx.record.membership.len());
+            let (epoch, members) = (cx.job.epoch(), cx.job.membership.len());
             cx.note(format!(
                 "epoch {epoch} has {members} members from step {}: {}",
-                cx.record.agreed.next(),
+                cx.job.agreed.next(),
                 proposal.reason
             ));
             let hosts =
@@ -667,7 +664,7 @@ impl Leader {
                 self.culprits.handle_commit();
                 // Those who leave are still listed only if all do.
                 let do_all_leave = self.negotiation.as_ref().is_some_and(|it| !it.leaving.is_empty());
-                if do_all_leave || cx.record.is_over() {
+                if do_all_leave || cx.job.is_over() {
                     self.snapshots.order_last(cx);
                 } else {
                     self.snapshots.consider(cx, self.protection.filter(|_| proposal.is_none()));
@@ -676,11 +673,11 @@ impl Leader {
             Body::Commit(update) if update.snapshot.is_some() => self.snapshots.handle_recorded(cx),
             // The host, which shares this process and its log, reports it.
             Body::Retry { cause: Cause::Mismatch(_), .. } if cx.config.embedded => {}
-            Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.agreed.next())),
-            Body::Finish => cx.note(format!("finished at step {}", cx.record.agreed)),
+            Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.job.agreed.next())),
+            Body::Finish => cx.note(format!("finished at step {}", cx.job.agreed)),
             Body::Closed => {}
             Body::StateChanged | Body::ProgramWrong => cx.note(format!("warning: {}", changed_state::cause(cx))),
-            Body::Deserted => cx.note(format!("the members have left their loops after step {}", cx.record.agreed)),
+            Body::Deserted => cx.note(format!("the members have left their loops after step {}", cx.job.agreed)),
             Body::ReplayLimit(Some(limit)) => {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
             }
@@ -703,20 +700,20 @@ impl Leader {
             Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }
         // The workers that a snapshot was ordered from are about to drop their states.
-        let must_replay = cx.record.must_replay();
+        let must_replay = cx.job.must_replay();
         if !std::mem::replace(&mut self.must_replay, must_replay) && must_replay && self.is_saving_newest(cx) {
             self.snapshots.cancel(cx);
         }
-        if cx.record.attempt == cx.record.head {
-            self.durability.segments.forget_after(cx.record.agreed);
+        if cx.job.attempt == cx.job.head {
+            self.durability.segments.forget_after(cx.job.agreed);
             self.catalogue.next_attempt();
-            self.liveness.next_attempt(cx.now);
-            self.troubles.next_attempt(cx, &mut self.liveness);
-            (self.inquest, self.census) = Default::default();
+            self.detector.next_attempt(cx.now);
+            self.retry_policy.next_attempt(cx, &mut self.detector);
+            (self.mismatch_check, self.census) = Default::default();
             self.blocked_since = None;
             let is_first_attempt = matches!(entry.body, Body::Agree { .. });
             let plan = self.publish_plan(cx);
-            self.negotiation = cx.record.can_step().then(|| Negotiation::new(cx, plan, is_first_attempt));
+            self.negotiation = cx.job.can_step().then(|| Negotiation::new(cx, plan, is_first_attempt));
         }
         let body = entry.body.clone();
         cx.send_to_all(ToHost::Entry(entry));
@@ -730,9 +727,9 @@ impl Leader {
 
     /// Tells the hosts of the open attempt which plan it follows, if any. They hear that before the entry that opens it.
     fn publish_plan(&mut self, cx: &mut Context) -> Option<Arc<Plan>> {
-        let plan = self.planner.plan().filter(|_| cx.record.can_step())?.clone();
-        let is_known = self.published.replace((plan.id, cx.record.epoch())) == Some((plan.id, cx.record.epoch()));
-        let (attempt, id) = (cx.record.attempt, plan.id);
+        let plan = self.planner.plan().filter(|_| cx.job.can_step())?.clone();
+        let is_known = self.published.replace((plan.id, cx.job.epoch())) == Some((plan.id, cx.job.epoch()));
+        let (attempt, id) = (cx.job.attempt, plan.id);
         cx.send_to_members(ToHost::Plan { attempt, id, plan: (!is_known).then(|| plan.clone()) });
         Some(plan)
     }
@@ -767,7 +764,7 @@ impl Leader {
         let trace = Arc::new(times);
         // On one machine, no host outlives the leader.
         if !cx.config.embedded {
-            let keepers = membership.crews.iter().take(trace::COPIES).map(|crew| crew.host.id);
+            let keepers = membership.hosts.iter().take(trace::COPIES).map(|crew| crew.host.id);
             cx.out.push_back(super::Action::Send(keepers.collect(), ToHost::Trace(trace.clone())));
         }
         self.traces.push(trace, membership.clone());
@@ -775,10 +772,10 @@ impl Leader {
 }
 
 fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Proposal {
-    let step = cx.record.agreed;
-    let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+    let step = cx.job.agreed;
+    let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
     for &(worker, hash) in hashes {
-        let place = cx.record.membership.whereabouts(worker);
+        let place = cx.job.membership.whereabouts(worker);
         proposal.because(format!("a replay must show whether the state of {worker} ({place}) has drifted"));
         proposal.leave.insert(worker);
         cx.send(worker.host, ToHost::Tied { serial: worker.serial, step, hash });
@@ -790,7 +787,7 @@ fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Proposal {
 pub(super) fn awaits_last_snapshot(cx: &Context) -> bool {
     cx.fleet.awake(cx.now).any(|(_, roster)| {
         let has_ended = |serial| roster.resting.contains(&(serial, Rest::Ended));
-        roster.flushing.iter().any(|&(serial, step)| step == cx.record.agreed && has_ended(serial))
+        roster.flushing.iter().any(|&(serial, step)| step == cx.job.agreed && has_ended(serial))
     })
 }
 
@@ -800,30 +797,30 @@ fn heal_after_snapshot(cx: &mut Context, finding: &Finding) -> Option<Body> {
         Finding::Drifted(workers) | Finding::Changed(workers) => heal(cx, workers),
         Finding::Tied(hashes) => reload_all(cx, hashes),
         Finding::Disputed => {
-            return cx.record.can_step().then_some(Body::Retry { cause: Cause::Audit, proposal: None });
+            return cx.job.can_step().then_some(Body::Retry { cause: Cause::Audit, proposal: None });
         }
         Finding::Agreed(_) => return None,
     };
-    proposal.leave.retain(|worker| cx.record.membership.contains(*worker));
+    proposal.leave.retain(|worker| cx.job.membership.contains(*worker));
     early_leavers::keep_offer(cx, &proposal);
     (!proposal.is_empty()).then_some(Body::Propose(proposal))
 }
 
 fn refuse_changes(cx: &mut Context, culprits: &[WorkerId]) -> Proposal {
-    let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+    let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
     for &worker in culprits {
         proposal.leave.insert(worker);
-        proposal.because(format!("{} has changed the state outside `apply`", cx.record.membership.whereabouts(worker)));
+        proposal.because(format!("{} has changed the state outside `apply`", cx.job.membership.whereabouts(worker)));
         cx.send(worker.host, ToHost::StateChanged(vec![worker.serial]));
     }
     proposal
 }
 
 fn heal(cx: &mut Context, drifted: &[WorkerId]) -> Proposal {
-    let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+    let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
     for &worker in drifted {
         proposal.leave.insert(worker);
-        proposal.because(format!("the state of {worker} ({}) has drifted", cx.record.membership.whereabouts(worker)));
+        proposal.because(format!("the state of {worker} ({}) has drifted", cx.job.membership.whereabouts(worker)));
         cx.send(worker.host, ToHost::Heal(vec![worker.serial]));
     }
     proposal

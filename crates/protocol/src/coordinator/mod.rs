@@ -32,7 +32,7 @@ use self::operator::{advancing, explain};
 use self::recovery::{Recovery, Start};
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
-use crate::job_state::{Body, Entry, Item, Record};
+use crate::job_state::{Body, Entry, Item, JobState};
 use crate::message::{Answer, Command, Hello, ToHost, ToLeader};
 use crate::transfer::FailureKind;
 use crate::{HostId, Time};
@@ -79,7 +79,7 @@ pub struct Coordinator {
     last_read: Time,
     last_ping: Time,
     /// What this process knew before the ledger was rolled back.
-    remembered: Option<Record>,
+    remembered: Option<JobState>,
     /// The record that this process had committed when it stepped down of its own accord.
     trusted: Option<RecordId>,
     /// The caller's time at the last event, and at the last sign that we are in touch with the ledger.
@@ -123,8 +123,8 @@ impl Coordinator {
         self.cx.out.pop_front()
     }
 
-    pub fn record(&self) -> &Record {
-        &self.cx.record
+    pub fn record(&self) -> &JobState {
+        &self.cx.job
     }
 
     pub fn is_leader(&self) -> bool {
@@ -224,7 +224,7 @@ impl Coordinator {
 
     pub fn handle_command(&mut self, now: Time, command: Command) -> Answer {
         self.advance_clock(now);
-        let Context { record, committed, fleet, config, .. } = &self.cx;
+        let Context { job: record, committed, fleet, config, .. } = &self.cx;
         let proposing = matches!(&self.appending, Some((Item::Entry(entry), _)) if entry.body.proposal().is_some());
         match (&mut self.role, command) {
             (_, Command::Status) => Answer::Status(Box::new(self.status())),
@@ -270,11 +270,11 @@ impl Coordinator {
         self.ask_for_uptime();
         if self.cx.since(self.last_ping) >= PING_EVERY {
             self.last_ping = self.cx.now;
-            self.cx.fleet.drop_silent(self.cx.now, &self.cx.record, &mut self.cx.out);
+            self.cx.fleet.drop_silent(self.cx.now, &self.cx.job, &mut self.cx.out);
             let holdup = self.holdup().filter(|_| self.is_leader());
             let ping = ToHost::Ping { leading: matches!(self.role, Role::Leading(_)) };
             let is_advancing = |leader: &Leader| {
-                let reader = leader.result_hashes.awaited_reader(&self.cx.record).map(|worker| worker.host);
+                let reader = leader.result_hashes.awaited_reader(&self.cx.job).map(|worker| worker.host);
                 // That wait has an end of its own, after which the job goes on.
                 leader.result_hashes.awaited_opinion(&self.cx).is_some()
                     || advancing::is_job_advancing(&self.cx, leader.snapshots.is_taking(), reader)
@@ -320,7 +320,7 @@ impl Coordinator {
         match item {
             Item::Entry(entry) => self.enact(entry),
             Item::Checkpoint(record) => {
-                self.cx.record = *record;
+                self.cx.job = *record;
                 self.checkpoint = self.position - 1;
                 self.cx.out.push_back(Action::Compact { before: self.checkpoint, kept: self.newest });
                 if let Role::Recovering(recovery) = &mut self.role
@@ -335,17 +335,17 @@ impl Coordinator {
     }
 
     fn enact(&mut self, entry: Entry) {
-        if self.cx.record.apply(&entry).is_err() {
+        if self.cx.job.apply(&entry).is_err() {
             return self.step_down("our own entry doesn't follow our record".into());
         }
         match &mut self.role {
             Role::Claiming => {
-                let is_trusted = self.trusted.take() == Some(self.cx.record.commit.id);
+                let is_trusted = self.trusted.take() == Some(self.cx.job.commit.id);
                 self.role =
                     Role::Recovering(Box::new(Recovery::begin(&mut self.cx, self.remembered.clone(), is_trusted)));
             }
             Role::Leading(leader) => {
-                self.cx.has_seen_stop |= self.cx.record.stopped;
+                self.cx.has_seen_stop |= self.cx.job.stopped;
                 leader.enact(&mut self.cx, entry);
             }
             Role::Recovering(_) if let Body::Reserve(reserve) = &entry.body => self.cx.note(format!(
@@ -359,8 +359,8 @@ impl Coordinator {
 
     fn lead(&mut self, start: &Start, began: Time, was_out_of_touch: bool) {
         let cx = &mut self.cx;
-        let Record { term, agreed, .. } = cx.record;
-        cx.note(format!("leading term {term} of job {}, going on after step {agreed}", cx.record.commit.job));
+        let JobState { term, agreed, .. } = cx.job;
+        cx.note(format!("leading term {term} of job {}, going on after step {agreed}", cx.job.commit.job));
         cx.fleet.begin_term(cx.now);
         (cx.has_seen_job_led, cx.has_lost_track) = (true, false);
         cx.earliest_record = new_job::earliest_record(cx, start, began);
@@ -380,7 +380,7 @@ impl Coordinator {
 
     fn welcome(&mut self, mut hosts: Vec<HostId>, reconnected: bool) {
         let (Role::Leading(leader), cx) = (&mut self.role, &mut self.cx) else { return };
-        cx.turn_away_strangers(cx.record.commit.job, |_| None);
+        cx.turn_away_strangers(cx.job.commit.job, |_| None);
         hosts.retain(|host| cx.fleet.get(*host).is_some() && cx.admits_disk(*host));
         if reconnected {
             hosts.iter().for_each(|host| leader.handle_reconnected(cx, *host));
@@ -388,9 +388,9 @@ impl Coordinator {
         for host in &hosts {
             cx.fleet.get_mut(*host).into_iter().for_each(|peer| peer.last_committed_sent = None);
         }
-        let welcome = ToHost::Welcome { record: Box::new(cx.record.clone()), store: cx.config.store.clone() };
+        let welcome = ToHost::Welcome { record: Box::new(cx.job.clone()), store: cx.config.store.clone() };
         cx.out.push_back(Action::Send(hosts.clone(), welcome));
-        if cx.committed.id == cx.record.commit.id {
+        if cx.committed.id == cx.job.commit.id {
             cx.out.push_back(Action::Send(hosts, ToHost::Committed(cx.committed.id)));
         }
     }
@@ -412,20 +412,18 @@ impl Coordinator {
             _ if self.appending.is_some() || self.cx.restart.is_some() => None,
             Role::Recovering(recovery) => match recovery.advance(&mut self.cx) {
                 Some(state) => Some(Item::Checkpoint(Box::new(state))),
-                None => recovery.take_entry(&self.cx).map(|body| Item::Entry(self.cx.record.entry(body))),
+                None => recovery.take_entry(&self.cx).map(|body| Item::Entry(self.cx.job.entry(body))),
             },
             Role::Leading(_) if self.handover.is_making_way(self.cx.now) => None,
             Role::Leading(_) if self.position - self.checkpoint >= CHECKPOINT_EVERY => {
-                Some(Item::Checkpoint(Box::new(self.cx.record.clone())))
+                Some(Item::Checkpoint(Box::new(self.cx.job.clone())))
             }
-            Role::Leading(leader) => {
-                leader.decide(&mut self.cx, tick).map(|body| Item::Entry(self.cx.record.entry(body)))
-            }
+            Role::Leading(leader) => leader.decide(&mut self.cx, tick).map(|body| Item::Entry(self.cx.job.entry(body))),
             Role::Standby(_) | Role::Claiming => None,
         };
         if let Some(Restart { why, is_trusted }) = self.cx.restart.take() {
             let is_sure = matches!(&self.role, Role::Leading(leader) if leader.durability.is_sure());
-            self.trusted = (is_trusted && is_sure).then_some(self.cx.record.commit.id);
+            self.trusted = (is_trusted && is_sure).then_some(self.cx.job.commit.id);
             self.step_down(why);
         } else if let Some(item) = item {
             self.append(item);
@@ -433,8 +431,8 @@ impl Coordinator {
     }
 
     fn leader_address(&self) -> Option<String> {
-        let Context { record, config, .. } = &self.cx;
-        let named = !record.leader.is_empty() && (self.is_leader() || record.leader != config.address);
-        named.then(|| record.leader.clone())
+        let Context { job, config, .. } = &self.cx;
+        let named = !job.leader.is_empty() && (self.is_leader() || job.leader != config.address);
+        named.then(|| job.leader.clone())
     }
 }

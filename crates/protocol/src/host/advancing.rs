@@ -59,7 +59,7 @@ impl WriteFailures {
 }
 
 fn required_sink(cx: &Context) -> Sink {
-    if cx.record.commit.store.is_some() { Sink::Store } else { Sink::Disk }
+    if cx.job.commit.store.is_some() { Sink::Store } else { Sink::Disk }
 }
 
 #[cfg(test)]
@@ -103,7 +103,7 @@ mod tests {
     fn a_write_that_a_proxy_has_taken_whole_counts_while_the_proxy_passes_it_on() {
         let (mut cx, mut moved) = (Context::default(), Moved::default());
         moved.add(Flow::Store, 1 << 30);
-        std::sync::Arc::make_mut(&mut cx.record.commit).store = Some("s3://bucket".into());
+        std::sync::Arc::make_mut(&mut cx.job.commit).store = Some("s3://bucket".into());
         cx.store_backlog.handle_begun(1 << 30, 0);
         cx.activity.observe(cx.now, moved);
         assert!(WriteFailures::default().advancing(&cx).writes);

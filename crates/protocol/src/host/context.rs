@@ -10,7 +10,7 @@ use super::integrity::archive::UncomparedReserve;
 use super::persist::disk::DiskHealth;
 use super::persist::disk_snapshots::DiskSnapshots;
 use crate::commit::CommitRecord;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{Cadence, LastStep, Sink, ToLeader};
@@ -24,7 +24,7 @@ use crate::{HostId, JobId, Serial, Step, Time};
 pub struct Context {
     pub now: Time,
     pub info: HostInfo,
-    pub record: Record,
+    pub job: JobState,
     /// The newest commit record that is known to be committed.
     pub committed: Arc<CommitRecord>,
     pub leader: Option<Link>,
@@ -59,8 +59,8 @@ impl Context {
 
     /// The newest step that a learner may be given: it is committed, or some member has applied it.
     pub fn released(&self) -> Step {
-        let uncommitted = (self.committed.step.0..self.record.agreed.0).rev();
-        let mut steps = uncommitted.map_while(|before| self.record.step(Step(before + 1)));
+        let uncommitted = (self.committed.step.0..self.job.agreed.0).rev();
+        let mut steps = uncommitted.map_while(|before| self.job.step(Step(before + 1)));
         steps.find(|step| step.finishes.advance).map_or(self.committed.step, |step| step.step)
     }
 
@@ -68,7 +68,7 @@ impl Context {
     pub fn reserves(&self) -> impl Iterator<Item = &Manifest> {
         let own = self.kept_reserve.iter().chain(self.uncompared_reserve.iter().map(|it| &it.kept));
         let own = own.map(|kept| &kept.reserve);
-        self.record.reserve.iter().chain(own).map(|reserve| &*reserve.snapshot)
+        self.job.reserve.iter().chain(own).map(|reserve| &*reserve.snapshot)
     }
 
     /// With no leader a message is dropped: the next one voids the attempt, and is told the rest anew.
@@ -105,7 +105,7 @@ impl Context {
 
     /// How far the writes that count have got.
     pub fn saving_progress(&mut self) -> Option<Progress> {
-        let sink = if self.record.commit.store.is_some() { Sink::Store } else { Sink::Disk };
+        let sink = if self.job.commit.store.is_some() { Sink::Store } else { Sink::Disk };
         let moved = self.activity.moved()[Flow::of(sink)];
         self.backlog(sink).progress(moved)
     }
@@ -115,6 +115,6 @@ impl Context {
     }
 
     pub fn cadence(&self) -> Cadence {
-        Cadence::of(self.record.membership.crews.len())
+        Cadence::of(self.job.membership.hosts.len())
     }
 }

@@ -39,7 +39,7 @@ use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
 use crate::hash_archive::HashArchive;
-use crate::job_state::{Body, Record};
+use crate::job_state::{Body, JobState};
 use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
@@ -204,8 +204,8 @@ impl Host {
         Hello { host: self.cx.info.clone(), job: self.witness.job(), has_unknown_data: self.witness.has_lost_record() }
     }
 
-    pub fn record(&self) -> &Record {
-        &self.cx.record
+    pub fn record(&self) -> &JobState {
+        &self.cx.job
     }
 
     /// The job's last step, by the word of a leader that can't begin its term.
@@ -216,12 +216,12 @@ impl Host {
     /// Whether the job has ended, and its store has neither the last snapshot nor a record that says so. To an export, that
     /// store looks like one of a job that was killed, so the host must not report a success. One with a notice claims none.
     pub fn is_end_unsaved(&self) -> bool {
-        !self.leaving && self.cx.record.has_ended() && self.cx.record.unsaved_end(&self.cx.committed).is_some()
+        !self.leaving && self.cx.job.has_ended() && self.cx.job.unsaved_end(&self.cx.committed).is_some()
     }
 
     /// The job whose leader this process has followed.
     pub fn job(&self) -> Option<JobId> {
-        self.cx.record.job
+        self.cx.job.job
     }
 
     /// The job that new pieces on the disk belong to. A starting leader may have ordered copies for it.
@@ -264,7 +264,7 @@ impl Host {
             ToHost::SaveReserve(id) => self.begin_reserve(id),
             ToHost::Copy(order) if !leads => self.copy_reserve(link, order),
             ToHost::BeingCopied { is_moving } => {
-                self.source_stay.handle_report(self.cx.now, self.cx.record.agreed, is_moving)
+                self.source_stay.handle_report(self.cx.now, self.cx.job.agreed, is_moving)
             }
             ToHost::Finished(_) if self.has_live_leader() => self.cx.reported_finish = None,
             ToHost::Finished(record) => self.handle_finished(*record),
@@ -279,7 +279,7 @@ impl Host {
             _ if !leads => {}
             ToHost::Ping { leading: false } => self.handle_unlinked(link),
             ToHost::Entry(entry) => {
-                if self.cx.record.apply(&entry).is_err() {
+                if self.cx.job.apply(&entry).is_err() {
                     // It can only be a leader that has gone back without a new welcome.
                     self.cx.send(ToLeader::Ahead);
                     return self.handle_unlinked(link);
@@ -291,7 +291,7 @@ impl Host {
                 }
                 self.follow_record();
             }
-            ToHost::Committed(id) if id == self.cx.record.commit.id => self.handle_committed(),
+            ToHost::Committed(id) if id == self.cx.job.commit.id => self.handle_committed(),
             // A host that has only just started would otherwise have nothing to give its workers until that wait ends.
             ToHost::LastCommitted(record) => {
                 if self.cx.committed.id < record.id {
@@ -333,7 +333,7 @@ impl Host {
                 if let Some(open) = self.attempt.as_ref().filter(|open| open.id == attempt) {
                     self.cx.send(ToLeader::Report(
                         attempt,
-                        Report::Testimony(open.testimony(|serial| self.tenure(serial))),
+                        Report::Submissions(open.reported(|serial| self.tenure(serial))),
                     ));
                 }
             }
@@ -343,7 +343,7 @@ impl Host {
             }
             ToHost::ResultHash(result) => self.check_learners(result),
             ToHost::KeepSnapshots(ids) => self.exported = Some((ids, self.cx.now)),
-            ToHost::Trace(trace) => self.traces.push_copy(trace, self.cx.record.membership.clone()),
+            ToHost::Trace(trace) => self.traces.push_copy(trace, self.cx.job.membership.clone()),
             ToHost::ArchivePage(page, hashes) => self.handle_archive_page(page, hashes),
             ToHost::TakeOffer(attempt) => self.handle_take_offer(attempt),
             ToHost::SkipSnapshot(step) => self.handle_skip_snapshot(step),
@@ -352,7 +352,7 @@ impl Host {
                 self.handle_progress();
             }
             ToHost::StateIsHere => {
-                let last = Some(self.cx.record.agreed);
+                let last = Some(self.cx.job.agreed);
                 for worker in self.workers.values_mut().filter(|worker| worker.applied() != last) {
                     worker.keep_waiting(self.cx.now);
                 }
@@ -389,7 +389,7 @@ impl Host {
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);
                 self.for_workers(&serials, Worker::heal);
-                let after = self.cx.record.agreed;
+                let after = self.cx.job.agreed;
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged { after }));
             }
             ToHost::FailingSamples(samples) => {
@@ -450,13 +450,13 @@ impl Host {
 
     fn answer_inquiry(&mut self, link: Link, inquiry: &Inquiry) {
         self.cx.has_answered_inquiry = true;
-        let record = &self.cx.record;
+        let job = &self.cx.job;
         // A contest opens no attempt, so a restored ledger may have this one and still lack it.
-        let is_same = record.attempt == inquiry.attempt && record.contest.is_none();
-        let is_known = is_same || record.attempt.index < inquiry.attempt.index;
+        let is_same = job.attempt == inquiry.attempt && job.contest.is_none();
+        let is_known = is_same || job.attempt.index < inquiry.attempt.index;
         let inventory = Inventory {
-            has_followed: record.job.is_some(),
-            state: (record.job.is_some() && !is_known).then(|| Box::new(record.clone())),
+            has_followed: job.job.is_some(),
+            state: (job.job.is_some() && !is_known).then(|| Box::new(job.clone())),
             held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
             applied: self.workers.values().filter_map(Worker::applied).max(),
             has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.given_up),
@@ -477,14 +477,14 @@ impl Host {
         Some(self.attempt.as_ref()?.results()?.attempt)
     }
 
-    fn handle_welcome(&mut self, link: Link, record: Record, store: Option<String>) {
+    fn handle_welcome(&mut self, link: Link, record: JobState, store: Option<String>) {
         if let Err(why) = self.witness.check_pieces_belong_to(record.commit.job) {
             return self.cx.out.push_back(Action::Exit(Some(why)));
         }
         if !self.witness.accepts(&record.commit) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
-        let is_new_leader = record.commit.ballot() != self.cx.record.commit.ballot();
+        let is_new_leader = record.commit.ballot() != self.cx.job.commit.ballot();
         self.replace_record(record);
         (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
         self.cx.has_answered_inquiry = false;
@@ -493,7 +493,7 @@ impl Host {
         self.result_hashes.handle_new_link();
         self.cx.out.push_back(Action::UseStore(store));
         self.witness.follow(&mut self.cx);
-        (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());
+        (self.roster_sent, self.crew.1) = (None, self.cx.job.epoch());
         self.are_digests_due = true;
         self.follow_record();
         self.send_heartbeat();
@@ -504,27 +504,27 @@ impl Host {
 
     /// A leader that can't begin its term says that the job has ended. Every step of such a job is committed, so its
     /// record settles what became of the attempts and the steps that a paused host's workers still wait for.
-    fn handle_finished(&mut self, record: Record) {
+    fn handle_finished(&mut self, record: JobState) {
         let (step, cursor) = (record.agreed, record.cursor.clone());
         self.cx.reported_finish = Some(LastStep { step, cursor, is_deserted: !record.finished });
         let is_behind = self.job() == record.job
-            && self.cx.record.attempt.index < record.attempt.index
-            && self.cx.record.agreed < record.agreed;
+            && self.cx.job.attempt.index < record.attempt.index
+            && self.cx.job.agreed < record.agreed;
         // The ledger may be old, and an operator's stop may have been lifted since.
         let is_settled = record.commit.step == record.agreed && !record.stopped;
         if is_behind && is_settled && self.witness.is_continued_by(&record.commit) {
             self.cx.leader = None;
             self.replace_record(record);
-            self.cx.committed = self.cx.record.commit.clone();
+            self.cx.committed = self.cx.job.commit.clone();
             self.follow_record();
         }
     }
 
     /// Takes a record that doesn't follow from ours by entries, and gives up the steps that it lacks.
-    fn replace_record(&mut self, record: Record) {
+    fn replace_record(&mut self, record: JobState) {
         self.attempt.iter_mut().for_each(Attempt::sever);
-        let old = std::mem::replace(&mut self.cx.record, record);
-        let shared = old.commit.lineage.shared_with(&self.cx.record.commit.lineage);
+        let old = std::mem::replace(&mut self.cx.job, record);
+        let shared = old.commit.lineage.shared_with(&self.cx.job.commit.lineage);
         self.give_up_steps(shared, &old);
         self.supply.keep_shared(shared);
         self.traces.keep_shared(shared);
@@ -539,7 +539,7 @@ impl Host {
 
     fn handle_committed(&mut self) {
         self.witness.handle_committed();
-        self.cx.committed = self.cx.record.commit.clone();
+        self.cx.committed = self.cx.job.commit.clone();
         self.trim();
         self.archive_hashes();
         self.tend_workers();
@@ -560,7 +560,7 @@ impl Host {
 
     /// The ids of the reserves that are older than the job's snapshot, so that a trim might delete them.
     fn old_reserves(&self) -> impl Iterator<Item = u64> {
-        self.cx.reserves().filter(|it| self.cx.record.commit.has_snapshot_after(it.step)).map(|it| it.id)
+        self.cx.reserves().filter(|it| self.cx.job.commit.has_snapshot_after(it.step)).map(|it| it.id)
     }
 
     /// The step before which a failing disk deletes everything, since it may be full. That takes no room, and no new record.
@@ -569,31 +569,31 @@ impl Host {
     /// have been lost with the store, and an operator's decision may rest on the older pieces here.
     fn needed_from(&self) -> Option<Step> {
         let committed = &self.cx.committed;
-        let is_in_use = self.has_live_leader() && committed.id.generation == self.cx.record.commit.id.generation;
+        let is_in_use = self.has_live_leader() && committed.id.generation == self.cx.job.commit.id.generation;
         let snapshot = committed.releases_before().and(committed.snapshot.as_ref());
         snapshot.filter(|_| is_in_use).map(|snapshot| snapshot.step)
     }
 
     fn follow_record(&mut self) {
         self.follow_reserve();
-        if self.cx.record.can_step() {
-            self.cx.seen_running_at = Some(self.cx.record.agreed);
+        if self.cx.job.can_step() {
+            self.cx.seen_running_at = Some(self.cx.job.agreed);
         }
-        if self.begun != self.cx.record.attempt {
+        if self.begun != self.cx.job.attempt {
             self.next_attempt();
         }
         self.tend_workers();
     }
 
     fn next_attempt(&mut self) {
-        let members = self.cx.record.membership.crew(self.cx.id()).into_iter().flat_map(|crew| &crew.members);
+        let members = self.cx.job.membership.host(self.cx.id()).into_iter().flat_map(|crew| &crew.members);
         let crew: Vec<Serial> = members.map(|member| member.serial).collect();
         if crew != self.crew.0 {
             self.last_tenures.retain(|serial, _| crew.contains(serial));
-            self.crew = (crew, self.cx.record.epoch());
+            self.crew = (crew, self.cx.job.epoch());
         }
-        self.begun = self.cx.record.attempt;
-        let (record, host) = (&self.cx.record, self.cx.id());
+        self.begun = self.cx.job.attempt;
+        let (record, host) = (&self.cx.job, self.cx.id());
         let is_evicted = |&serial: &Serial| record.is_evicted(WorkerId { host, serial });
         let evicted: Vec<Serial> = self.workers.keys().copied().filter(is_evicted).collect();
         self.for_workers(&evicted, |worker| worker.going = true);
@@ -749,7 +749,7 @@ impl Host {
 
     fn do_chores(&mut self) {
         self.save_reserve_if_cut_off();
-        self.must_reach.retain(|peer| self.cx.record.membership.crew(peer.id).is_some());
+        self.must_reach.retain(|peer| self.cx.job.membership.host(peer.id).is_some());
         self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
         self.copying.do_chores(&mut self.cx);
         // Only a leader that goes on from our record shows that the older pieces can go, as in `needed_from`.
@@ -777,8 +777,7 @@ impl Host {
             // Each new leader would keep the host for its whole time again.
             let is_overdue = self.cx.since(since) > crate::notice::LINGER + LINGER_ALONE;
             let is_alone = self.cx.since(self.last_heard) > LINGER_ALONE || self.begun == AttemptId::default();
-            let is_needed =
-                self.is_writing_reserve() || self.source_stay.lasts(self.cx.now, self.cx.record.agreed, since);
+            let is_needed = self.is_writing_reserve() || self.source_stay.lasts(self.cx.now, self.cx.job.agreed, since);
             if (is_overdue || (is_alone && !self.may_be_copied_from())) && !is_needed {
                 self.cx.out.push_back(Action::Exit(None));
             }
@@ -802,7 +801,7 @@ impl Host {
             applied: self.workers.values().filter_map(Worker::applied).max(),
             hashed_result: self.result_hashes.hashed_result(&self.cx, &self.workers),
             unrecorded_snapshots: disk_snapshots::unrecorded(&self.cx, self.witness.synced_snapshot()),
-            has_earlier_copies: self.earlier_copies.confirm(self.cx.id(), &self.cx.record.commit),
+            has_earlier_copies: self.earlier_copies.confirm(self.cx.id(), &self.cx.job.commit),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             disk_room: self.cx.disk.room,
             unreached: self.copying.unreached(&self.cx),

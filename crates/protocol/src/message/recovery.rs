@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::{CommitRecord, RecordId};
 use crate::hash_archive::Descent;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::lineage::{Ballot, Fence};
 use crate::piece::PieceKey;
 use crate::reserve::Reserve;
@@ -67,7 +67,7 @@ pub struct Inventory {
     /// This process has followed a leader, so it knows more than its disk does.
     pub has_followed: bool,
     /// What that leader had agreed, if it is more than the inquirer's ledger has.
-    pub state: Option<Box<Record>>,
+    pub state: Option<Box<JobState>>,
     /// The attempts whose results it holds in memory, of steps that it doesn't know to be committed.
     pub held: Vec<AttemptId>,
     /// The newest step in the state of one of its workers.

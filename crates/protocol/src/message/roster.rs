@@ -76,9 +76,9 @@ pub struct Roster {
     pub changed_state_after: Option<AttemptId>,
     /// The same, if the error was for a mistake that every member makes.
     pub wrong_program_after: Option<AttemptId>,
-    /// Set while `Record::has_changed_state` holds.
+    /// Set while `JobState::has_changed_state` holds.
     pub exempt: Option<Exempt>,
-    /// While `Record::wants_second_opinion` holds: the worker that is nearest to giving one, unless it has answered.
+    /// While `JobState::wants_second_opinion` holds: the worker that is nearest to giving one, unless it has answered.
     pub second_opinion: Option<SecondOpinion>,
 }
 

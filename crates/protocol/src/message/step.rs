@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Audit;
-use crate::mismatch::Conduct;
+use crate::mismatch::Submissions;
 use crate::plan::StepProfile;
 use crate::saved::Finishes;
 use crate::tensor::{Key, Signature};
@@ -15,7 +15,7 @@ use crate::{HostId, Serial};
 pub enum Report {
     Progress(Progress),
     /// What each member has done, in rank order.
-    Testimony(Vec<Conduct>),
+    Submissions(Vec<Submissions>),
     Vote {
         digest: u64,
     },

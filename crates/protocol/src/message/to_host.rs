@@ -9,7 +9,7 @@ use super::{CopyOrder, Holdup, Inquiry, Order, SaveOrder};
 use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::cursor::Cursor;
 use crate::hash_archive::PageId;
-use crate::job_state::{Entry, Record};
+use crate::job_state::{Entry, JobState};
 use crate::membership::HostInfo;
 use crate::piece::ObjectName;
 use crate::plan::Plan;
@@ -34,7 +34,7 @@ pub enum ToHost {
     },
     /// This coordinator leads, and entries after this record will follow.
     Welcome {
-        record: Box<Record>,
+        record: Box<JobState>,
         /// The URL of the job's store, with its options.
         store: Option<String>,
     },
@@ -138,7 +138,7 @@ pub enum ToHost {
     /// The members' hash of the newest result, which is not saved. They are gone, so learners are compared with it.
     ResultHash(ResultHash),
     /// From a starting leader that waits for the hosts of a finished job, to a host that has missed that end.
-    Finished(Box<Record>),
+    Finished(Box<JobState>),
     /// The job has ended, and no host has left with its state. Repeated twice a second.
     StateIsHere,
     /// Exports are reading the snapshots with these ids, so trims spare them for a while. Repeated while the exports go on.

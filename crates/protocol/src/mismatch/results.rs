@@ -4,14 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::{Kind, Mismatch};
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::tensor::Signature;
 use crate::{HostId, Rank, WorkerId};
 
 impl Mismatch {
     /// The sum of `tensor` in the open attempt is too large for its type. Every member has added to it, and is named.
-    pub fn overflow(record: &Record, tensor: &Signature) -> Self {
-        let ranks: Vec<Rank> = (0..record.membership.len() as u32).map(Rank).collect();
+    pub fn overflow(job: &JobState, tensor: &Signature) -> Self {
+        let ranks: Vec<Rank> = (0..job.membership.len() as u32).map(Rank).collect();
         let message = format!(
             "the sum of {:?} over {} members is too large for {}; submit it in a wider type, or as floats",
             tensor.name,
@@ -19,14 +19,14 @@ impl Mismatch {
             tensor.dtype.name()
         );
         let groups = vec![(tensor.form(), ranks.clone())];
-        Self { tensor: tensor.name.clone(), ..Self::of_results(record, Kind::Overflow, ranks, groups, message) }
+        Self { tensor: tensor.name.clone(), ..Self::of_results(job, Kind::Overflow, ranks, groups, message) }
     }
 
     /// The hosts of the open attempt have voted for results with these digests, which differ. If more than half of the
     /// hosts agree, the members on the others are named. Otherwise all are.
-    pub fn different_results(record: &Record, digests: &BTreeMap<HostId, u64>) -> Self {
+    pub fn different_results(job: &JobState, digests: &BTreeMap<HostId, u64>) -> Self {
         let mut sides: BTreeMap<u64, (Vec<&str>, Vec<Rank>)> = BTreeMap::new();
-        for (crew, ranks) in record.membership.ranked() {
+        for (crew, ranks) in job.membership.ranked() {
             let Some(digest) = digests.get(&crew.host.id) else { continue };
             let (hosts, members) = sides.entry(*digest).or_default();
             hosts.push(&crew.host.name);
@@ -44,20 +44,20 @@ impl Mismatch {
             hosts.join(", ")
         );
         let groups = sides.into_iter().map(|(digest, (_, ranks))| (format!("results {digest:016x}"), ranks)).collect();
-        Self::of_results(record, Kind::Results, ranks, groups, message)
+        Self::of_results(job, Kind::Results, ranks, groups, message)
     }
 
     fn of_results(
-        record: &Record,
+        job: &JobState,
         kind: Kind,
         ranks: Vec<Rank>,
         groups: Vec<(String, Vec<Rank>)>,
         message: String,
     ) -> Self {
-        let members: Vec<WorkerId> = record.membership.workers().collect();
+        let members: Vec<WorkerId> = job.membership.workers().collect();
         Self {
-            step: record.agreed.next(),
-            epoch: record.epoch(),
+            step: job.agreed.next(),
+            epoch: job.epoch(),
             kind,
             tensor: String::new(),
             workers: ranks.iter().map(|rank| members[rank.0 as usize]).collect(),
@@ -78,7 +78,7 @@ mod tests {
     fn hosts_whose_results_differ_from_a_majoritys_are_named_and_otherwise_all() {
         let named = |digests: &[u64]| {
             let record = record(&"A".repeat(digests.len()));
-            let hosts = record.membership.crews.iter().map(|crew| crew.host.id);
+            let hosts = record.membership.hosts.iter().map(|crew| crew.host.id);
             let mismatch = Mismatch::different_results(&record, &hosts.zip(digests.iter().copied()).collect());
             Vec::from_iter(mismatch.ranks.iter().map(|rank| rank.0))
         };

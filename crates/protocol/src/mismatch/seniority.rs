@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::Conduct;
+use super::Submissions;
 use crate::membership::Membership;
 use crate::{Epoch, WorkerId};
 
@@ -28,8 +28,8 @@ pub struct Seniority {
 ///
 /// But one host that has had the job to itself has only agreed with itself. If members are back who took steps before
 /// any of its workers did, they are the veterans. The same holds against one host that has not taken a step yet.
-pub fn veterans(membership: &Membership, newcomers: &BTreeSet<WorkerId>, conduct: &[&Conduct]) -> Seniority {
-    let members = || membership.workers().zip(conduct.iter().map(|member| member.tenure));
+pub fn veterans(membership: &Membership, newcomers: &BTreeSet<WorkerId>, submissions: &[&Submissions]) -> Seniority {
+    let members = || membership.workers().zip(submissions.iter().map(|member| member.tenure));
     let mut successors: Vec<_> = members().filter(|(worker, _)| !newcomers.contains(worker)).collect();
     if successors.is_empty() {
         successors.extend(members().filter(|(_, tenure)| tenure.is_none()));
@@ -59,9 +59,9 @@ mod tests {
             'l' => Some(Tenure { first: Epoch(1), last: Epoch(4) }),
             _ => None,
         };
-        let act = |letter| Conduct { tenure: tenure(letter), ..Conduct::default() };
-        let (record, conduct) = (record(members), Vec::from_iter(members.to_lowercase().chars().map(act)));
-        let veterans = veterans(&record.membership, &record.newcomers, &Vec::from_iter(&conduct)).is_veteran;
+        let act = |letter| Submissions { tenure: tenure(letter), ..Submissions::default() };
+        let (record, submissions) = (record(members), Vec::from_iter(members.to_lowercase().chars().map(act)));
+        let veterans = veterans(&record.membership, &record.newcomers, &Vec::from_iter(&submissions)).is_veteran;
         members.chars().zip(veterans).filter_map(|(letter, is_veteran)| is_veteran.then_some(letter)).collect()
     }
 

@@ -4,20 +4,20 @@ use std::sync::Arc;
 
 use super::*;
 use crate::HostId;
-use crate::job_state::Record;
-use crate::membership::{Crew, HostInfo, Member};
+use crate::job_state::JobState;
+use crate::membership::{HostInfo, HostMembers, Member};
 use crate::tensor::{DType, Op};
 
 /// A job with one host for each letter. A small letter is a newcomer.
-pub fn record(members: &str) -> Record {
-    let crew = |disk| Crew {
+pub fn record(members: &str) -> JobState {
+    let crew = |disk| HostMembers {
         host: HostInfo { id: HostId { disk, boot: 0 }, address: String::new(), name: format!("host-{disk}") },
         members: vec![Member { serial: 1, pid: 0, batch: 1 }],
     };
-    let membership = Membership { epoch: Epoch(1), crews: (0..members.len() as u32).map(crew).collect() };
+    let membership = Membership { epoch: Epoch(1), hosts: (0..members.len() as u32).map(crew).collect() };
     let letters = membership.workers().zip(members.chars());
     let newcomers = letters.filter(|(_, letter)| letter.is_lowercase()).map(|(worker, _)| worker).collect();
-    Record { membership: Arc::new(membership), newcomers, ..Record::default() }
+    JobState { membership: Arc::new(membership), newcomers, ..JobState::default() }
 }
 
 /// Each letter is a member, as in [`record`], and stands for the shape that it has submitted. But `x` has submitted
@@ -31,16 +31,18 @@ pub fn judge(members: &str) -> (Mismatch, bool) {
         signature.key()
     };
     let act = |letter| match letter {
-        'z' => Conduct::default(),
-        'x' => {
-            Conduct { submitted: vec![submit("w", 'a'), submit("loss", 'a')], posture: Posture::Closed, tenure: None }
-        }
-        _ => Conduct { submitted: vec![submit("w", letter)], posture: Posture::Closed, tenure: None },
+        'z' => Submissions::default(),
+        'x' => Submissions {
+            submitted: vec![submit("w", 'a'), submit("loss", 'a')],
+            phase: WorkerPhase::Closed,
+            tenure: None,
+        },
+        _ => Submissions { submitted: vec![submit("w", letter)], phase: WorkerPhase::Closed, tenure: None },
     };
-    let conduct: Vec<Conduct> = members.to_lowercase().chars().map(act).collect();
+    let submissions: Vec<Submissions> = members.to_lowercase().chars().map(act).collect();
     let record = record(members);
-    let conduct: Vec<&Conduct> = conduct.iter().collect();
-    let case = Case::new(Step(1), &record.membership, &record.newcomers, &conduct, &catalogue).unwrap();
+    let submissions: Vec<&Submissions> = submissions.iter().collect();
+    let case = Case::new(Step(1), &record.membership, &record.newcomers, &submissions, &catalogue).unwrap();
     let mismatch = case.judge().unwrap();
     let settled = case.is_settled(&mismatch);
     (mismatch, settled)

@@ -162,7 +162,9 @@ impl<B> Worker<B> {
                 true
             }
             ToWorker::Load { step, .. } => Some(*step) <= kept,
-            ToWorker::Chore(_) | ToWorker::MissedEnd(_) | ToWorker::End(Ending::Finished | Ending::Stopped) => false,
+            ToWorker::SnapshotTask(_) | ToWorker::MissedEnd(_) | ToWorker::End(Ending::Finished | Ending::Stopped) => {
+                false
+            }
             _ => true,
         });
     }
@@ -212,7 +214,7 @@ impl<B> Worker<B> {
 
     /// A flush leaves a snapshot's task in the inbox only if the loop is seen to have the state borrowed.
     fn is_in_the_way_of_a_snapshot(&self) -> bool {
-        let has_put_off = || self.inbox.iter().any(|message| matches!(message, ToWorker::Chore(_)));
+        let has_put_off = || self.inbox.iter().any(|message| matches!(message, ToWorker::SnapshotTask(_)));
         let is_about_us = |message: &ToWorker<B>| match message {
             ToWorker::SnapshotFailed { is_unproved } => *is_unproved || has_put_off(),
             _ => false,
@@ -247,7 +249,7 @@ impl<B> Worker<B> {
         let applied = self.applied();
         let is_chore = |message: &ToWorker<B>| match message {
             ToWorker::Verify { step, .. } => *step <= applied,
-            other => matches!(other, ToWorker::Chore(_)),
+            other => matches!(other, ToWorker::SnapshotTask(_)),
         };
         let does_chores = self.inbox.iter().any(is_chore) && !self.must_reload() && process.may_read_state();
         let is_due =
@@ -423,7 +425,7 @@ impl<B> Worker<B> {
         let is_due = |message: &ToWorker<B>| match message {
             ToWorker::Verify { step, .. } | ToWorker::HashResult { step, .. } => *step <= applied,
             ToWorker::CatchUp(_) | ToWorker::ReleasedUnchecked => true,
-            ToWorker::Released | ToWorker::Drifted | ToWorker::Chore(_) | ToWorker::Holdup(_) => true,
+            ToWorker::Released | ToWorker::Drifted | ToWorker::SnapshotTask(_) | ToWorker::Holdup(_) => true,
             _ => false,
         };
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
@@ -533,7 +535,7 @@ impl<B> Worker<B> {
         message: ToWorker<B>,
     ) -> Result<(), P::Error> {
         match message {
-            ToWorker::Chore(chore) => self.replica.add_chore(process, chore, self.attempt.is_some())?,
+            ToWorker::SnapshotTask(chore) => self.replica.add_chore(process, chore, self.attempt.is_some())?,
             ToWorker::Holdup(holdup) => process.note_holdup(holdup),
             ToWorker::Verify { request, step, hash } => {
                 self.offer = None;

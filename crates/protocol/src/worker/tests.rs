@@ -9,7 +9,7 @@ use std::task::Poll;
 use super::*;
 use crate::audit::{Duty, Hashes, SavedHash};
 use crate::cursor::Cursor;
-use crate::local::Chore;
+use crate::local::SnapshotTask;
 use crate::message::Holdup;
 use crate::mismatch::Mismatch;
 use crate::mismatch::tests::judge;
@@ -101,7 +101,7 @@ impl Process for Recorder {
         Ok(SOUND)
     }
 
-    fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
+    fn start_copy(&mut self, chore: SnapshotTask) -> Result<(), Error> {
         self.effects.push(format!("copy {}", chore.step));
         Ok(())
     }
@@ -236,7 +236,14 @@ fn committed(step: u64) -> ToWorker<Key> {
 }
 
 fn chore(step: u64) -> ToWorker<Key> {
-    ToWorker::Chore(Chore { snapshot: 0, step: Step(step), count: 1, copy: vec![0], duty: None, hold: false })
+    ToWorker::SnapshotTask(SnapshotTask {
+        snapshot: 0,
+        step: Step(step),
+        count: 1,
+        copy: vec![0],
+        duty: None,
+        hold: false,
+    })
 }
 
 #[test]

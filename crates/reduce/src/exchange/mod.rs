@@ -157,7 +157,7 @@ impl Exchange {
     }
 
     /// A third host that exchanges with both this one and `peer`. Successive `turn`s give different ones.
-    pub fn go_between(&self, peer: usize, turn: usize) -> Option<usize> {
+    pub fn relay_host(&self, peer: usize, turn: usize) -> Option<usize> {
         let circle = self.circles.iter().find(|circle| circle.hosts.binary_search(&peer).is_ok())?;
         let others = circle.hosts.len().checked_sub(2).filter(|others| *others > 0)?;
         circle.others().filter(|host| *host != peer).nth((peer + turn) % others)

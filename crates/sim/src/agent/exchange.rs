@@ -39,11 +39,11 @@ pub struct Exchanging {
 
 impl Exchanging {
     fn host(&self, place: usize) -> HostId {
-        self.team.membership.crews[place].host.id
+        self.team.membership.hosts[place].host.id
     }
 
     fn place_of(&self, host: HostId) -> Option<usize> {
-        self.team.membership.crews.iter().position(|crew| crew.host.id == host)
+        self.team.membership.hosts.iter().position(|crew| crew.host.id == host)
     }
 }
 
@@ -54,7 +54,7 @@ impl Agent {
         self.exchanging = team.map(|team| {
             let exchange = Exchange::new(instep_reduce::Team {
                 attempt,
-                hosts: team.membership.crews.len(),
+                hosts: team.membership.hosts.len(),
                 me: team.me,
                 members: team.membership.len() as u64,
                 total_weight: team.total_samples,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
-use instep_protocol::job_state::{Cause, Dispute, Record};
+use instep_protocol::job_state::{Cause, Dispute, JobState};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step, Time, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -129,7 +129,7 @@ impl Records {
     }
 
     /// A ledger's entries add up to this.
-    pub fn opens(&mut self, now: Time, state: &Record) {
+    pub fn opens(&mut self, now: Time, state: &JobState) {
         if let Some(job) = state.job {
             let origin = Origin { job, ballot: state.commit.ballot(), parent: state.last_agreed };
             self.origins.entry(state.attempt).or_insert(origin);
@@ -138,7 +138,7 @@ impl Records {
             if !has_hash && state.membership.workers().all(|worker| state.newcomers.contains(&worker)) {
                 self.unknown_results.insert(state.last_agreed);
             }
-            // Not `Record::must_replay`, or a mistake in that would be its own excuse.
+            // Not `JobState::must_replay`, or a mistake in that would be its own excuse.
             let veterans = state.membership.workers().filter(|worker| !state.newcomers.contains(worker)).count();
             let has_nobody_to_ask = matches!(
                 (state.dispute, veterans),

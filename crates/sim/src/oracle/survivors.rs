@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
-use instep_protocol::job_state::Record;
+use instep_protocol::job_state::JobState;
 use instep_protocol::{HostId, Step, Time};
 
 use super::receipts::Position;
@@ -21,7 +21,7 @@ impl World {
         &self,
         control: Pid,
         seat: usize,
-        ledger: &Record,
+        ledger: &JobState,
         fence: &CommitRecord,
     ) -> Result<(), Violation> {
         let (leader, oracle) = (&self.knowledge[control], &self.oracle);
@@ -34,7 +34,7 @@ impl World {
         let is_unknown = |host: HostId, position: Position| {
             let mut witnesses = ledger.commit.quorums.all().chain(fence.quorums.all());
             !oracle.attempts[&position.attempt].members.iter().any(|member| member.host == host)
-                && ledger.membership.crew(host).is_none()
+                && ledger.membership.host(host).is_none()
                 && !witnesses.any(|set| set.contains(&host.disk))
                 && !leader.heard.contains_key(&host.disk)
                 && self.now < leader.started + DIALLED_WITHIN

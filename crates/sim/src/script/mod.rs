@@ -28,7 +28,7 @@ mod users;
 
 use std::time::Duration;
 
-use instep_protocol::job_state::Record;
+use instep_protocol::job_state::JobState;
 use instep_protocol::status::Status;
 use instep_protocol::{Step, Time};
 
@@ -229,7 +229,7 @@ impl Script {
     }
 
     /// What the entries of the job's ledger add up to.
-    pub fn ledger(&self) -> &Record {
+    pub fn ledger(&self) -> &JobState {
         &self.cluster.world.ledgers[LedgerId::FLEET.0].state
     }
 

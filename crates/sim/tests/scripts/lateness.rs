@@ -106,7 +106,7 @@ fn whoever_is_dealt_the_samples_of_a_late_member_gets_longer() {
         // The others keep their samples in this step, and rank 0 is dealt the owed ones in the next.
         let agreed = job.ledger().agreed;
         job.run_until("that step is agreed", |job| job.ledger().agreed > agreed);
-        let name = job.ledger().membership.crews[0].host.name.clone();
+        let name = job.ledger().membership.hosts[0].host.name.clone();
         let heir = (0..4).find(|host| name.starts_with(&format!("m{host}/"))).unwrap();
         job.make_slow_once(heir, 0, secs(2));
         job.expect_throughout(secs(4), "nobody else is removed", |job| members(job) == 3);

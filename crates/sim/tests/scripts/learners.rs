@@ -166,7 +166,7 @@ fn a_learner_that_has_notice_and_waits_for_a_commit_is_not_admitted() {
         job.run_for(ms(10));
         job.kill_host(0);
         job.expect_throughout(secs(1), "it is no member", |job| {
-            job.ledger().membership.crews.iter().all(|crew| crew.host.id.disk != job.disk_id(1))
+            job.ledger().membership.hosts.iter().all(|crew| crew.host.id.disk != job.disk_id(1))
         });
     });
 }

@@ -6,7 +6,7 @@ use instep_sim::script::{Node, Script, Setup, ms, secs};
 
 /// The machines that have members. A host is called after its machine and its process, as in `m2/a5`.
 fn member_hosts(job: &Script) -> Vec<String> {
-    let hosts = job.ledger().membership.crews.iter().map(|crew| &crew.host.name);
+    let hosts = job.ledger().membership.hosts.iter().map(|crew| &crew.host.name);
     let mut machines: Vec<_> = hosts.map(|name| name.split('/').next().unwrap().to_owned()).collect();
     machines.sort();
     machines
@@ -91,7 +91,7 @@ fn hosts_that_work_together_are_not_removed_for_any_number_of_newcomers_that_rea
 fn a_worker_that_is_evicted_while_its_host_is_paused_never_joins_again() {
     for (wait, changes_leader) in [(ms(10), false), (secs(3), false), (secs(3), true)] {
         Setup { store: true, ..Setup::default() }.play(|job| {
-            let crews = &job.ledger().membership.crews;
+            let crews = &job.ledger().membership.hosts;
             let worker = crews.iter().find(|crew| crew.host.name.starts_with("m2/")).unwrap().workers().next().unwrap();
             let pause = job.pause_host(2);
             job.run_for(wait);

@@ -8,7 +8,7 @@ use instep_sim::script::{LedgerBackup, Node, Ongoing, Request, Script, Setup, ms
 
 /// The host whose worker has been dealt this sample.
 fn host_with(job: &Script, sample: u64, hosts: usize) -> Option<usize> {
-    let rank = job.ledger().deal.hands.iter().position(|hand| hand.iter().any(|it| it == sample))?;
+    let rank = job.ledger().assignment.by_rank.iter().position(|hand| hand.iter().any(|it| it == sample))?;
     let worker = job.ledger().membership.workers().nth(rank)?;
     (0..hosts).find(|host| job.disk_id(*host) == worker.host.disk)
 }
@@ -18,7 +18,7 @@ fn host_with(job: &Script, sample: u64, hosts: usize) -> Option<usize> {
 fn a_sample_that_every_worker_gives_up_ends_the_job_with_an_error() {
     const HOSTS: usize = 12;
     Setup { hosts: HOSTS, samples: Some(1_000_000), compute: ms(300), steady: true, ..Setup::default() }.play(|job| {
-        let (sample, end) = (job.ledger().deal.hands[0].iter().next().unwrap() + 50, job.now() + secs(120));
+        let (sample, end) = (job.ledger().assignment.by_rank[0].iter().next().unwrap() + 50, job.now() + secs(120));
         let has_ended = |job: &Script| job.count("workers that kept giving up") >= HOSTS as u64;
         while job.now() < end && !has_ended(job) {
             let attempt = job.ledger().attempt;

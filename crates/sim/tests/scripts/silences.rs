@@ -136,7 +136,7 @@ fn a_host_that_is_admitted_at_once_still_fetches_a_step_that_only_it_can_save() 
         job.run_until_members(2);
         job.command(Command::Resize { min_workers: None, max_workers: Some(1) });
         job.run_until_members(1);
-        let member = usize::from(job.ledger().membership.crews[0].host.id.disk == job.disk_id(1));
+        let member = usize::from(job.ledger().membership.hosts[0].host.id.disk == job.disk_id(1));
         job.remount_store(0);
         job.remount_store(1);
         job.run_for(secs(4));

@@ -183,7 +183,7 @@ fn a_spare_with_the_state_replaces_a_newcomer_that_cannot_get_it() {
         job.run_until("only the second spare has the next step", |job| has_step(job, 2, last));
         job.lose_disk(0);
         job.run_until("the first spare is admitted", |job| {
-            job.ledger().membership.crews.iter().any(|crew| crew.host.id.disk == job.disk_id(1))
+            job.ledger().membership.hosts.iter().any(|crew| crew.host.id.disk == job.disk_id(1))
         });
         job.expect_within(secs(30), "the job goes on", |job| job.committed() > last);
         job.settle();

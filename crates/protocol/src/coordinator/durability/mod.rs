@@ -86,8 +86,8 @@ pub struct Durability {
 impl Durability {
     pub fn new(cx: &Context, start: &Start) -> Self {
         let (mut segments, mut window) = (SegmentWriter::default(), Window::default());
-        segments.awaited_step = cx.record.agreed;
-        for (step, holders) in cx.record.pending.iter().zip(&start.holders) {
+        segments.awaited_step = cx.job.agreed;
+        for (step, holders) in cx.job.pending.iter().zip(&start.holders) {
             segments.push(step, holders.iter().copied());
             window.push(cx.now, step);
         }
@@ -118,7 +118,7 @@ impl Durability {
         if self.pauses_steps() || !(retention::has_room_for_step(cx) || self.segments.has_saved(step.step)) {
             return false;
         }
-        let is_new = self.segments.push(step, cx.record.membership.crews.iter().map(|crew| crew.host.id));
+        let is_new = self.segments.push(step, cx.job.membership.hosts.iter().map(|crew| crew.host.id));
         if step.finishes.commit {
             self.segments.awaited_step = step.step;
         }
@@ -227,7 +227,7 @@ impl Durability {
             }
             ToLeader::LacksResults(attempt) => self.segments.remove_holder(host, attempt),
             ToLeader::Flush => {
-                self.segments.awaited_step = self.segments.awaited_step.max(cx.record.agreed);
+                self.segments.awaited_step = self.segments.awaited_step.max(cx.job.agreed);
                 self.segments.advance(cx);
             }
             ToLeader::Witnessed(id) => {
@@ -282,7 +282,7 @@ impl Durability {
 
     /// The ledger has a new commit record, and the hosts have been sent it.
     pub fn handle_recorded(&mut self, cx: &mut Context) {
-        self.segments.handle_recorded(cx.record.commit.step);
+        self.segments.handle_recorded(cx.job.commit.step);
         let before = cx.committed.clone();
         if self.records.handle_recorded(cx) {
             self.handle_committed(cx, &before);
@@ -296,7 +296,7 @@ impl Durability {
         cx.lone_disk.is_accepted = false;
         self.window.handle_committed(cx.committed.step);
         let snapshot = cx.committed.snapshot.as_ref();
-        if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.record.term) {
+        if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
             self.scrub.handle_snapshot(cx);
         }
         if let Some((id, report)) = self.outcome.take() {
@@ -378,7 +378,7 @@ impl Durability {
         // A silent member is removed only once somebody could take its place, and no learner can without its steps.
         let longest_silence = MEMBER_SILENT.max(cx.config.patience.unwrap_or_default());
         let is_there = |host: &HostId| {
-            let is_member = cx.record.membership.crew(*host).is_some();
+            let is_member = cx.job.membership.host(*host).is_some();
             let may_return = cx.fleet.get(*host).is_none_or(|peer| cx.since(peer.heard) < longest_silence);
             cx.fleet.is_heard(cx.now, *host) || (is_member && may_return)
         };
@@ -407,11 +407,11 @@ impl Durability {
         }
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
         let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
-        let may_have_news = self.segments.has_saved(cx.record.commit.step.next())
-            || snapshots.is_ready(cx.record.commit.step)
-            || self.new_result_hash(cx, cx.record.commit.step).is_some()
+        let may_have_news = self.segments.has_saved(cx.job.commit.step.next())
+            || snapshots.is_ready(cx.job.commit.step)
+            || self.new_result_hash(cx, cx.job.commit.step).is_some()
             || unsaved_change(cx).is_some()
-            || cx.record.unsaved_end(&cx.record.commit).is_some();
+            || cx.job.unsaved_end(&cx.job.commit).is_some();
         let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
             let change = self.store_change.as_ref().filter(|_| self.records.is_idle());
@@ -441,44 +441,44 @@ impl Durability {
     /// Everything that is ready to be committed.
     fn next_update(&mut self, cx: &Context, snapshots: &Snapshots) -> CommitUpdate {
         let mut update = CommitUpdate::default();
-        if self.records.may_have_data(cx) && !cx.record.commit.is_closing {
+        if self.records.may_have_data(cx) && !cx.job.commit.is_closing {
             update.segments = self.segments.ready(cx);
-            let snapshot = snapshots.ready(cx, update.last_step(&cx.record.commit));
+            let snapshot = snapshots.ready(cx, update.last_step(&cx.job.commit));
             update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
-            let was_checked = |step: &Arc<AgreedStep>| !cx.record.commit.inherits_unchecked(step);
-            let is_checked = cx.record.pending.iter().any(|step| step.finishes.commit && was_checked(step));
+            let was_checked = |step: &Arc<AgreedStep>| !cx.job.commit.inherits_unchecked(step);
+            let is_checked = cx.job.pending.iter().any(|step| step.finishes.commit && was_checked(step));
             // A snapshot that took long is older than part of the committed log, and that part may be what is lost.
-            let replaces_log = update.snapshot.as_ref().is_some_and(|new| new.manifest.step >= cx.record.commit.step);
+            let replaces_log = update.snapshot.as_ref().is_some_and(|new| new.manifest.step >= cx.job.commit.step);
             let is_safe = || replaces_log || is_checked || Protection::of(cx).allows_commit(cx);
             self.is_held_back = !update.segments.is_empty() && !is_safe();
             if self.is_held_back {
                 update.segments.clear();
             }
             self.handover.add_to(cx, &mut update);
-            update.result_hash = self.new_result_hash(cx, update.last_step(&cx.record.commit));
+            update.result_hash = self.new_result_hash(cx, update.last_step(&cx.job.commit));
             update.changed_after = unsaved_change(cx);
-            update.ended_after = cx.record.unsaved_end(&cx.record.commit);
+            update.ended_after = cx.job.unsaved_end(&cx.job.commit);
         }
         update
     }
 
     /// The hash of a step's result goes in the record that commits the step, or in a later one.
     fn new_result_hash(&self, cx: &Context, step: Step) -> Option<ResultHash> {
-        let hash = if step == cx.record.agreed {
-            self.result_hash.filter(|hash| hash.attempt == cx.record.last_agreed)
+        let hash = if step == cx.job.agreed {
+            self.result_hash.filter(|hash| hash.attempt == cx.job.last_agreed)
         } else {
             // The next step has it, but is given up if every host dies before its commit.
-            let (this, next) = (cx.record.step(step)?, cx.record.step(step.next())?);
-            (step > cx.record.commit.step).then_some(ResultHash { attempt: this.attempt, hash: next.state_hash })
+            let (this, next) = (cx.job.step(step)?, cx.job.step(step.next())?);
+            (step > cx.job.commit.step).then_some(ResultHash { attempt: this.attempt, hash: next.state_hash })
         };
-        hash.filter(|hash| Some(*hash) != cx.record.commit.result_hash)
+        hash.filter(|hash| Some(*hash) != cx.job.commit.result_hash)
     }
 
     /// Whether anything is on its way to a commit.
     fn has_work(&self, cx: &Context) -> bool {
         !self.records.is_idle()
-            || !cx.record.pending.is_empty()
+            || !cx.job.pending.is_empty()
             || self.segments.first_unsaved().is_some()
             || self.snapshot_copies.is_under_way()
             || self.store_change.is_some()
@@ -534,8 +534,8 @@ impl Durability {
 /// those steps were given up. Only a worker that is here and has the committed state shows that what is saved can be read, and
 /// nothing is gained by giving steps up before there is one.
 fn may_be_last_copy(cx: &Context) -> bool {
-    cx.record.pending.iter().any(|step| step.finishes.advance)
-        && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(cx.record.commit.step))
+    cx.job.pending.iter().any(|step| step.finishes.advance)
+        && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(cx.job.commit.step))
 }
 
 /// Whether the job has a saved state and further steps to take, and would need a host's disk for that.
@@ -545,7 +545,7 @@ pub fn depends_on_disks(cx: &Context) -> bool {
 
 /// Whether that would be so if no member had the state.
 fn goes_on_from_disks(cx: &Context) -> bool {
-    let is_running = cx.record.commit.snapshot.is_some() && !cx.record.is_over() && !cx.record.has_ended();
+    let is_running = cx.job.commit.snapshot.is_some() && !cx.job.is_over() && !cx.job.has_ended();
     cx.sink() == Sink::Disk && is_running
 }
 
@@ -559,6 +559,6 @@ mod tests;
 
 /// The attempt after which a loop has changed the state, if the ledger has that and no commit record does.
 fn unsaved_change(cx: &Context) -> Option<AttemptId> {
-    let record = &cx.record;
-    record.changed_after.filter(|it| *it == record.last_agreed && Some(*it) != record.commit.changed_after)
+    let job = &cx.job;
+    job.changed_after.filter(|it| *it == job.last_agreed && Some(*it) != job.commit.changed_after)
 }

@@ -87,7 +87,7 @@ impl RecordWriter {
     pub fn new(cx: &Context) -> Self {
         Self {
             flight: Flight::Appending,
-            last_sets: cx.record.commit.quorums.all().cloned().collect(),
+            last_sets: cx.job.commit.quorums.all().cloned().collect(),
             last_committed: cx.now,
             last_stored: cx.now,
             was_out_of_touch: false,
@@ -117,7 +117,7 @@ impl RecordWriter {
             return self.last_sets.last();
         }
         let Flight::Witnessing { awaited, since, .. } = &self.flight else { return None };
-        (cx.committed.state() != cx.record.commit.state() || cx.since(*since) >= IDLE).then_some(awaited)
+        (cx.committed.state() != cx.job.commit.state() || cx.since(*since) >= IDLE).then_some(awaited)
     }
 
     /// This process stood still, or could not reach its ledger, for so long.
@@ -134,8 +134,8 @@ impl RecordWriter {
     pub fn has_read_back(&mut self, cx: &mut Context) -> bool {
         match &self.flight {
             Flight::Storing(_) | Flight::Appending => {}
-            Flight::Stored(update) => self.read_back.advance(cx, |cx| cx.record.commit.updated(update).id),
-            _ => self.read_back.advance(cx, |cx| cx.record.commit.id),
+            Flight::Stored(update) => self.read_back.advance(cx, |cx| cx.job.commit.updated(update).id),
+            _ => self.read_back.advance(cx, |cx| cx.job.commit.id),
         }
         self.read_back.has_passed()
     }
@@ -180,8 +180,8 @@ impl RecordWriter {
 
     /// Whether a record is due although there is nothing new to commit.
     pub fn is_due(&self, cx: &Context) -> bool {
-        let commit = &cx.record.commit;
-        if !self.is_idle() || self.was_out_of_touch || commit.epoch_limit < epoch_limit(cx.record.next_epoch) {
+        let commit = &cx.job.commit;
+        if !self.is_idle() || self.was_out_of_touch || commit.epoch_limit < epoch_limit(cx.job.next_epoch) {
             return true;
         }
         // Only `begin` finds out that such a host has come back.
@@ -208,9 +208,9 @@ impl RecordWriter {
 
     /// Completes an update that has its segments and snapshot, and starts it on its way. Returns whether it could.
     pub fn begin(&mut self, cx: &mut Context, mut update: CommitUpdate) -> bool {
-        let commit = cx.record.commit.clone();
+        let commit = cx.job.commit.clone();
         let witnesses = self.witnesses(cx);
-        update.epoch_limit = commit.epoch_limit.max(epoch_limit(cx.record.next_epoch));
+        update.epoch_limit = commit.epoch_limit.max(epoch_limit(cx.job.next_epoch));
         if let Some(url) = cx.config.store.clone() {
             let quorums = Quorums::after([], witnesses);
             update.quorums = Some(quorums).filter(|it| !it.witnesses.is_empty() && *it != commit.quorums);
@@ -294,12 +294,12 @@ impl RecordWriter {
 
     /// The record in flight is in the ledger, and the hosts have been sent it. Returns whether it is committed.
     pub fn handle_recorded(&mut self, cx: &mut Context) -> bool {
-        if cx.record.commit.announces_store() {
+        if cx.job.commit.announces_store() {
             self.flight = Flight::Announcing { synced: Witnesses::new(), first_answer: None };
             return false;
         }
         let awaited =
-            if cx.config.store.is_some() { Witnesses::new() } else { cx.record.commit.quorums.witnesses.clone() };
+            if cx.config.store.is_some() { Witnesses::new() } else { cx.job.commit.quorums.witnesses.clone() };
         self.flight = Flight::Witnessing { awaited, since: cx.now, first_answer: None };
         self.commit_if_witnessed(cx)
     }
@@ -307,13 +307,13 @@ impl RecordWriter {
     /// Returns whether this commits the record.
     pub fn handle_witnessed(&mut self, cx: &mut Context, host: HostId, id: RecordId) -> bool {
         if let Flight::Announcing { synced, first_answer } = &mut self.flight
-            && id == cx.record.commit.id
+            && id == cx.job.commit.id
         {
             synced.insert(host.disk);
             first_answer.get_or_insert(cx.now);
         }
         if let Flight::Witnessing { awaited, first_answer, .. } = &mut self.flight
-            && id == cx.record.commit.id
+            && id == cx.job.commit.id
             && awaited.remove(&host.disk)
         {
             first_answer.get_or_insert(cx.now);
@@ -323,7 +323,7 @@ impl RecordWriter {
     }
 
     fn commit_if_witnessed(&mut self, cx: &mut Context) -> bool {
-        let commit: Arc<CommitRecord> = cx.record.commit.clone();
+        let commit: Arc<CommitRecord> = cx.job.commit.clone();
         let overlaps = cx.config.store.is_some() || self.unmet(&commit.quorums.witnesses).is_none();
         let is_witnessed = overlaps && self.awaited().is_some_and(Witnesses::is_empty);
         if !is_witnessed || (cx.config.store.is_none() && self.may_be_replaced(cx, &commit.quorums.witnesses)) {

@@ -4,7 +4,7 @@ use super::*;
 use crate::coordinator::fleet::StoreAccess;
 use crate::coordinator::leader::Leader;
 use crate::coordinator::{Action, Config, Coordinator, Role};
-use crate::membership::{Crew, HostInfo, Member, Membership};
+use crate::membership::{HostInfo, HostMembers, Member, Membership};
 use crate::message::{Decision, DecisionKind, Hello, Roster, ToHost};
 use crate::saved::Extent;
 use crate::{AttemptId, DiskId};
@@ -26,10 +26,10 @@ fn job() -> (Context, Durability) {
         cx.fleet.connect(cx.now, Hello { host: host(disk), job: None, has_unknown_data: false });
         cx.fleet.get_mut(host(disk).id).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
     }
-    let crews = vec![Crew { host: host(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
-    cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
-    (cx.record.agreed, cx.record.last_agreed) = (Step(2), step(2).attempt);
-    cx.record.pending = [step(1), step(2)].into();
+    let crews = vec![HostMembers { host: host(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+    cx.job.membership = Arc::new(Membership { hosts: crews, ..Membership::default() });
+    (cx.job.agreed, cx.job.last_agreed) = (Step(2), step(2).attempt);
+    cx.job.pending = [step(1), step(2)].into();
     let durability = Durability::new(&cx, &Start { holders: vec![vec![host(1).id]; 2], ..Start::default() });
     cx.out.clear();
     (cx, durability)
@@ -106,7 +106,7 @@ fn no_step_is_given_up_within_the_operators_patience() {
 #[test]
 fn a_worker_that_has_left_and_waits_for_its_commit_saves_the_snapshot() {
     let (mut cx, _) = job();
-    cx.record.membership = Arc::default();
+    cx.job.membership = Arc::default();
     let roster = Roster { alive: [1].into(), flushing: vec![(1, Step(1))], ..Roster::default() };
     cx.fleet.get_mut(host(1).id).unwrap().take_roster(cx.now, roster);
     Snapshots::new(&cx).order_from_members(&mut cx);
@@ -117,8 +117,8 @@ fn a_worker_that_has_left_and_waits_for_its_commit_saves_the_snapshot() {
 fn a_later_command_can_give_up_a_store_that_does_not_take_the_closing_record() {
     let (mut cx, _) = job();
     cx.config.store = Some("s3://old".into());
-    Arc::make_mut(&mut cx.record.commit).store = cx.config.store.clone();
-    cx.committed = cx.record.commit.clone();
+    Arc::make_mut(&mut cx.job.commit).store = cx.config.store.clone();
+    cx.committed = cx.job.commit.clone();
     let mut coordinator = Coordinator::new(Config::default());
     coordinator.role = Role::Leading(Box::new(Leader::new(&cx, &Start::default(), cx.now)));
     coordinator.cx = cx;
@@ -168,7 +168,7 @@ fn nothing_is_committed_in_a_first_store_until_the_hosts_have_synced_its_fence()
     let (mut cx, _) = job();
     cx.config.store = Some("s3://new".into());
     let quorums = crate::commit::Quorums { witnesses: [1, 2].into(), earlier: vec![[1, 2].into()] };
-    let fence = Arc::make_mut(&mut cx.record.commit);
+    let fence = Arc::make_mut(&mut cx.job.commit);
     (fence.store, fence.quorums) = (cx.config.store.clone(), quorums);
     let id = fence.id;
     let mut records = RecordWriter::new(&cx);

@@ -56,7 +56,7 @@ impl Handover {
 
     /// Whether this standby is to take the office, since it has been better placed for a whole turn without a new step.
     pub fn poll_better_placed(&mut self, cx: &Context) -> bool {
-        let step = cx.record.commit.step;
+        let step = cx.job.commit.step;
         let earlier = self.better_placed.filter(|(earlier, _)| *earlier == step);
         self.better_placed = is_better_placed(cx).then(|| earlier.unwrap_or((step, cx.now)));
         let takeovers = if self.takeovers.0 == step { self.takeovers.1 } else { 0 };
@@ -72,7 +72,7 @@ impl Handover {
 ///
 /// A member that the standby doesn't hear counts for the leader, which would remove it if it were silent.
 fn is_better_placed(cx: &Context) -> bool {
-    let record = &cx.record;
+    let record = &cx.job;
     if record.job.is_none() || record.recovering || record.is_over() || record.has_ended() {
         return false;
     }
@@ -88,7 +88,7 @@ fn is_better_placed(cx: &Context) -> bool {
         |workers: Vec<usize>| workers.len() >= least_hosts && workers.iter().sum::<usize>() >= record.min_members();
     let ours = hosts.values().map(|host| host.workers as usize);
     let shared = hosts.values().filter(|host| host.hears_leader).map(|host| host.workers as usize);
-    let unheard = record.membership.crews.iter().filter(|crew| !hosts.contains_key(&crew.host.id.disk));
+    let unheard = record.membership.hosts.iter().filter(|crew| !hosts.contains_key(&crew.host.id.disk));
     let leaders = shared.chain(unheard.map(|crew| crew.members.len()));
     suffice(ours.collect()) && !suffice(leaders.collect()) && (has_store || has_quorum(cx, &hosts))
 }
@@ -98,7 +98,7 @@ fn has_quorum(cx: &Context, hosts: &BTreeMap<DiskId, Reachable>) -> bool {
     let promised: BTreeSet<DiskId> = hosts.keys().copied().collect();
     let uninterrupted = hosts.iter().filter(|(_, host)| host.has_followed).map(|(disk, _)| *disk).collect();
     let heard = Heard { synced: promised.clone(), promised, uninterrupted, is_ledger_behind: false };
-    cx.record.commit.quorums.sets().all(|set| quorum::shortfall(set, cx.config.copies, &heard) == 0)
+    cx.job.commit.quorums.sets().all(|set| quorum::shortfall(set, cx.config.copies, &heard) == 0)
 }
 
 impl Coordinator {
@@ -128,7 +128,7 @@ impl Coordinator {
             Role::Recovering(recovery) => has_no_hosts || has_store_trouble || recovery.is_hindered(),
             Role::Leading(leader) => {
                 // Without a store, a successor would need a quorum, where this leader needs only one host.
-                let needs_no_quorum = cx.config.store.is_some() || cx.record.commit.quorums.is_provisional();
+                let needs_no_quorum = cx.config.store.is_some() || cx.job.commit.quorums.is_provisional();
                 let is_storing = cx
                     .store_calls
                     .is_pending(|it| matches!(it, StoreRequest::CreateRecord { .. } | StoreRequest::FindObjects(_)));
@@ -141,7 +141,7 @@ impl Coordinator {
 
 /// Commits also wait for listings and reads, as after a takeover or when the leader has been out of touch.
 fn are_commits_held(cx: &Context, leader: &Leader) -> bool {
-    let is_due = cx.committed.step < cx.record.agreed || !Protection::of(cx).allows_commit(cx);
+    let is_due = cx.committed.step < cx.job.agreed || !Protection::of(cx).allows_commit(cx);
     let is_own_store = |url: &str| Some(url) == cx.config.store.as_deref();
     is_due && cx.since(leader.last_commit) > SUSPICIOUS && cx.store_calls.trouble_with(cx.now, is_own_store).is_some()
 }

@@ -76,7 +76,7 @@ impl UptimeCheck {
 }
 
 fn is_in_doubt(cx: &Context) -> bool {
-    cx.config.shared_ledger && cx.record.commit.store.is_none() && !cx.record.commit.has_had_hosts()
+    cx.config.shared_ledger && cx.job.commit.store.is_none() && !cx.job.commit.has_had_hosts()
 }
 
 /// When the term may begin its first commit record after the fence. The office was claimed at `began`.
@@ -88,9 +88,9 @@ pub fn earliest_record(cx: &Context, start: &Start, began: Time) -> Time {
 impl Coordinator {
     /// The ledger has not been read for so long.
     pub(in crate::coordinator) fn doubt_new_job(&mut self, gap: Duration) {
-        let has_office = self.own_claim.is_some_and(|nonce| self.cx.record.claims.back() == Some(&nonce));
+        let has_office = self.own_claim.is_some_and(|nonce| self.cx.job.claims.back() == Some(&nonce));
         let harmless = if has_office { LEASE } else { TAKEOVER.0 };
-        let may_have_job = self.cx.record.job.is_some() || matches!(self.appending, Some((Item::Checkpoint(_), _)));
+        let may_have_job = self.cx.job.job.is_some() || matches!(self.appending, Some((Item::Checkpoint(_), _)));
         if gap < harmless || !is_in_doubt(&self.cx) || !may_have_job {
             return;
         }
@@ -123,7 +123,7 @@ impl Coordinator {
         self.advance_clock(now);
         let check = &mut self.uptime_check;
         let is_fresh = std::mem::take(&mut check.question) == Question::Open;
-        if is_fresh && uptime.is_since_creation && self.cx.record.job.is_some() {
+        if is_fresh && uptime.is_since_creation && self.cx.job.job.is_some() {
             (self.cx.has_seen_job_led, self.cx.has_lost_track, check.gap) = (true, false, None);
         }
         let running_since = now.saturating_sub(uptime.at_least);

@@ -37,9 +37,9 @@ impl Coordinator {
     fn check_office(&mut self, from: u64, page: &Page) {
         let foreign = |item: &Item| match item {
             Item::Entry(entry) => {
-                matches!(entry.body, Body::Term { nonce, .. } if Some(&nonce) != self.cx.record.claims.back())
+                matches!(entry.body, Body::Term { nonce, .. } if Some(&nonce) != self.cx.job.claims.back())
             }
-            Item::Checkpoint(record) => record.term != self.cx.record.term,
+            Item::Checkpoint(record) => record.term != self.cx.job.term,
         };
         // A read may overtake the answer to our own append, and recovery's checkpoint begins a term.
         let ours = |item: &Item| self.appending.as_ref().is_some_and(|(own, _)| own == item);
@@ -55,7 +55,7 @@ impl Coordinator {
             return;
         }
         let yields = match &self.role {
-            Role::Leading(leader) => leader.liveness.is_cut_off(&self.cx),
+            Role::Leading(leader) => leader.detector.is_cut_off(&self.cx),
             Role::Recovering(recovery) => recovery.is_misconfigured,
             Role::Standby(_) | Role::Claiming => true,
         };
@@ -68,13 +68,13 @@ impl Coordinator {
         let Role::Standby(watch) = &mut self.role else { return };
         let from = self.position;
         let mut sound = page.first >= from;
-        let before = (!page.items.is_empty()).then(|| self.cx.record.clone());
+        let before = (!page.items.is_empty()).then(|| self.cx.job.clone());
         for (item, position) in page.items.iter().zip(page.first..) {
             match item {
-                Item::Entry(entry) => sound &= self.cx.record.apply(entry).is_ok(),
-                Item::Checkpoint(record) => {
-                    let older = std::mem::replace(&mut self.cx.record, (**record).clone());
-                    if older.commit.id > record.commit.id {
+                Item::Entry(entry) => sound &= self.cx.job.apply(entry).is_ok(),
+                Item::Checkpoint(job) => {
+                    let older = std::mem::replace(&mut self.cx.job, (**job).clone());
+                    if older.commit.id > job.commit.id {
                         self.remembered = Some(older);
                     }
                     self.checkpoint = position;
@@ -85,7 +85,7 @@ impl Coordinator {
         self.newest = page.items.last().map(Item::mark).or(self.newest);
         if !sound && from > 0 {
             *watch = Watch::default();
-            self.cx.record = before.unwrap_or_else(|| self.cx.record.clone());
+            self.cx.job = before.unwrap_or_else(|| self.cx.job.clone());
             self.start_over();
             self.cx.note("the ledger was rolled back; reading it anew".into());
             return self.read(0);
@@ -97,30 +97,30 @@ impl Coordinator {
         if seen != Some(page.pulse) || !page.items.is_empty() {
             (watch.moved, watch.quiet_reads) = (self.cx.now, 0);
             // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
-            self.cx.has_seen_stop |= from > 0 && self.cx.record.stopped && !self.cx.record.recovering;
-            self.cx.has_seen_job_led |= is_fresh && self.cx.record.job.is_some() && !self.cx.record.recovering;
+            self.cx.has_seen_stop |= from > 0 && self.cx.job.stopped && !self.cx.job.recovering;
+            self.cx.has_seen_job_led |= is_fresh && self.cx.job.job.is_some() && !self.cx.job.recovering;
         } else {
             watch.quiet_reads += 1;
         }
         let is_better_placed = self.handover.poll_better_placed(&self.cx);
-        let Context { record, config, .. } = &self.cx;
+        let Context { job, config, .. } = &self.cx;
         // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
-        let jitter = ms(config.seed.rotate_left(record.term.0 as u32 % 64) % 100);
-        let is_misconfigured = record.job.is_some() && config.store.as_deref().map(store_name) != record.commit.store;
-        let would_lift_stop = record.stopped && !self.cx.has_seen_stop;
+        let jitter = ms(config.seed.rotate_left(job.term.0 as u32 % 64) % 100);
+        let is_misconfigured = job.job.is_some() && config.store.as_deref().map(store_name) != job.commit.store;
+        let would_lift_stop = job.stopped && !self.cx.has_seen_stop;
         let patience =
             TAKEOVER.0 + jitter + if is_misconfigured || would_lift_stop { LAST_RESORT } else { Duration::ZERO };
         // An address proves nothing: another coordinator may have the same one, and so did our own earlier run.
-        let is_ours = self.own_claim.is_some_and(|nonce| record.claims.back() == Some(&nonce));
-        let vacant = !config.shared_ledger || record.leader.is_empty() || is_ours;
+        let is_ours = self.own_claim.is_some_and(|nonce| job.claims.back() == Some(&nonce));
+        let vacant = !config.shared_ledger || job.leader.is_empty() || is_ours;
         let is_silent = self.cx.since(watch.moved) >= patience && watch.quiet_reads >= TAKEOVER.1;
         if vacant || is_silent || (is_better_placed && !is_misconfigured) {
-            let (leader, limits) = (config.address.clone(), config.limits.unwrap_or(record.configured));
+            let (leader, limits) = (config.address.clone(), config.limits.unwrap_or(job.configured));
             let nonce = *self.own_claim.insert(self.cx.random());
             let claim = Body::Term { leader, nonce, limits };
             self.role = Role::Claiming;
             self.handover.handle_claim();
-            self.append(Item::Entry(self.cx.record.entry(claim)));
+            self.append(Item::Entry(self.cx.job.entry(claim)));
         }
     }
 
@@ -128,7 +128,7 @@ impl Coordinator {
     pub(in crate::coordinator) fn start_over(&mut self) {
         self.cx.has_seen_job_led = false;
         self.uptime_check.give_up();
-        let known = std::mem::take(&mut self.cx.record);
+        let known = std::mem::take(&mut self.cx.job);
         if self.remembered.as_ref().is_none_or(|remembered| remembered.commit.id <= known.commit.id) {
             self.remembered = Some(known);
         }

@@ -4,7 +4,7 @@
 //!
 //! | after | what happens |
 //! | --- | --- |
-//! | [`Liveness::wait_at_end`] | those who have left try once to save a snapshot, and are then let go. The others stay members |
+//! | [`FailureDetector::wait_at_end`] | those who have left try once to save a snapshot, and are then let go. The others stay members |
 //! | half of a `timeout`, if at least half have left and no other has come back | the job is deserted. Others that hold a step open are removed first |
 //!
 //! A fleet without a store does neither. The hosts that would exit have copies that only the others' loops can replace, so
@@ -18,9 +18,9 @@ use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Snapshots;
 use crate::coordinator::membership::failure_detector;
-use crate::coordinator::membership::failure_detector::{Census, Liveness};
+use crate::coordinator::membership::failure_detector::{Census, FailureDetector};
 use crate::job_state::{Body, Dispute};
-use crate::membership::{Crew, Proposal};
+use crate::membership::{HostMembers, Proposal};
 use crate::message::{Rest, ToHost};
 use crate::{AttemptId, Time, WorkerId};
 
@@ -63,11 +63,11 @@ impl EarlyLeavers {
             return self.conclude_desertion(cx);
         }
         let since = *self.waiting_since.get_or_insert(cx.now);
-        let is_saving = snapshots.is_taking() || cx.record.commit.snapshot_id() != cx.committed.snapshot_id();
-        if cx.since(since) < Liveness::wait_at_end(cx) || is_saving {
+        let is_saving = snapshots.is_taking() || cx.job.commit.snapshot_id() != cx.committed.snapshot_id();
+        if cx.since(since) < FailureDetector::wait_at_end(cx) || is_saving {
             return None;
         }
-        let is_saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
+        let is_saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.job.agreed);
         // A single worker may have drifted in that very step, and one that has left its loop can't replay it.
         let is_provable = is_hash_known || leavers.len() >= 2;
         if !is_saved && is_provable && !std::mem::replace(&mut self.has_tried_snapshot, true) {
@@ -78,15 +78,15 @@ impl EarlyLeavers {
             cx.note(format!(
                 "warning: members leave without a snapshot of step {}, while the others are still in their loops. The log \
                  has every step. To save one, run the job again",
-                cx.record.agreed
+                cx.job.agreed
             ));
         }
-        let membership = &cx.record.membership;
+        let membership = &cx.job.membership;
         if 2 * leavers.len() >= membership.len() {
             let timeout = cx.fleet.awake(cx.now).filter_map(|(_, roster)| roster.timeout_of_leavers).min();
             let others = membership.workers().filter(|worker| !leavers.contains(worker)).collect();
             self.desertion = timeout.map(|it| Desertion {
-                after: cx.record.last_agreed,
+                after: cx.job.last_agreed,
                 since,
                 wait: it / 2,
                 others,
@@ -94,17 +94,17 @@ impl EarlyLeavers {
             });
         }
         // The others may leave at the top of their next step, which a job below `--min-workers` would never offer them.
-        cx.send_to_members(ToHost::TakeOffer(cx.record.attempt));
+        cx.send_to_members(ToHost::TakeOffer(cx.job.attempt));
         let reason = format!("{} left, while the others were still in their loops", leavers.len());
-        Some(Body::Propose(Proposal { changes: cx.record.epoch(), leave: leavers, reason, ..Proposal::default() }))
+        Some(Body::Propose(Proposal { changes: cx.job.epoch(), leave: leavers, reason, ..Proposal::default() }))
     }
 
     fn conclude_desertion(&mut self, cx: &Context) -> Option<Body> {
-        let record = &cx.record;
-        self.desertion.take_if(|it| it.after != record.last_agreed || record.has_ended() || record.is_over());
+        let job = &cx.job;
+        self.desertion.take_if(|it| it.after != job.last_agreed || job.has_ended() || job.is_over());
         let desertion = self.desertion.as_mut()?;
         let others = || {
-            let members = record.membership.crews.iter().flat_map(|crew| crew.workers().map(move |it| (crew, it)));
+            let members = job.membership.hosts.iter().flat_map(|crew| crew.workers().map(move |it| (crew, it)));
             members.filter(|(_, worker)| desertion.others.contains(worker))
         };
         // One that has come back may be lost before the wait is over. A short absence from the reports shows nothing, since
@@ -119,22 +119,22 @@ impl EarlyLeavers {
         if !is_due {
             return None;
         }
-        let mut proposal = Proposal { changes: record.epoch(), ..Proposal::default() };
+        let mut proposal = Proposal { changes: job.epoch(), ..Proposal::default() };
         for (_, worker) in others() {
-            let (whereabouts, waited) = (record.membership.whereabouts(worker), cx.since(desertion.since).as_secs());
+            let (whereabouts, waited) = (job.membership.whereabouts(worker), cx.since(desertion.since).as_secs());
             proposal.because(format!("{whereabouts} was still in its loop {waited} s after the others had left"));
             proposal.leave.insert(worker);
         }
-        if record.can_step() && !proposal.is_empty() {
+        if job.can_step() && !proposal.is_empty() {
             return Some(Body::Propose(proposal));
         }
         self.desertion = None;
-        (!record.can_step()).then_some(Body::Deserted)
+        (!job.can_step()).then_some(Body::Deserted)
     }
 }
 
 /// Whether a member is in its own code, by its host's last reports.
-fn is_away(cx: &Context, crew: &Crew, worker: WorkerId) -> bool {
+fn is_away(cx: &Context, crew: &HostMembers, worker: WorkerId) -> bool {
     let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
     failure_detector::busy(cx, crew).any(|busy| busy == worker)
         || roster.is_some_and(|it| it.away.contains(&worker.serial))
@@ -143,31 +143,30 @@ fn is_away(cx: &Context, crew: &Crew, worker: WorkerId) -> bool {
 /// Lets the other members begin the step that they were offered, if this proposal takes the job below `--min-workers` by
 /// removing one that has left early. That one may have exited without waiting, as it does with a changed state.
 pub fn keep_offer(cx: &mut Context, proposal: &Proposal) {
-    let record = &cx.record;
+    let job = &cx.job;
     let has_left = |worker: &WorkerId| {
         let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
-        roster.is_some_and(|it| {
-            it.left_by == Some(record.last_agreed) || it.resting.contains(&(worker.serial, Rest::Left))
-        })
+        roster
+            .is_some_and(|it| it.left_by == Some(job.last_agreed) || it.resting.contains(&(worker.serial, Rest::Left)))
     };
-    if record.can_step()
-        && record.membership.len() < record.min_members() + proposal.leave.len()
+    if job.can_step()
+        && job.membership.len() < job.min_members() + proposal.leave.len()
         && proposal.leave.iter().any(has_left)
         && finish::is_deserted_by(cx, [Rest::Left].into_iter())
     {
-        cx.send_to_members(ToHost::TakeOffer(cx.record.attempt));
+        cx.send_to_members(ToHost::TakeOffer(cx.job.attempt));
     }
 }
 
 /// The members that have left early, if only members that are in their own code keep them from being let go.
 fn waiting_leavers(cx: &Context, census: Census) -> BTreeSet<WorkerId> {
-    let record = &cx.record;
-    let resting = || record.membership.crews.iter().flat_map(|crew| failure_detector::resting(cx, crew));
-    let are_waiting = (1..record.membership.len()).contains(&census.resting)
-        && (record.commit.store.is_some() || cx.config.embedded)
-        && !record.finished
-        && record.dispute == Dispute::None
-        && cx.committed.step >= record.agreed
+    let job = &cx.job;
+    let resting = || job.membership.hosts.iter().flat_map(|crew| failure_detector::resting(cx, crew));
+    let are_waiting = (1..job.membership.len()).contains(&census.resting)
+        && (job.commit.store.is_some() || cx.config.embedded)
+        && !job.finished
+        && job.dispute == Dispute::None
+        && cx.committed.step >= job.agreed
         && finish::is_deserted_by(cx, resting().map(|(_, rest)| rest));
     if are_waiting { resting().map(|(worker, _)| worker).collect() } else { BTreeSet::new() }
 }

@@ -18,18 +18,18 @@ impl Coordinator {
             Role::Recovering(_) => None,
             Role::Standby(_) | Role::Claiming => return Answer::NotLeader(self.leader_address()),
         };
-        let last = cx.record.agreed;
+        let last = cx.job.agreed;
         if leader.is_some() {
             let saved = cx.committed.snapshot.as_ref().map(|snapshot| snapshot.step);
-            if !cx.record.stopped {
+            if !cx.job.stopped {
                 return Answer::Refused("the job was stopped, and has been started again".into());
-            } else if saved == Some(last) || cx.record.commit.snapshot.is_none() {
+            } else if saved == Some(last) || cx.job.commit.snapshot.is_none() {
                 return Answer::Done(String::new());
             }
         }
         let is_saving = leader.is_some_and(|leader| leader.snapshots.is_taking());
         let has_workers = cx.fleet.iter().any(|peer| peer.roster.as_ref().is_none_or(|it| !it.alive.is_empty()));
-        let is_recorded = leader.is_some() && cx.record.commit.snapshot.as_ref().is_some_and(|it| it.step == last);
+        let is_recorded = leader.is_some() && cx.job.commit.snapshot.as_ref().is_some_and(|it| it.step == last);
         if has_workers || is_saving || is_recorded || cx.now < HOSTS_CONNECT {
             return Answer::Waiting(format!("the snapshot of step {last}"));
         }

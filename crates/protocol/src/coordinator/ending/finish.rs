@@ -5,83 +5,83 @@ use std::collections::BTreeSet;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::GONE;
-use crate::job_state::Record;
-use crate::membership::Crew;
+use crate::job_state::JobState;
+use crate::membership::HostMembers;
 use crate::message::{Rest, Roster};
 use crate::{DiskId, Step};
 
 /// A job is finished by its last sample, or by a member whose loop has reached its end. Members that leave before that,
 /// by a notice, a `break` or `sys.exit`, leave the job to whoever comes next.
-pub fn is_finished_by(record: &Record, mut rests: impl Iterator<Item = Rest>) -> bool {
-    record.cursor.is_exhausted(record.pace) || rests.any(|rest| rest == Rest::Ended)
+pub fn is_finished_by(job: &JobState, mut rests: impl Iterator<Item = Rest>) -> bool {
+    job.cursor.is_exhausted(job.pace) || rests.any(|rest| rest == Rest::Ended)
 }
 
 /// It is also finished by a worker that reaches its end at the newest step outside the membership, as after an evaluation
 /// in `aside`. That counts once the step has a snapshot, the worker has exited, and no other is about to go further.
 pub fn is_finished_without_members(cx: &Context) -> bool {
-    let record = &cx.record;
+    let job = &cx.job;
     let rosters = || cx.fleet.awake(cx.now).map(|(_, roster)| roster);
     // A worker that is aside or between two loops can go no further once the samples are consumed.
-    let is_exhausted = record.cursor.is_exhausted(record.pace);
-    !record.finished
-        && record.membership.is_empty()
-        && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == record.agreed)
-        && rosters().any(|roster| roster.finished_by == Some(record.last_agreed))
+    let is_exhausted = job.cursor.is_exhausted(job.pace);
+    !job.finished
+        && job.membership.is_empty()
+        && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == job.agreed)
+        && rosters().any(|roster| roster.finished_by == Some(job.last_agreed))
         && rosters().all(|roster| roster.candidates.is_empty() && (is_exhausted || roster.resting.is_empty()))
 }
 
 /// Whether a worker has closed a finished job at its newest step, and the ledger has yet to say so.
 pub fn is_closed_by_a_worker(cx: &Context) -> bool {
-    let record = &cx.record;
+    let job = &cx.job;
     let mut rosters = cx.fleet.awake(cx.now).map(|(_, roster)| roster);
-    record.finished && !record.closed && rosters.any(|roster| roster.closed_by == Some(record.last_agreed))
+    job.finished && !job.closed && rosters.any(|roster| roster.closed_by == Some(job.last_agreed))
 }
 
 /// What a job that has finished without a step has yet to save in its store. A later run that finds only the
 /// store would otherwise take the state for that of a failed first try, and drop or refuse it.
 pub fn unsaved_initial_result(cx: &Context) -> Option<ResultHash> {
-    let record = &cx.record;
+    let job = &cx.job;
     // A fleet that an operator has stopped before step 1 is a first try like any other.
-    let has_result = record.finished && (cx.config.embedded || !record.stopped);
-    let has_finished_at_once = has_result && record.agreed == Step(0);
+    let has_result = job.finished && (cx.config.embedded || !job.stopped);
+    let has_finished_at_once = has_result && job.agreed == Step(0);
     let is_unsaved = cx.committed.store.is_some() && cx.committed.result_hash.is_none();
     let snapshot = cx.committed.snapshot.as_ref().filter(|_| has_finished_at_once && is_unsaved)?;
-    Some(ResultHash { attempt: record.last_agreed, hash: snapshot.state_hash })
+    Some(ResultHash { attempt: job.last_agreed, hash: snapshot.state_hash })
 }
 
 /// Whether the members, which all rest, leave their loops early by their own choice, and the ledger has yet to say so.
 pub fn is_deserted_by(cx: &Context, mut rests: impl Iterator<Item = Rest>) -> bool {
     let has_notice = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.going.is_empty());
-    !cx.record.deserted && !cx.record.is_over() && !has_notice && rests.all(|rest| rest == Rest::Left)
+    !cx.job.deserted && !cx.job.is_over() && !has_notice && rests.all(|rest| rest == Rest::Left)
 }
 
 /// Members that leave their loops with a changed state, such as averaged weights, can save no snapshot, and are gone before
 /// they are seen off. They have deserted the job all the same.
 pub fn is_deserted_without_members(cx: &Context) -> bool {
-    let record = &cx.record;
-    record.membership.is_empty()
-        && !record.has_ended()
-        && cx.committed.step >= record.agreed
-        && cx.fleet.awake(cx.now).any(|(_, roster)| roster.left_by == Some(record.last_agreed))
+    let job = &cx.job;
+    job.membership.is_empty()
+        && !job.has_ended()
+        && cx.committed.step >= job.agreed
+        && cx.fleet.awake(cx.now).any(|(_, roster)| roster.left_by == Some(job.last_agreed))
         && is_deserted_by(cx, [Rest::Left].into_iter())
 }
 
 /// A joiner starts a finished or deserted job again, so it must have the last state: the hosts that could give it that may have left.
 /// The roster of a host that has just woken up may be from before the end.
-pub fn may_join(record: &Record, roster: &Roster) -> bool {
-    !record.has_ended() || roster.finished_at == Some(record.agreed)
+pub fn may_join(job: &JobState, roster: &Roster) -> bool {
+    !job.has_ended() || roster.finished_at == Some(job.agreed)
 }
 
 /// Whether the members have reached the end of a loop, and no worker is ready to go further.
 pub fn is_at_an_end(cx: &Context) -> bool {
-    cx.record.finished
+    cx.job.finished
         && !has_member_in_a_loop(cx)
         && cx.fleet.awake(cx.now).all(|(_, roster)| roster.candidates.is_empty())
 }
 
 /// Whether some member is in a loop. After a finish, that is a further one, which may be waiting for joiners.
 pub fn has_member_in_a_loop(cx: &Context) -> bool {
-    cx.record.membership.workers().any(|worker| {
+    cx.job.membership.workers().any(|worker| {
         cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref()).is_some_and(|roster| {
             roster.alive.contains(&worker.serial) && roster.resting.iter().all(|(serial, _)| *serial != worker.serial)
         })
@@ -92,29 +92,29 @@ pub fn has_member_in_a_loop(cx: &Context) -> bool {
 /// the job and the members have gone.
 pub fn has_finished(cx: &Context) -> bool {
     // If all members are silent, none is removed, since nobody waits for them.
-    let is_gone = |crew: &Crew| cx.fleet.get(crew.host.id).is_none_or(|peer| cx.since(peer.heard) >= GONE);
-    (cx.record.finished && cx.record.is_over())
-        || (cx.record.closed && is_at_an_end(cx) && cx.record.membership.crews.iter().all(is_gone))
+    let is_gone = |crew: &HostMembers| cx.fleet.get(crew.host.id).is_none_or(|peer| cx.since(peer.heard) >= GONE);
+    (cx.job.finished && cx.job.is_over())
+        || (cx.job.closed && is_at_an_end(cx) && cx.job.membership.hosts.iter().all(is_gone))
 }
 
 /// Whether the job has finished or its members have left it, and it has its last steps only as a log.
 pub fn lacks_last_snapshot(cx: &Context) -> bool {
-    let has_ended = has_finished(cx) || (cx.record.deserted && cx.record.membership.is_empty());
-    has_ended && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed)
+    let has_ended = has_finished(cx) || (cx.job.deserted && cx.job.membership.is_empty());
+    has_ended && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.job.agreed)
 }
 
 /// A job that has finished waits for nothing when its hosts take their disks away, until a worker wants further steps.
 /// While they are all here, a state that can't be fetched is missing as in any other job.
 pub fn needs_its_hosts(cx: &Context) -> bool {
     let is_resumed = || !is_at_an_end(cx) || cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_resuming);
-    !cx.record.has_left_state_on_hosts() || is_resumed() || is_state_here(cx)
+    !cx.job.has_left_state_on_hosts() || is_resumed() || is_state_here(cx)
 }
 
 /// Whether the job has ended without a store, and every disk that should have its state is here. A worker that can't fetch
 /// the state then has not merely missed the end: the state is lost or out of reach.
 pub fn is_state_here(cx: &Context) -> bool {
-    let commit = &cx.record.commit;
-    if !cx.record.has_ended() || commit.store.is_some() {
+    let commit = &cx.job.commit;
+    if !cx.job.has_ended() || commit.store.is_some() {
         return false;
     }
     let present: BTreeSet<DiskId> = cx.fleet.heard(cx.now).map(|peer| peer.info().id.disk).collect();
@@ -128,7 +128,7 @@ mod tests {
     #[test]
     fn members_that_leave_do_not_finish_a_job_with_samples_left() {
         let is_finished = |limit, rests: [Rest; 2]| {
-            let mut record = Record::default();
+            let mut record = JobState::default();
             (record.cursor.next, record.pace.limit) = (10, limit);
             is_finished_by(&record, rests.into_iter())
         };

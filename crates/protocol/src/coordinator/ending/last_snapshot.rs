@@ -29,10 +29,10 @@ impl LastSnapshot {
         let is_needless = is_awaited && is_snapshot_needless(cx);
         let is_rechecking = Recheck::advance(cx, is_needless);
         if is_needless && !is_rechecking {
-            cx.send_to_all(ToHost::SkipSnapshot(cx.record.agreed));
+            cx.send_to_all(ToHost::SkipSnapshot(cx.job.agreed));
         }
-        let is_saved = cx.committed.snapshot.as_ref().is_none_or(|snapshot| snapshot.step == cx.record.agreed);
-        if !is_awaited || is_saved || cx.committed.step < cx.record.agreed {
+        let is_saved = cx.committed.snapshot.as_ref().is_none_or(|snapshot| snapshot.step == cx.job.agreed);
+        if !is_awaited || is_saved || cx.committed.step < cx.job.agreed {
             *self = Self::default();
             return;
         }
@@ -43,11 +43,11 @@ impl LastSnapshot {
             cx.note(format!(
                 "warning: the snapshot of step {} can't get its copies, so the workers leave without it. The log has \
                  every step. To save it, run the job again with hosts that reach each other",
-                cx.record.agreed
+                cx.job.agreed
             ));
         }
         if self.is_waived {
-            cx.send_to_all(ToHost::SkipSnapshot(cx.record.agreed));
+            cx.send_to_all(ToHost::SkipSnapshot(cx.job.agreed));
         }
     }
 
@@ -59,7 +59,7 @@ impl LastSnapshot {
 /// Whether workers stay for a snapshot that they need not save. They don't know that the store has one which was copied
 /// there, or which has outlasted a loss, or that it still has the one of an earlier run.
 fn is_snapshot_needless(cx: &Context) -> bool {
-    let is_saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
-    let is_asked = awaits_last_snapshot(cx) || cx.committed.may_store_lack_snapshot_of(cx.record.agreed);
+    let is_saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.job.agreed);
+    let is_asked = awaits_last_snapshot(cx) || cx.committed.may_store_lack_snapshot_of(cx.job.agreed);
     cx.committed.store.is_some() && cx.store_health.is_listed && is_saved && is_asked && !Snapshots::lacks_newest(cx)
 }

@@ -41,7 +41,7 @@ impl ArchiveCopies {
 
     /// Sends one page at most, so that copying takes a small and fixed part of the leader's time and of its links.
     pub fn advance(&mut self, cx: &mut Context) {
-        self.archive.add_from(&cx.record, &cx.committed);
+        self.archive.add_from(&cx.job, &cx.committed);
         self.due.retain(|host, _| cx.fleet.get(*host).is_some());
         for (host, pages) in &mut self.due {
             while !pages.is_empty()

@@ -41,7 +41,7 @@ pub struct ChangedState {
 impl ChangedState {
     /// A worker that took part in attempt `after` has dropped out with an error for changing the state since.
     pub fn handle_report(&mut self, cx: &Context, after: AttemptId, is_program_wrong: bool) {
-        if after == cx.record.last_agreed && cx.record.commit.snapshot.is_some() {
+        if after == cx.job.last_agreed && cx.job.commit.snapshot.is_some() {
             self.reported = Some(after);
             self.reported_wrong = is_program_wrong.then_some(after).or(self.reported_wrong);
         }
@@ -49,8 +49,8 @@ impl ChangedState {
 
     /// Whether the newest commit record lacks a change that is known.
     pub fn is_unsaved(&self, cx: &Context) -> bool {
-        let last = Some(cx.record.last_agreed);
-        (self.reported == last || cx.record.has_changed_state()) && cx.committed.changed_after != last
+        let last = Some(cx.job.last_agreed);
+        (self.reported == last || cx.job.has_changed_state()) && cx.committed.changed_after != last
     }
 
     /// The error may have been lost with the host's old link.
@@ -61,27 +61,27 @@ impl ChangedState {
     /// Sends the error to whoever is due it. Returns the entry that records a change, or that removes the members which
     /// may not take the next step.
     pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
-        if self.reported_wrong == Some(cx.record.last_agreed) && !cx.record.is_program_wrong() {
+        if self.reported_wrong == Some(cx.job.last_agreed) && !cx.job.is_program_wrong() {
             return Some(Body::ProgramWrong);
         }
-        if self.reported == Some(cx.record.last_agreed) && !cx.record.has_changed_state() {
+        if self.reported == Some(cx.job.last_agreed) && !cx.job.has_changed_state() {
             return Some(Body::StateChanged);
         }
         if !tick {
             return None;
         }
-        if !is_blocking(cx) || cx.record.is_over() {
+        if !is_blocking(cx) || cx.job.is_over() {
             self.told.clear();
             return None;
         }
-        let members = &cx.record.membership;
+        let members = &cx.job.membership;
         // A member's host that has yet to hear of the change may have an exempt worker.
-        if members.crews.iter().any(|crew| exempt_on(cx, crew.host.id).is_none()) {
+        if members.hosts.iter().any(|crew| exempt_on(cx, crew.host.id).is_none()) {
             return None;
         }
         if !members.is_empty() {
             let (leave, reason) = (members.workers().collect(), cause(cx));
-            return Some(Body::Propose(Proposal { changes: cx.record.epoch(), leave, reason, ..Proposal::default() }));
+            return Some(Body::Propose(Proposal { changes: cx.job.epoch(), leave, reason, ..Proposal::default() }));
         }
         let may_have_exempt = |host| exempt_on(cx, host).is_none_or(|exempt| !exempt.is_empty());
         let may_return = |peer: &&Peer| peer.roster.is_some() && cx.since(peer.heard) < LONGEST_PAUSE;
@@ -92,7 +92,7 @@ impl ChangedState {
         for (peer, roster) in cx.fleet.awake(cx.now) {
             alive.extend(roster.alive.iter().map(|&serial| WorkerId { host: peer.info().id, serial }));
         }
-        let error = if cx.record.has_failed_first_try() { ToHost::FailedFirstTry } else { ToHost::StateChanged };
+        let error = if cx.job.has_failed_first_try() { ToHost::FailedFirstTry } else { ToHost::StateChanged };
         for worker in alive.difference(&self.told) {
             cx.send(worker.host, error(vec![worker.serial]));
         }
@@ -104,7 +104,7 @@ impl ChangedState {
 /// The host's exempt workers. `None` if it has not heard of the change yet.
 fn exempt_on(cx: &Context, host: HostId) -> Option<&BTreeSet<Serial>> {
     let exempt = cx.fleet.get(host)?.roster.as_ref()?.exempt.as_ref()?;
-    (exempt.after == cx.record.last_agreed).then_some(&exempt.workers)
+    (exempt.after == cx.job.last_agreed).then_some(&exempt.workers)
 }
 
 pub fn is_exempt(cx: &Context, worker: WorkerId) -> bool {
@@ -113,14 +113,14 @@ pub fn is_exempt(cx: &Context, worker: WorkerId) -> bool {
 
 /// Whether no step may be agreed, and only exempt workers may be admitted.
 pub fn is_blocking(cx: &Context) -> bool {
-    cx.record.has_changed_state() && !cx.record.membership.workers().any(|worker| is_exempt(cx, worker))
+    cx.job.has_changed_state() && !cx.job.membership.workers().any(|worker| is_exempt(cx, worker))
 }
 
 /// What has been recorded.
 pub fn cause(cx: &Context) -> String {
-    match cx.record.agreed {
+    match cx.job.agreed {
         Step(0) => "a worker has failed before step 1, or was stopped there".into(),
-        step if cx.record.is_program_wrong() => {
+        step if cx.job.is_program_wrong() => {
             format!("a worker has found a mistake in the program after step {step}")
         }
         step => format!("a loop has changed the state after step {step}"),
@@ -129,8 +129,8 @@ pub fn cause(cx: &Context) -> String {
 
 /// What the job waits for meanwhile.
 pub fn describe(cx: &Context) -> String {
-    let step = cx.record.agreed;
-    if cx.record.has_failed_first_try() {
+    let step = cx.job.agreed;
+    if cx.job.has_failed_first_try() {
         return "a host that may go on from the saved initial state, since a worker has failed before step 1, or was \
                 stopped there. If the program's own state differs, start it with `instep run --mended 0`, or create a new job"
             .into();

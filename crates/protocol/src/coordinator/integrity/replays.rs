@@ -51,22 +51,22 @@ impl Replays {
     /// The entry that records a first error, or changes the ledger's limit, if one is due.
     pub fn decide(&mut self, cx: &Context) -> Option<Body> {
         while let Some((host, limit)) = self.new_errors.pop() {
-            match cx.record.failed_replay {
+            match cx.job.failed_replay {
                 Some((other, earlier)) if earlier == limit && other != host => _ = self.failed.insert(host.disk, limit),
                 Some((_, earlier)) if earlier == limit => {}
                 _ => return Some(Body::FailedReplay(host, limit)),
             }
         }
-        if self.failed.is_empty() && cx.record.replay_limit.is_none() {
+        if self.failed.is_empty() && cx.job.replay_limit.is_none() {
             return None;
         }
         let has_caught_up = Leader::has_state(cx) || cx.fleet.awake(cx.now).any(|(_, it)| !it.candidates.is_empty());
-        let holds = |limit: &ReplayLimit| !has_caught_up && limit.applies_to(&cx.record.commit);
+        let holds = |limit: &ReplayLimit| !has_caught_up && limit.applies_to(&cx.job.commit);
         self.failed.retain(|_, limit| holds(limit));
         let furthest = self.failed.values().copied().max_by_key(|limit| limit.step);
         let reported = furthest.filter(|_| self.failed.len() > self.still_trying(cx));
-        let limit = reported.or(cx.record.replay_limit.filter(holds));
-        (limit != cx.record.replay_limit).then_some(Body::ReplayLimit(limit))
+        let limit = reported.or(cx.job.replay_limit.filter(holds));
+        (limit != cx.job.replay_limit).then_some(Body::ReplayLimit(limit))
     }
 
     /// How many hosts have workers, and no failed replay.
@@ -77,8 +77,7 @@ impl Replays {
 
     /// What the job waits for, if its log can't be replayed and no other host is trying.
     pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
-        let limit =
-            cx.record.replay_limit.filter(|it| it.applies_to(&cx.record.commit) && self.still_trying(cx) == 0)?;
+        let limit = cx.job.replay_limit.filter(|it| it.applies_to(&cx.job.commit) && self.still_trying(cx) == 0)?;
         Some(Holdup { reason: describe(limit, cx), data_lost: true })
     }
 }
@@ -89,7 +88,7 @@ pub fn describe(limit: ReplayLimit, cx: &Context) -> String {
         "a worker that can replay steps {} to {}: none has got the saved hashes. Start one with the program, settings and \
          kind of machine that took them, or run `instep recover` to go on after step {}",
         limit.step.next(),
-        cx.record.commit.step,
+        cx.job.commit.step,
         limit.step,
     )
 }
@@ -108,7 +107,7 @@ mod tests {
     fn report(cx: &mut Context, replays: &mut Replays, disk: DiskId, failed_after: Option<u64>) -> HostId {
         let host = HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() };
         cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
-        let replay_limit = failed_after.map(|step| ReplayLimit::new(&cx.record.commit, Step(step)));
+        let replay_limit = failed_after.map(|step| ReplayLimit::new(&cx.job.commit, Step(step)));
         let roster = Roster { alive: [1].into(), replay_limit, ..Roster::default() };
         replays.handle_roster(host.id, &roster);
         cx.fleet.get_mut(host.id).unwrap().take_roster(cx.now, roster);
@@ -118,15 +117,15 @@ mod tests {
     /// The step in the ledger's limit, and whether `status` tells of it.
     fn decide(cx: &mut Context, replays: &mut Replays) -> (Option<u64>, bool) {
         if let Some(body) = replays.decide(cx) {
-            cx.record.apply(&cx.record.entry(body)).unwrap();
+            cx.job.apply(&cx.job.entry(body)).unwrap();
         }
-        (cx.record.replay_limit.map(|limit| limit.step.0), replays.holdup(cx).is_some())
+        (cx.job.replay_limit.map(|limit| limit.step.0), replays.holdup(cx).is_some())
     }
 
     #[test]
     fn each_row_of_the_table() {
         let (cx, replays) = (&mut Context::default(), &mut Replays::default());
-        cx.record.commit = Arc::new(CommitRecord { step: Step(9), ..CommitRecord::default() });
+        cx.job.commit = Arc::new(CommitRecord { step: Step(9), ..CommitRecord::default() });
         report(cx, replays, 1, Some(3));
         let healthy = report(cx, replays, 2, None);
         assert_eq!(decide(cx, replays), (None, false));

@@ -5,7 +5,7 @@
 //! | --- | --- |
 //! | cover every block | the members are told, and let their loops have the state |
 //! | agree, two on each block | the hash is known |
-//! | of two members differ | a dispute goes into the ledger: see [`Record::must_replay`] |
+//! | of two members differ | a dispute goes into the ledger: see [`JobState::must_replay`] |
 //! | the same, with one veteran at most | a majority decides, or else they are a [`Contest`] until a trial read allows a dispute |
 //! | of the only veteran, of a step with several members | see [`super::unconfirmed_result`] |
 //! | of members that are gone, and a lone replay gives another | the same for the worker that replayed |
@@ -24,10 +24,10 @@ use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Protection;
-use crate::coordinator::membership::failure_detector::Liveness;
+use crate::coordinator::membership::failure_detector::FailureDetector;
 use crate::coordinator::operator::explain::some_of;
 use crate::coordinator::operator::moving::FailedDownloads;
-use crate::job_state::{Cause, Contest, Dispute, Record};
+use crate::job_state::{Cause, Contest, Dispute, JobState};
 use crate::message::ToHost;
 use crate::{AttemptId, HostId, Time, WorkerId};
 
@@ -76,9 +76,9 @@ pub struct ResultHashes {
 impl ResultHashes {
     /// A new leader goes on from the hashes in the ledger, since the hosts that reported them may be gone.
     pub fn new(cx: &Context) -> Self {
-        let Some(contest) = cx.record.contest.as_deref() else { return Self::default() };
+        let Some(contest) = cx.job.contest.as_deref() else { return Self::default() };
         let Contest { reports: audit, later, replays } = contest.clone();
-        let (attempt, since) = (cx.record.last_agreed, cx.now);
+        let (attempt, since) = (cx.job.last_agreed, cx.now);
         let mut hashes = Self { attempt, since, audit, later, replays, is_one_hash_enough: true, ..Self::default() };
         hashes.add_up(cx);
         hashes
@@ -92,10 +92,10 @@ impl ResultHashes {
         replays: BTreeSet<u64>,
         sum: Option<u64>,
     ) {
-        if attempt != cx.record.last_agreed {
+        if attempt != cx.job.last_agreed {
             return;
         }
-        self.follow(&cx.record);
+        self.follow(&cx.job);
         if self.audit.is_empty() {
             self.since = cx.now;
         }
@@ -117,8 +117,8 @@ impl ResultHashes {
 
     /// Judges the hashes with which all members have ended the open attempt.
     pub fn judge(&mut self, cx: &Context, audit: &Audit) -> Finding {
-        self.note_later_hashes(&cx.record, audit);
-        let (known, record) = (self.known(cx), &cx.record);
+        self.note_later_hashes(&cx.job, audit);
+        let (known, record) = (self.known(cx), &cx.job);
         let finding = audit.judge_against(record, known);
         let reported = known.or_else(|| self.unconfirmed(record)).filter(|_| record.dispute == Dispute::None);
         let unseen =
@@ -127,27 +127,27 @@ impl ResultHashes {
     }
 
     /// The members' whole hashes in the open attempt have shown which result is right.
-    pub fn handle_settled(&mut self, record: &Record, hash: u64) {
-        self.follow(record);
+    pub fn handle_settled(&mut self, job: &JobState, hash: u64) {
+        self.follow(job);
         self.confirmed = Some(hash);
     }
 
-    pub fn handle_hashed_later(&mut self, record: &Record, attempt: AttemptId, audit: &Audit) {
-        if attempt == record.last_agreed {
-            self.follow(record);
+    pub fn handle_hashed_later(&mut self, job: &JobState, attempt: AttemptId, audit: &Audit) {
+        if attempt == job.last_agreed {
+            self.follow(job);
             self.later.merge(audit.of_whole_states());
             self.added_in = None;
         }
     }
 
     /// Whether a single hash of the newest result has been enough at some time.
-    pub fn has_believed(&self, record: &Record) -> bool {
-        self.is_one_hash_enough && self.attempt == record.last_agreed
+    pub fn has_believed(&self, job: &JobState) -> bool {
+        self.is_one_hash_enough && self.attempt == job.last_agreed
     }
 
-    fn note_later_hashes(&mut self, record: &Record, audit: &Audit) {
-        if record.veteran_count() < 2 {
-            self.follow(record);
+    fn note_later_hashes(&mut self, job: &JobState, audit: &Audit) {
+        if job.veteran_count() < 2 {
+            self.follow(job);
             self.later.merge(audit.of_whole_states());
             self.added_in.take_if(|_| self.is_one_hash_enough);
         }
@@ -161,13 +161,13 @@ impl ResultHashes {
     }
 
     /// Whether no replay can check the newest result, and no hash of it is saved yet.
-    pub fn is_unchecked(&self, record: &Record) -> bool {
-        self.is_one_hash_enough && self.is_wanted(record) && record.dispute == Dispute::None
+    pub fn is_unchecked(&self, job: &JobState) -> bool {
+        self.is_one_hash_enough && self.is_wanted(job) && job.dispute == Dispute::None
     }
 
     /// Whether nothing but a reserve may rest on such a result, since a second hash of it differs or is on its way.
     pub fn is_in_question(&mut self, cx: &Context) -> bool {
-        self.is_unchecked(&cx.record) && {
+        self.is_unchecked(&cx.job) && {
             self.add_up(cx);
             self.is_contested || self.awaited_host(cx).is_some() || self.awaits_disks(cx) || self.can_be_checked(cx)
         }
@@ -175,37 +175,37 @@ impl ResultHashes {
 
     /// Whether the hosts that have the missing pieces seem to be coming back.
     fn awaits_disks(&self, cx: &Context) -> bool {
-        awaits_snapshot(cx) && self.returning.are_hosts_restarting(cx) && !self.has_two_alike(&cx.record)
+        awaits_snapshot(cx) && self.returning.are_hosts_restarting(cx) && !self.has_two_alike(&cx.job)
     }
 
     /// Whether those pieces are back, so that there is no longer any reason to believe a single hash.
     fn can_be_checked(&self, cx: &Context) -> bool {
-        self.has_lacked_piece && !lacks_saved_data(cx) && !self.has_two_alike(&cx.record)
+        self.has_lacked_piece && !lacks_saved_data(cx) && !self.has_two_alike(&cx.job)
     }
 
     /// Whether two workers agree on the whole result, with the survivor or against it. That needs no replay.
-    fn has_two_alike(&self, record: &Record) -> bool {
-        self.is_seconded(record) || self.whole_hashes().majority().is_some()
+    fn has_two_alike(&self, job: &JobState) -> bool {
+        self.is_seconded(job) || self.whole_hashes().majority().is_some()
     }
 
     fn awaited_host(&self, cx: &Context) -> Option<HostId> {
-        self.returning.awaited(cx).filter(|_| !self.is_seconded(&cx.record))
+        self.returning.awaited(cx).filter(|_| !self.is_seconded(&cx.job))
     }
 
     /// Whether another worker has the only veteran's hash of the whole result, which is as much as any result needs.
-    fn is_seconded(&self, record: &Record) -> bool {
+    fn is_seconded(&self, job: &JobState) -> bool {
         let whole = self.whole_hashes();
-        whole.of_veterans(record).sum().is_some_and(|own| whole.majority() == Some(own) || self.replays.contains(&own))
+        whole.of_veterans(job).sum().is_some_and(|own| whole.majority() == Some(own) || self.replays.contains(&own))
     }
 
-    pub fn is_contested(&self, record: &Record) -> bool {
-        self.is_contested && self.is_unchecked(record)
+    pub fn is_contested(&self, job: &JobState) -> bool {
+        self.is_contested && self.is_unchecked(job)
     }
 
     /// The hashes of a contested result, if the ledger lacks some of them.
-    pub fn unrecorded_contest(&self, record: &Record) -> Option<Contest> {
-        let recorded = record.contest.as_deref().map_or(0, Contest::hash_count);
-        let is_due = self.is_contested(record) && self.audit.len() + self.later.len() + self.replays.len() > recorded;
+    pub fn unrecorded_contest(&self, job: &JobState) -> Option<Contest> {
+        let recorded = job.contest.as_deref().map_or(0, Contest::hash_count);
+        let is_due = self.is_contested(job) && self.audit.len() + self.later.len() + self.replays.len() > recorded;
         is_due.then(|| Contest {
             reports: self.audit.clone(),
             later: self.later.clone(),
@@ -215,14 +215,14 @@ impl ResultHashes {
 
     /// What the job waits for while the result [is in question](Self::is_in_question).
     pub fn describe_question(&self, cx: &Context) -> Option<String> {
-        let step = cx.record.agreed;
-        if !self.is_contested(&cx.record) {
-            if self.is_unchecked(&cx.record) && self.awaits_disks(cx) {
+        let step = cx.job.agreed;
+        if !self.is_contested(&cx.job) {
+            if self.is_unchecked(&cx.job) && self.awaits_disks(cx) {
                 return Some(format!(
                     "more hosts to come back with the saved data, for a few seconds, since only one member has hashed the result of step {step}"
                 ));
             }
-            let host = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.record))?;
+            let host = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.job))?;
             return Some(format!("{} to report its workers' hashes of the result of step {step}", cx.fleet.name(host)));
         }
         let whole = self.whole_hashes();
@@ -236,22 +236,22 @@ impl ResultHashes {
         ))
     }
 
-    fn follow(&mut self, record: &Record) {
-        if self.attempt != record.last_agreed {
-            *self = Self { attempt: record.last_agreed, ..Self::default() };
+    fn follow(&mut self, job: &JobState) {
+        if self.attempt != job.last_agreed {
+            *self = Self { attempt: job.last_agreed, ..Self::default() };
         }
     }
 
     /// Whether the hash of a worker that computed the newest step would not be enough by itself.
-    fn needs_second_hash(&self, record: &Record) -> bool {
-        let is_open = self.is_wanted(record) && self.confirmed.is_none() && record.dispute == Dispute::None;
+    fn needs_second_hash(&self, job: &JobState) -> bool {
+        let is_open = self.is_wanted(job) && self.confirmed.is_none() && job.dispute == Dispute::None;
         // Loading the state again would drop a loop's change in silence.
-        is_open && !self.is_one_hash_enough && !record.has_changed_state() && record.had_several_members()
+        is_open && !self.is_one_hash_enough && !job.has_changed_state() && job.had_several_members()
     }
 
     /// The members' hash of a step that had several, if a worker that replayed the step has the same.
-    fn replayed_alike(&self, record: &Record) -> Option<u64> {
-        if self.replays.is_empty() || record.dispute != Dispute::None || !record.had_several_members() {
+    fn replayed_alike(&self, job: &JobState) -> Option<u64> {
+        if self.replays.is_empty() || job.dispute != Dispute::None || !job.had_several_members() {
             return None;
         }
         self.audit.sum().into_iter().chain(self.sole_hash).find(|hash| self.replays.contains(hash))
@@ -259,28 +259,28 @@ impl ResultHashes {
 
     /// The worker on whose word alone `audit` would settle the newest result, if that is not enough.
     pub fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {
-        let record = &cx.record;
-        if audit.len() >= 2 && record.veteran_count() >= 2 {
+        let job = &cx.job;
+        if audit.len() >= 2 && job.veteran_count() >= 2 {
             return None;
         }
-        self.follow(record);
-        self.note_later_hashes(record, audit);
-        if self.known(cx).is_some() || !self.needs_second_hash(record) {
+        self.follow(job);
+        self.note_later_hashes(job, audit);
+        if self.known(cx).is_some() || !self.needs_second_hash(job) {
             return None;
         }
-        let worker = audit.sole_voter(record)?;
+        let worker = audit.sole_voter(job)?;
         let hashes = *audit.get(worker)?;
         // A worker that has only replayed the step is believed, unless a member's hash is known to differ from its own.
         let is_contradicted = |own| self.audit.sum().is_some_and(|of_members| of_members != own);
-        let is_in_doubt = self.has_computed(record, worker) || hashes.whole().is_some_and(is_contradicted);
+        let is_in_doubt = self.has_computed(job, worker) || hashes.whole().is_some_and(is_contradicted);
         let mut all = self.audit.clone();
         all.add(worker, hashes);
         (is_in_doubt && all.confirmed_without(&[]).is_none()).then_some(worker)
     }
 
     /// Whether the worker took part in the newest step.
-    fn has_computed(&self, record: &Record, worker: WorkerId) -> bool {
-        let is_veteran = record.membership.contains(worker) && !record.newcomers.contains(&worker);
+    fn has_computed(&self, job: &JobState, worker: WorkerId) -> bool {
+        let is_veteran = job.membership.contains(worker) && !job.newcomers.contains(&worker);
         is_veteran || self.audit.get(worker).is_some()
     }
 
@@ -292,7 +292,7 @@ impl ResultHashes {
         }
         self.second_opinion.get_or_insert_with(|| second_opinion::Wait::new(cx.now, self.since));
         let mut hash = audit.get(worker).and_then(Hashes::whole);
-        if !self.has_computed(&cx.record, worker) {
+        if !self.has_computed(&cx.job, worker) {
             // A replay must not confirm itself. It was not reported if the members had gone by then.
             self.replays.extend(hash.take());
         }
@@ -304,7 +304,7 @@ impl ResultHashes {
 
     /// The same for the members' own reports, when no step and no snapshot will compare them.
     pub fn poll_unconfirmed_reports(&mut self, cx: &Context) -> bool {
-        self.attempt == cx.record.last_agreed && self.poll_unconfirmed(cx, &self.audit.of_veterans(&cx.record))
+        self.attempt == cx.job.last_agreed && self.poll_unconfirmed(cx, &self.audit.of_veterans(&cx.job))
     }
 
     pub fn handle_trial_read_done(&mut self, host: HostId, attempt: AttemptId) {
@@ -315,22 +315,22 @@ impl ResultHashes {
     }
 
     /// The worker whose host is reading the saved data.
-    pub fn awaited_reader(&self, record: &Record) -> Option<WorkerId> {
-        self.trial_read.as_ref().filter(|_| self.needs_second_hash(record)).map(|read| read.worker)
+    pub fn awaited_reader(&self, job: &JobState) -> Option<WorkerId> {
+        self.trial_read.as_ref().filter(|_| self.needs_second_hash(job)).map(|read| read.worker)
     }
 
     /// The wait for another worker's hash, once the trial read has left nothing else to wait for.
     pub fn awaited_opinion(&self, cx: &Context) -> Option<&second_opinion::Wait> {
-        self.second_opinion.as_ref().filter(|wait| self.is_ready_to_replay(&cx.record) && !wait.is_over(cx.now))
+        self.second_opinion.as_ref().filter(|wait| self.is_ready_to_replay(&cx.job) && !wait.is_over(cx.now))
     }
 
-    fn is_ready_to_replay(&self, record: &Record) -> bool {
-        self.trial_read.as_ref().is_some_and(|read| read.has_succeeded) && self.needs_second_hash(record)
+    fn is_ready_to_replay(&self, job: &JobState) -> bool {
+        self.trial_read.as_ref().is_some_and(|read| read.has_succeeded) && self.needs_second_hash(job)
     }
 
     /// Stops believing a single hash once the result can be checked. Returns whether it has, since that hash may have proved a snapshot.
     pub fn withdraw_belief(&mut self, cx: &mut Context) -> bool {
-        if !self.is_unchecked(&cx.record) || !self.can_be_checked(cx) {
+        if !self.is_unchecked(&cx.job) || !self.can_be_checked(cx) {
             return false;
         }
         // A contest has a trial read of its own.
@@ -340,26 +340,26 @@ impl ResultHashes {
         }
         self.is_one_hash_enough = false;
         (self.confirmed, self.added_in, self.second_opinion) = (None, None, None);
-        cx.note(format!("the saved data is back, so the result of step {} will be checked", cx.record.agreed));
+        cx.note(format!("the saved data is back, so the result of step {} will be checked", cx.job.agreed));
         true
     }
 
     /// Drives the trial read, and believes a single hash once it is clear that no replay is possible.
     pub fn handle_tick(&mut self, cx: &mut Context, downloads: &FailedDownloads) {
-        if self.is_unchecked(&cx.record) {
+        if self.is_unchecked(&cx.job) {
             self.returning.handle_tick(cx);
             self.has_lacked_piece |= awaits_snapshot(cx);
         }
-        if self.is_contested(&cx.record) {
+        if self.is_contested(&cx.job) {
             return self.read_for_contest(cx);
         }
-        let is_alone = self.trial_read.is_some() || (cx.record.veteran_count() == 1 && !self.audit.is_empty());
-        if !is_alone || self.known(cx).is_some() || !self.needs_second_hash(&cx.record) {
+        let is_alone = self.trial_read.is_some() || (cx.job.veteran_count() == 1 && !self.audit.is_empty());
+        if !is_alone || self.known(cx).is_some() || !self.needs_second_hash(&cx.job) {
             self.trial_read = None;
             return;
         }
         let reader = self.trial_read.as_ref().map(|read| read.worker);
-        let survivor = reader.or_else(|| veterans(&cx.record).next());
+        let survivor = reader.or_else(|| veterans(&cx.job).next());
         let has_left = survivor.is_some_and(|worker| has_left_with_its_disk(cx, worker.host));
         // The read goes on if only the worker is lost, since its host may hold a snapshot of the only copy.
         self.trial_read.take_if(|read| !cx.fleet.is_heard(cx.now, read.worker.host));
@@ -371,7 +371,7 @@ impl ResultHashes {
             self.has_lacked_piece = awaits_snapshot(cx);
             cx.note(format!(
                 "warning: only one member has hashed the result of step {}, and the saved data can't be read to check it",
-                cx.record.agreed
+                cx.job.agreed
             ));
         }
         self.trial_read.iter_mut().for_each(|read| read.ask(cx));
@@ -380,7 +380,7 @@ impl ResultHashes {
 
     /// The saved data may come back. The veteran's host keeps trying to read it, since that worker would replay the step.
     fn read_for_contest(&mut self, cx: &mut Context) {
-        let (record, is_heard) = (&cx.record, |worker: &WorkerId| cx.fleet.is_heard(cx.now, worker.host));
+        let (record, is_heard) = (&cx.job, |worker: &WorkerId| cx.fleet.is_heard(cx.now, worker.host));
         let reader = veterans(record).chain(self.audit.workers()).chain(record.membership.workers()).find(is_heard);
         if self.trial_read.as_ref().map(|read| read.worker) != reader {
             self.trial_read = reader.map(|worker| TrialRead::new(cx.now, worker));
@@ -390,12 +390,12 @@ impl ResultHashes {
 
     /// Whether the only worker that has hashed the result is to replay the step. This must follow [`Self::handle_tick`].
     pub fn is_replay_due(&self, cx: &Context) -> bool {
-        if self.is_contested(&cx.record) {
+        if self.is_contested(&cx.job) {
             return self.trial_read.as_ref().is_some_and(|read| read.has_succeeded);
         }
         // If the survivor has left, only a replacement would drop its state, just as the saved data goes.
         let is_here = self.trial_read.as_ref().is_some_and(|read| !has_left_with_its_disk(cx, read.worker.host));
-        is_here && self.is_ready_to_replay(&cx.record) && self.awaited_opinion(cx).is_none()
+        is_here && self.is_ready_to_replay(&cx.job) && self.awaited_opinion(cx).is_none()
     }
 
     /// A hash that differs makes it a dispute, which outlasts the member.
@@ -404,22 +404,22 @@ impl ResultHashes {
         if is_contradicted { Cause::Dispute } else { Cause::Unconfirmed }
     }
 
-    fn is_wanted(&self, record: &Record) -> bool {
-        self.attempt == record.last_agreed && record.hash_after(record.agreed).is_none()
+    fn is_wanted(&self, job: &JobState) -> bool {
+        self.attempt == job.last_agreed && job.hash_after(job.agreed).is_none()
     }
 
     /// This costs a look at every member, so it is not done for every report.
     fn add_up(&mut self, cx: &Context) {
-        let record = &cx.record;
-        if self.added_in.replace(record.attempt) == Some(record.attempt) {
+        let job = &cx.job;
+        if self.added_in.replace(job.attempt) == Some(job.attempt) {
             return;
         }
         // A dispute would make the last veteran drop its state. So a trial read comes first, since this
         // leader may not have found the damage for which an earlier one believed that worker.
         self.is_one_hash_enough |=
-            record.veteran_count() < 2 && self.needs_second_hash(record) && self.audit.is_contradictory();
+            job.veteran_count() < 2 && self.needs_second_hash(job) && self.audit.is_contradictory();
         self.is_contested = false;
-        if self.is_unchecked(record) {
+        if self.is_unchecked(job) {
             let whole = self.whole_hashes();
             let is_replayed_otherwise = |hash| !self.replays.is_empty() && !self.replays.contains(&hash);
             if self.audit.is_contradictory()
@@ -432,42 +432,42 @@ impl ResultHashes {
             }
         }
         self.is_dispute_due =
-            record.dispute == Dispute::None && (self.audit.is_contradictory() || self.do_spares_object(cx));
+            job.dispute == Dispute::None && (self.audit.is_contradictory() || self.do_spares_object(cx));
         if self.is_dispute_due {
             self.confirmed = None;
-        } else if let Some(hash) = self.replayed_alike(record) {
+        } else if let Some(hash) = self.replayed_alike(job) {
             self.confirmed.get_or_insert(hash);
-        } else if record.veteran_count() < 2 && self.needs_second_hash(record) {
+        } else if job.veteran_count() < 2 && self.needs_second_hash(job) {
             self.confirmed = self.audit.confirmed_without(&[]);
         } else if self.confirmed.is_none() {
             // One that was removed may have drifted. The next step would not ask it either.
-            self.confirmed = self.audit.confirmed(record).or_else(|| self.audit.of_veterans(record).confirmed(record));
+            self.confirmed = self.audit.confirmed(job).or_else(|| self.audit.of_veterans(job).confirmed(job));
         }
     }
 
     /// A spare may have another program, so its word must not cost the job its only copy of the state.
     fn do_spares_object(&self, cx: &Context) -> bool {
         let is_contradicted = |own: u64| !self.replays.is_empty() && !self.replays.contains(&own);
-        cx.record.is_checked_by_spares()
+        cx.job.is_checked_by_spares()
             && self.audit.sum().is_some_and(is_contradicted)
             && Protection::of(cx).allows_commit(cx)
     }
 
     /// Whether nothing may rest on the member's hash yet: no step, no snapshot and no commit record.
     pub fn awaits_spare(&self, cx: &Context) -> bool {
-        let is_alone = self.is_wanted(&cx.record) && cx.record.is_checked_by_spares() && self.replays.is_empty();
+        let is_alone = self.is_wanted(&cx.job) && cx.job.is_checked_by_spares() && self.replays.is_empty();
         is_alone
-            && cx.since(self.since) < Liveness::usual_lateness(cx)
+            && cx.since(self.since) < FailureDetector::usual_lateness(cx)
             && cx.fleet.awake(cx.now).any(|(_, roster)| !roster.candidates.is_empty())
     }
 
     /// Whether a dispute must go into the ledger before anything else does. `is_urgent`: the reports are looked at even
     /// if some are missing.
     pub fn is_dispute_due(&mut self, cx: &Context, is_urgent: bool) -> bool {
-        if !self.is_wanted(&cx.record) {
+        if !self.is_wanted(&cx.job) {
             return false;
         }
-        if is_urgent || self.audit.len() >= cx.record.veteran_count() {
+        if is_urgent || self.audit.len() >= cx.job.veteran_count() {
             self.add_up(cx);
         }
         self.is_dispute_due
@@ -475,8 +475,8 @@ impl ResultHashes {
 
     /// The hash that the state before the open attempt must have, if it is saved or enough members have reported it.
     pub fn known(&mut self, cx: &Context) -> Option<u64> {
-        if !self.is_wanted(&cx.record) {
-            return cx.record.hash_after(cx.record.agreed);
+        if !self.is_wanted(&cx.job) {
+            return cx.job.hash_after(cx.job.agreed);
         }
         self.add_up(cx);
         self.confirmed
@@ -485,7 +485,7 @@ impl ResultHashes {
     /// Sends the hash to the hosts, once no member with the state is left. A spare that nothing can check would drop its state,
     /// which may be the only copy, and no commit record may be possible that would save the hash.
     pub fn announce(&mut self, cx: &mut Context) {
-        let is_due = !self.is_announced && self.is_wanted(&cx.record) && cx.record.dispute == Dispute::None;
+        let is_due = !self.is_announced && self.is_wanted(&cx.job) && cx.job.dispute == Dispute::None;
         if let Some(hash) = self.confirmed.filter(|_| is_due) {
             self.is_announced = true;
             cx.send_to_all(ToHost::ResultHash(ResultHash { attempt: self.attempt, hash }));
@@ -493,37 +493,36 @@ impl ResultHashes {
     }
 
     /// The sum of the reports, even if some block has only one. It can prove a snapshot, but not that anybody has drifted.
-    pub fn unconfirmed(&self, record: &Record) -> Option<u64> {
-        let is_usable = self.is_wanted(record) && !record.must_replay();
-        let first_sum = || self.first_sum.filter(|_| record.dispute == Dispute::None && !self.audit.is_contradictory());
-        is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(record).sum()).or_else(first_sum))?
+    pub fn unconfirmed(&self, job: &JobState) -> Option<u64> {
+        let is_usable = self.is_wanted(job) && !job.must_replay();
+        let first_sum = || self.first_sum.filter(|_| job.dispute == Dispute::None && !self.audit.is_contradictory());
+        is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(job).sum()).or_else(first_sum))?
     }
 
     /// The hash to save, if that is due. `is_in_snapshot`: a snapshot of the newest step is being taken.
     pub fn decide(&self, cx: &Context, is_in_snapshot: bool) -> Option<ResultHash> {
-        let record = &cx.record;
-        let hash = self.confirmed.filter(|_| self.is_wanted(record) && !self.awaits_spare(cx))?;
+        let job = &cx.job;
+        let hash = self.confirmed.filter(|_| self.is_wanted(job) && !self.awaits_spare(cx))?;
         // Nothing could be committed after it anyway, and a member with another hash may yet return.
-        if self.is_unchecked(record) && record.veteran_count() > 0 && awaits_snapshot(cx) && !self.is_seconded(record) {
+        if self.is_unchecked(job) && job.veteran_count() > 0 && awaits_snapshot(cx) && !self.is_seconded(job) {
             return None;
         }
         // A replay of the first step after a snapshot has no earlier result to test `apply` on.
-        let follows_snapshot = record.commit.snapshot.as_ref().is_some_and(|it| it.step.next() == record.agreed);
-        let is_awaited =
-            record.dispute != Dispute::None || record.cause == Some(Cause::Audit) || record.veteran_count() == 0;
-        let is_late = cx.since(self.since) >= SAVE_AFTER || !record.can_step();
+        let follows_snapshot = job.commit.snapshot.as_ref().is_some_and(|it| it.step.next() == job.agreed);
+        let is_awaited = job.dispute != Dispute::None || job.cause == Some(Cause::Audit) || job.veteran_count() == 0;
+        let is_late = cx.since(self.since) >= SAVE_AFTER || !job.can_step();
         // The record that commits the step can still carry it.
-        let is_uncommitted = record.commit.step < record.agreed;
+        let is_uncommitted = job.commit.step < job.agreed;
         (is_uncommitted || follows_snapshot || is_in_snapshot || is_awaited || is_late)
             .then_some(ResultHash { attempt: self.attempt, hash })
     }
 }
 
-fn veterans(record: &Record) -> impl Iterator<Item = WorkerId> {
-    record.membership.workers().filter(|worker| !record.newcomers.contains(worker))
+fn veterans(job: &JobState) -> impl Iterator<Item = WorkerId> {
+    job.membership.workers().filter(|worker| !job.newcomers.contains(worker))
 }
 
 /// Whether the disks that are here lack a piece, so that only a new snapshot lets the job go on.
 fn awaits_snapshot(cx: &Context) -> bool {
-    cx.record.commit.store.is_none() && Protection::of(cx).copies == 0
+    cx.job.commit.store.is_none() && Protection::of(cx).copies == 0
 }

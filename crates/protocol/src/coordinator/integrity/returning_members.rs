@@ -41,7 +41,7 @@ impl ReturningMembers {
         if !self.since.is_empty() && self.asked.is_none_or(|asked| cx.since(asked) >= ASK_EVERY) {
             self.asked = Some(cx.now);
             for host in self.since.keys() {
-                cx.send(*host, ToHost::HashResult(cx.record.last_agreed));
+                cx.send(*host, ToHost::HashResult(cx.job.last_agreed));
             }
         }
     }
@@ -53,8 +53,8 @@ impl ReturningMembers {
 
     /// A host whose answer is worth waiting for. Its worker may first have to end a step, but it may also hang for ever.
     pub fn awaited(&self, cx: &Context) -> Option<HostId> {
-        let state_bytes = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
-        let patience = STALL + ms(cx.record.typical_ms.into()) * 2 + time_to_hash(state_bytes);
+        let state_bytes = cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
+        let patience = STALL + ms(cx.job.typical_ms.into()) * 2 + time_to_hash(state_bytes);
         unanswered(cx).find(|host| self.since.get(host).is_none_or(|since| cx.since(*since) < patience))
     }
 }
@@ -62,10 +62,10 @@ impl ReturningMembers {
 /// The disks that the job has known, and whose present hosts have neither taken part in the last step nor written saved data.
 /// A spare is known only as a witness, so one that has never been away may count too.
 fn restarted_disks(cx: &Context) -> impl Iterator<Item = DiskId> {
-    let record = &cx.record;
-    let writers = record.commit.needed_replicas().flatten().copied();
-    let members = record.membership.workers().filter(|it| !record.newcomers.contains(it)).map(|it| it.host);
-    let removed = record.farewells.iter().filter(|(_, last)| *last == record.last_agreed).map(|(host, _)| *host);
+    let job = &cx.job;
+    let writers = job.commit.needed_replicas().flatten().copied();
+    let members = job.membership.workers().filter(|it| !job.newcomers.contains(it)).map(|it| it.host);
+    let removed = job.farewells.iter().filter(|(_, last)| *last == job.last_agreed).map(|(host, _)| *host);
     let known = BTreeSet::from_iter(writers.chain(members).chain(removed));
     let present: BTreeSet<HostId> = cx.fleet.heard(cx.now).map(|peer| peer.info().id).collect();
     let mut disks = BTreeSet::from_iter(cx.committed.quorums.all().flatten().copied());
@@ -77,13 +77,13 @@ fn restarted_disks(cx: &Context) -> impl Iterator<Item = DiskId> {
 }
 
 fn unanswered(cx: &Context) -> impl Iterator<Item = HostId> {
-    let record = &cx.record;
-    let removed = record.farewells.iter().filter(|(_, last)| *last == record.last_agreed).map(|(host, _)| *host);
-    let hosts = removed.chain(record.membership.crews.iter().map(|crew| crew.host.id));
-    let has_answered = |host| cx.fleet.get(host).is_some_and(|peer| peer.beat.hashed_result == record.last_agreed);
-    let hosts = hosts
-        .filter(move |host| record.veteran_count() < 2 && cx.fleet.is_heard(cx.now, *host) && !has_answered(*host));
-    let nearly_there = Some(SecondOpinion::Reached(Step(record.agreed.0.saturating_sub(1))));
+    let job = &cx.job;
+    let removed = job.farewells.iter().filter(|(_, last)| *last == job.last_agreed).map(|(host, _)| *host);
+    let hosts = removed.chain(job.membership.hosts.iter().map(|crew| crew.host.id));
+    let has_answered = |host| cx.fleet.get(host).is_some_and(|peer| peer.beat.hashed_result == job.last_agreed);
+    let hosts =
+        hosts.filter(move |host| job.veteran_count() < 2 && cx.fleet.is_heard(cx.now, *host) && !has_answered(*host));
+    let nearly_there = Some(SecondOpinion::Reached(Step(job.agreed.0.saturating_sub(1))));
     let spares = cx.fleet.awake(cx.now).filter(move |(_, roster)| roster.second_opinion >= nearly_there);
     hosts.chain(spares.map(|(peer, _)| peer.info().id))
 }

@@ -74,13 +74,13 @@ impl Wait {
         let whom = self.host.map_or("a second worker".into(), |host| format!("a worker on {}", cx.fleet.name(host)));
         format!(
             "{whom} to replay step {}, since only one member has hashed its result; failing that, the member replays it",
-            cx.record.agreed
+            cx.job.agreed
         )
     }
 }
 
 fn has_member_ended(cx: &Context) -> bool {
-    cx.record.membership.crews.iter().any(|crew| {
+    cx.job.membership.hosts.iter().any(|crew| {
         let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
         roster.is_some_and(|roster| roster.resting.iter().any(|(_, rest)| *rest == Rest::Ended))
     })
@@ -88,6 +88,6 @@ fn has_member_ended(cx: &Context) -> bool {
 
 /// How long a worker may show no progress. Loading a state and hashing it twice take time in proportion to its size.
 fn patience(cx: &Context) -> Duration {
-    let state_bytes = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
-    LEAST_PATIENCE + 2 * ms(cx.record.typical_ms.into()) + 4 * time_to_hash(state_bytes)
+    let state_bytes = cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
+    LEAST_PATIENCE + 2 * ms(cx.job.typical_ms.into()) + 4 * time_to_hash(state_bytes)
 }

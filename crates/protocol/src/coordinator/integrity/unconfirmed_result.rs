@@ -40,7 +40,7 @@ pub fn is_beyond_rebuilding(cx: &Context, downloads: &FailedDownloads) -> bool {
 
 /// The same, as far as that is known without a download.
 pub fn lacks_saved_data(cx: &Context) -> bool {
-    let commit = &cx.record.commit;
+    let commit = &cx.job.commit;
     let is_outdated = commit.snapshot.as_ref().is_none_or(|it| it.owner.generation != commit.id.generation);
     let lacks_a_piece = match commit.store {
         Some(_) => !cx.store_health.damaged.is_empty(),
@@ -59,7 +59,7 @@ pub fn is_leaving(cx: &Context, host: HostId) -> bool {
 /// its worker: they may return, and that worker's state is gone, or is in the reserve.
 pub fn has_left_with_its_disk(cx: &Context, host: HostId) -> bool {
     let is_staying = cx.fleet.is_heard(cx.now, host) && cx.fleet.get(host).is_some_and(|peer| peer.goodbye.is_none());
-    cx.record.commit.store.is_none() && !is_staying
+    cx.job.commit.store.is_none() && !is_staying
 }
 
 /// The wait for a worker's host to read the saved data.
@@ -80,13 +80,13 @@ impl TrialRead {
     pub fn ask(&mut self, cx: &mut Context) {
         if self.asked.is_none_or(|asked| cx.since(asked) >= ASK_EVERY) {
             self.asked = Some(cx.now);
-            cx.send(self.worker.host, ToHost::TrialRead(cx.record.last_agreed));
+            cx.send(self.worker.host, ToHost::TrialRead(cx.job.last_agreed));
         }
     }
 
     /// While the store is down, nothing could be saved either, so waiting costs nothing.
     pub fn has_stalled(&mut self, cx: &Context, downloads: &FailedDownloads) -> bool {
-        let is_store_down = cx.record.commit.store.is_some() && cx.store_calls.listing_trouble(cx.now).is_some();
+        let is_store_down = cx.job.commit.store.is_some() && cx.store_calls.listing_trouble(cx.now).is_some();
         // The host also counts the writing of a long log to its own disk.
         let is_advancing = cx.fleet.get(self.worker.host).is_some_and(|peer| peer.beat.advancing.downloads);
         if self.has_succeeded || is_store_down || is_advancing || downloads.is_any_moving(cx) {

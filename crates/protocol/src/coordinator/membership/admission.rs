@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::failure_detector::Liveness;
+use super::failure_detector::FailureDetector;
 use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
 use crate::clock::ms;
 use crate::coordinator::Context;
@@ -11,7 +11,7 @@ use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::changed_state;
 use crate::cursor::Pace;
 use crate::demand::{Change, Demand, NewLimits};
-use crate::membership::{Crew, HostInfo, Limits, Proposal};
+use crate::membership::{HostInfo, HostMembers, Limits, Proposal};
 use crate::message::{Answer, Command, ToHost};
 use crate::{Step, Time, WorkerId};
 
@@ -63,14 +63,14 @@ impl Admission {
                 return Answer::Refused("not a proposal".into());
             }
         };
-        self.take(cx, Demand { change, made: cx.record.epoch() })
+        self.take(cx, Demand { change, made: cx.job.epoch() })
     }
 
     fn take(&mut self, cx: &mut Context, demand: Demand) -> Answer {
         match &demand.change {
             Change::Resize(named) => {
                 let limits = named.after(self.limits.unwrap_or_default());
-                let Limits { min_workers, max_workers } = limits.applied_to(cx.record.limits);
+                let Limits { min_workers, max_workers } = limits.applied_to(cx.job.limits);
                 if min_workers == 0 || min_workers > max_workers {
                     return Answer::Refused(format!(
                         "no job can have at least {min_workers} and at most {max_workers} workers"
@@ -95,7 +95,7 @@ impl Admission {
     pub fn at_commit(
         &mut self,
         cx: &Context,
-        liveness: &Liveness,
+        detector: &FailureDetector,
         mut proposal: Proposal,
         ending: bool,
     ) -> Option<Proposal> {
@@ -105,37 +105,40 @@ impl Admission {
         let due = !proposal.is_empty() || self.last_join.is_none_or(|at| cx.since(at) >= JOIN_EVERY);
         if due && !ending {
             // A host that has not followed the attempt would keep everyone waiting while it fetched the step.
-            let record = &cx.record;
-            let follows =
-                |host: &HostInfo| record.listeners.contains(host) || record.membership.crew(host.id).is_some();
-            self.add_joins(cx, liveness, &mut proposal, follows);
+            let job = &cx.job;
+            let follows = |host: &HostInfo| job.listeners.contains(host) || job.membership.host(host.id).is_some();
+            self.add_joins(cx, detector, &mut proposal, follows);
         }
         // Without a store, the last members leave as they do after a notice: they stay members, to save the last snapshot.
         // One that has heard of its eviction too late for this step takes one more.
-        let is_emptied =
-            proposal.join.is_empty() && cx.record.membership.workers().all(|it| proposal.leave.contains(&it));
+        let is_emptied = proposal.join.is_empty() && cx.job.membership.workers().all(|it| proposal.leave.contains(&it));
         if is_emptied && cx.config.store.is_none() {
-            proposal.leave.retain(|it| departures.contains(it) || (!ending && cx.record.is_evicted(*it)));
+            proposal.leave.retain(|it| departures.contains(it) || (!ending && cx.job.is_evicted(*it)));
         }
         (!proposal.is_empty()).then_some(proposal)
     }
 
     /// The changes that can't wait for a commit, since none is coming. `is_data_lost` says that the learners which are
     /// still on their way need what nobody has. They then wait for a snapshot from those that are ready.
-    pub fn between_commits(&mut self, cx: &Context, liveness: &Liveness, is_data_lost: bool) -> Option<Proposal> {
-        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+    pub fn between_commits(
+        &mut self,
+        cx: &Context,
+        detector: &FailureDetector,
+        is_data_lost: bool,
+    ) -> Option<Proposal> {
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         // Not `--patience`: evicting is how an operator ends a wait that it allows.
-        let patience = OPERATOR_WAIT.max(ms(cx.record.typical_ms.into()) * 3);
-        if self.asked.is_some_and(|at| !cx.record.can_step() || cx.since(at) >= patience) {
+        let patience = OPERATOR_WAIT.max(ms(cx.job.typical_ms.into()) * 3);
+        if self.asked.is_some_and(|at| !cx.job.can_step() || cx.since(at) >= patience) {
             self.add_operators(cx, &mut proposal);
         }
         add_surplus(cx, &mut proposal);
-        if !cx.record.can_step() && has_gathered(cx, is_data_lost) {
-            self.add_joins(cx, liveness, &mut proposal, |_| true);
+        if !cx.job.can_step() && has_gathered(cx, is_data_lost) {
+            self.add_joins(cx, detector, &mut proposal, |_| true);
         }
         if proposal.is_empty() {
-            let proposal = self.replace_stranded(cx, liveness).or_else(|| self.add_writer(cx, liveness));
-            return proposal.or_else(|| self.relieve_stall(cx, liveness));
+            let proposal = self.replace_stranded(cx, detector).or_else(|| self.add_writer(cx, detector));
+            return proposal.or_else(|| self.relieve_stall(cx, detector));
         }
         Some(proposal)
     }
@@ -144,67 +147,67 @@ impl Admission {
     /// place, or if another member is not stranded. That one may be the only one that can save the state anew, and its
     /// snapshot would wait for every member. Without a store it leaves in any case, since only as a spare can it save the
     /// state that it has.
-    fn replace_stranded(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
-        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
-        for &worker in &cx.record.newcomers {
+    fn replace_stranded(&mut self, cx: &Context, detector: &FailureDetector) -> Option<Proposal> {
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+        for &worker in &cx.job.newcomers {
             let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
             if roster.is_some_and(|roster| roster.stranded.contains(&worker.serial)) {
                 proposal.leave.insert(worker);
-                proposal.because(format!("{} can't get the last steps", cx.record.membership.whereabouts(worker)));
+                proposal.because(format!("{} can't get the last steps", cx.job.membership.whereabouts(worker)));
             }
         }
         if proposal.leave.is_empty() {
             return None;
         }
-        self.add_joins(cx, liveness, &mut proposal, |_| true);
+        self.add_joins(cx, detector, &mut proposal, |_| true);
         let is_sound = |worker: WorkerId| {
             let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
             cx.fleet.is_heard(cx.now, worker.host) && roster.is_some_and(|it| !it.stranded.contains(&worker.serial))
         };
-        let holds_up_repair = cx.record.membership.workers().any(is_sound);
+        let holds_up_repair = cx.job.membership.workers().any(is_sound);
         (cx.config.store.is_none() || holds_up_repair || !proposal.join.is_empty()).then_some(proposal)
     }
 
     /// Only a member's host has a step's results. If none of them can save those, a learner whose host can joins.
-    fn add_writer(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
-        let membership = &cx.record.membership;
+    fn add_writer(&mut self, cx: &Context, detector: &FailureDetector) -> Option<Proposal> {
+        let membership = &cx.job.membership;
         let can_write = |host: &HostInfo| cx.fleet.get(host.id).is_some_and(|peer| peer.can_write(cx.sink()));
         // Silent members are the failure detector's, and a learner may not apply a step that members wait for.
-        let are_heard = membership.crews.iter().all(|crew| cx.fleet.is_heard(cx.now, crew.host.id));
-        let is_stuck = cx.record.can_step()
+        let are_heard = membership.hosts.iter().all(|crew| cx.fleet.is_heard(cx.now, crew.host.id));
+        let is_stuck = cx.job.can_step()
             && are_heard
-            && cx.record.pending.back().is_none_or(|last| last.finishes.advance)
-            && !membership.crews.iter().any(|crew| can_write(&crew.host));
+            && cx.job.pending.back().is_none_or(|last| last.finishes.advance)
+            && !membership.hosts.iter().any(|crew| can_write(&crew.host));
         self.unable_since = is_stuck.then(|| self.unable_since.unwrap_or(cx.now));
         if cx.since(self.unable_since?) < WRITER_WAIT {
             return None;
         }
-        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         proposal.because("no member's host can save a step");
-        if membership.len() >= cx.record.max_members() {
+        if membership.len() >= cx.job.max_members() {
             proposal.leave.extend(membership.workers().last());
         }
-        self.add_joins(cx, liveness, &mut proposal, can_write);
+        self.add_joins(cx, detector, &mut proposal, can_write);
         (!proposal.join.is_empty()).then_some(proposal)
     }
 
     /// Lets learners try a first step that no member finishes. See [`super::first_step`].
-    fn relieve_stall(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
-        let stall = liveness.first_step_stall(cx)?;
-        let membership = &cx.record.membership;
-        let is_full = membership.len() >= cx.record.max_members();
+    fn relieve_stall(&mut self, cx: &Context, detector: &FailureDetector) -> Option<Proposal> {
+        let stall = detector.first_step_stall(cx)?;
+        let membership = &cx.job.membership;
+        let is_full = membership.len() >= cx.job.max_members();
         let wait = if is_full { SWAP_AFTER } else { ADMIT_AFTER };
-        if stall.lasted < wait.max(Liveness::lateness(cx)) * (1 << self.swaps.min(8)) {
+        if stall.lasted < wait.max(FailureDetector::lateness(cx)) * (1 << self.swaps.min(8)) {
             return None;
         }
-        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
-        let step = if cx.record.newcomers.len() == membership.len() { "its first step" } else { "the step" };
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+        let step = if cx.job.newcomers.len() == membership.len() { "its first step" } else { "the step" };
         proposal.because(format!("no member finished {step} in {} s", stall.lasted.as_secs()));
         if is_full {
             proposal.because(format!("{} made room", membership.whereabouts(stall.slowest)));
             proposal.leave.insert(stall.slowest);
         }
-        self.add_joins(cx, liveness, &mut proposal, |_| true);
+        self.add_joins(cx, detector, &mut proposal, |_| true);
         if proposal.join.is_empty() {
             return None;
         }
@@ -214,23 +217,23 @@ impl Admission {
 
     /// Members with notice leave at a boundary, and with every disk full or the store away none is coming.
     pub fn release(&mut self, cx: &Context, saving: bool) -> Option<Proposal> {
-        let record = &cx.record;
+        let job = &cx.job;
         let going = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.roster.as_ref()?)));
         let going = going.flat_map(|(host, roster)| roster.going.iter().map(move |&serial| WorkerId { host, serial }));
-        let leave: BTreeSet<_> = going.filter(|worker| saving && record.membership.contains(*worker)).collect();
+        let leave: BTreeSet<_> = going.filter(|worker| saving && job.membership.contains(*worker)).collect();
         if leave.is_empty() {
             return None;
         }
-        self.detained.take_if(|(step, _)| *step != record.agreed);
-        let (_, since) = *self.detained.get_or_insert((record.agreed, cx.now));
-        (cx.since(since) >= crate::notice::patience(record)).then(|| {
+        self.detained.take_if(|(step, _)| *step != job.agreed);
+        let (_, since) = *self.detained.get_or_insert((job.agreed, cx.now));
+        (cx.since(since) >= crate::notice::patience(job)).then(|| {
             let reason = format!("{} had notice, and left a step that can't be saved", leave.len());
-            Proposal { changes: record.epoch(), leave, reason, ..Proposal::default() }
+            Proposal { changes: job.epoch(), leave, reason, ..Proposal::default() }
         })
     }
 
     fn add_operators(&mut self, cx: &Context, proposal: &mut Proposal) {
-        let membership = &cx.record.membership;
+        let membership = &cx.job.membership;
         self.asked = None;
         let mut evict = std::mem::take(&mut self.evict);
         // One may have joined since the host's name was looked up.
@@ -239,7 +242,7 @@ impl Admission {
         for worker in evict {
             if membership.contains(worker) {
                 proposal.leave.insert(worker);
-            } else if cx.record.evicted.contains(&worker) {
+            } else if cx.job.evicted.contains(&worker) {
                 continue;
             }
             proposal.evict.insert(worker);
@@ -257,12 +260,12 @@ impl Admission {
             proposal.because("an operator stopped the job");
         }
         // If the other limit has changed since and no longer fits, the operator's next question is refused.
-        let limits = self.limits.take().map(|named| named.applied_to(cx.record.limits));
+        let limits = self.limits.take().map(|named| named.applied_to(cx.job.limits));
         proposal.limits = limits.filter(|limits| limits.min_workers <= limits.max_workers);
         if proposal.limits.is_some() {
             proposal.because("an operator changed the limits");
         }
-        let most = proposal.limits.unwrap_or(cx.record.limits).max_workers as usize;
+        let most = proposal.limits.unwrap_or(cx.job.limits).max_workers as usize;
         if membership.len() > most {
             let surplus: Vec<_> =
                 membership.workers().filter(|worker| !proposal.leave.contains(worker)).skip(most).collect();
@@ -274,39 +277,36 @@ impl Admission {
     fn add_joins(
         &mut self,
         cx: &Context,
-        liveness: &Liveness,
+        detector: &FailureDetector,
         proposal: &mut Proposal,
         follows: impl Fn(&HostInfo) -> bool,
     ) {
-        let record = &cx.record;
-        let mut count = record.membership.len() - proposal.leave.len();
-        let most = proposal.limits.unwrap_or(record.limits).max_workers as usize;
+        let job = &cx.job;
+        let mut count = job.membership.len() - proposal.leave.len();
+        let most = proposal.limits.unwrap_or(job.limits).max_workers as usize;
         let mut pace = binding_pace(cx);
         let is_for_exempt_only = changed_state::is_blocking(cx);
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
-            let over = record.stopped || proposal.stop || record.cursor.is_exhausted(roster.pace);
-            let is_current = finish::may_join(record, roster) && follows(peer.info());
+            let over = job.stopped || proposal.stop || job.cursor.is_exhausted(roster.pace);
+            let is_current = finish::may_join(job, roster) && follows(peer.info());
             if over || pace.is_some_and(|pace| pace != roster.pace) || !is_current {
                 continue;
             }
             let mut members = roster.candidates.clone();
             members.retain(|member| {
                 let worker = WorkerId { host: peer.info().id, serial: member.serial };
-                let is_evicted = record.is_evicted(worker)
+                let is_evicted = job.is_evicted(worker)
                     || proposal.evict.contains(&worker)
                     || proposal.evict.contains(&WorkerId::all_on(worker.host));
                 let is_kept_out = is_for_exempt_only && !changed_state::is_exempt(cx, worker);
-                !is_evicted
-                    && !is_kept_out
-                    && !liveness.is_barred(cx.now, worker)
-                    && !record.membership.contains(worker)
+                !is_evicted && !is_kept_out && !detector.is_barred(cx.now, worker) && !job.membership.contains(worker)
             });
-            members.truncate(most.min(record.cursor.most_members(roster.pace)).saturating_sub(count));
+            members.truncate(most.min(job.cursor.most_members(roster.pace)).saturating_sub(count));
             if !members.is_empty() {
                 count += members.len();
                 pace = Some(roster.pace);
                 proposal.because(format!("{} joined from {}", members.len(), peer.info().name));
-                proposal.join.push(Crew { host: peer.info().clone(), members });
+                proposal.join.push(HostMembers { host: peer.info().clone(), members });
                 proposal.pace = pace;
                 self.last_join = Some(cx.now);
             }
@@ -317,25 +317,25 @@ impl Admission {
 /// How a joiner must count samples. A later run may count them otherwise, but not while this one has members, or workers
 /// that are only out for a while, as for an evaluation.
 pub fn binding_pace(cx: &Context) -> Option<Pace> {
-    let record = &cx.record;
+    let job = &cx.job;
     let is_any_returning = || cx.fleet.awake(cx.now).any(|(_, roster)| roster.has_returning_member);
-    let is_running = !record.membership.is_empty() || (!record.has_ended() && !record.is_over() && is_any_returning());
-    is_running.then_some(record.pace)
+    let is_running = !job.membership.is_empty() || (!job.has_ended() && !job.is_over() && is_any_returning());
+    is_running.then_some(job.pace)
 }
 
 /// If fewer samples than members are left, the surplus members sit the last step out as spares. Those that stay are
 /// spread over the hosts, since a host without a member has to fetch the step's results afterwards.
 fn add_surplus(cx: &Context, proposal: &mut Proposal) {
-    let record = &cx.record;
-    let most = record.cursor.most_members(record.pace);
-    if record.is_over() || record.membership.len() - proposal.leave.len() <= most {
+    let job = &cx.job;
+    let most = job.cursor.most_members(job.pace);
+    if job.is_over() || job.membership.len() - proposal.leave.len() <= most {
         return;
     }
     let mut members = Vec::new();
-    for crew in &record.membership.crews {
+    for crew in &job.membership.hosts {
         let is_silent = !cx.fleet.is_heard(cx.now, crew.host.id);
         for (index, worker) in crew.workers().filter(|worker| !proposal.leave.contains(worker)).enumerate() {
-            members.push(((is_silent, record.newcomers.contains(&worker), index), worker));
+            members.push(((is_silent, job.newcomers.contains(&worker), index), worker));
         }
     }
     members.sort_by_key(|(precedence, _)| *precedence);
@@ -347,7 +347,7 @@ fn add_surplus(cx: &Context, proposal: &mut Proposal) {
 /// The hosts that follow the next attempt without being members of it.
 pub fn listeners(cx: &Context) -> Vec<HostInfo> {
     let asking = cx.fleet.awake(cx.now).filter(|(_, roster)| roster.listening).map(|(peer, _)| peer.info());
-    asking.filter(|host| cx.record.membership.crew(host.id).is_none()).cloned().collect()
+    asking.filter(|host| cx.job.membership.host(host.id).is_none()).cloned().collect()
 }
 
 fn has_gathered(cx: &Context, is_data_lost: bool) -> bool {
@@ -360,7 +360,7 @@ fn has_gathered(cx: &Context, is_data_lost: bool) -> bool {
 /// The workers that an operator means by a worker string, or by a host's name, id or address.
 fn find(cx: &Context, whom: &str) -> BTreeSet<WorkerId> {
     let mut hosts: BTreeMap<_, (&HostInfo, BTreeSet<WorkerId>)> = BTreeMap::new();
-    for crew in &cx.record.membership.crews {
+    for crew in &cx.job.membership.hosts {
         hosts.insert(crew.host.id, (&crew.host, crew.workers().collect()));
     }
     for peer in cx.fleet.iter() {
@@ -385,39 +385,39 @@ mod tests {
     use crate::Serial;
     use crate::coordinator::membership::failure_detector::Census;
     use crate::coordinator::{Config, Coordinator};
-    use crate::job_state::{Body, Record};
+    use crate::job_state::{Body, JobState};
     use crate::membership::Member;
     use crate::message::{Heartbeat, Hello, Roster};
 
     /// Runs a host of workers that offer to join and then compute for ever, but for those in `healthy`.
     /// Returns the second at which each epoch began, with its members.
     fn epochs(limits: Limits, workers: Serial, healthy: &[Serial], seconds: u64) -> Vec<(u64, Vec<Serial>)> {
-        epochs_after(Record { limits, ..Record::default() }, workers, healthy, seconds)
+        epochs_after(JobState { limits, ..JobState::default() }, workers, healthy, seconds)
     }
 
-    fn epochs_after(record: Record, workers: Serial, healthy: &[Serial], seconds: u64) -> Vec<(u64, Vec<Serial>)> {
+    fn epochs_after(record: JobState, workers: Serial, healthy: &[Serial], seconds: u64) -> Vec<(u64, Vec<Serial>)> {
         let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
-        cx.record = record;
+        cx.job = record;
         cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
-        let (mut admission, mut liveness) = (Admission::default(), Liveness::default());
+        let (mut admission, mut detector) = (Admission::default(), FailureDetector::default());
         let (mut epochs, mut admitted) = (Vec::new(), BTreeSet::new());
         for tick in 10..seconds * 10 {
             cx.now = ms(100 * tick);
-            let members: Vec<Serial> = cx.record.membership.workers().map(|worker| worker.serial).collect();
+            let members: Vec<Serial> = cx.job.membership.workers().map(|worker| worker.serial).collect();
             admitted.extend(members.iter().copied());
             let ready = (1..=workers).filter(|serial| !admitted.contains(serial));
             let candidates = ready.map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
             let busy = members.into_iter().filter(|serial| !healthy.contains(serial)).collect();
             let peer = cx.fleet.get_mut(host.id).unwrap();
             peer.take_roster(cx.now, Roster { alive: (1..=workers).collect(), candidates, ..Roster::default() });
-            peer.beat = Heartbeat { attempt: cx.record.attempt, busy, ..Heartbeat::default() };
+            peer.beat = Heartbeat { attempt: cx.job.attempt, busy, ..Heartbeat::default() };
             peer.heard = cx.now;
 
-            let losses = liveness.losses(&cx, Census::default());
-            if let Some(proposal) = losses.or_else(|| admission.between_commits(&cx, &liveness, false)) {
-                cx.record.apply(&cx.record.entry(Body::Propose(proposal))).unwrap();
-                liveness.next_attempt(cx.now);
-                epochs.push((tick / 10, cx.record.membership.workers().map(|worker| worker.serial).collect()));
+            let losses = detector.losses(&cx, Census::default());
+            if let Some(proposal) = losses.or_else(|| admission.between_commits(&cx, &detector, false)) {
+                cx.job.apply(&cx.job.entry(Body::Propose(proposal))).unwrap();
+                detector.next_attempt(cx.now);
+                epochs.push((tick / 10, cx.job.membership.workers().map(|worker| worker.serial).collect()));
             }
         }
         epochs
@@ -431,8 +431,8 @@ mod tests {
 
     #[test]
     fn learners_take_over_from_a_sole_veteran_that_hangs() {
-        let mut record = Record { typical_ms: 300, ..Record::default() };
-        let crew = Crew { host: HostInfo::default(), members: vec![Member { serial: 1, pid: 0, batch: 1 }] };
+        let mut record = JobState { typical_ms: 300, ..JobState::default() };
+        let crew = HostMembers { host: HostInfo::default(), members: vec![Member { serial: 1, pid: 0, batch: 1 }] };
         record.open(Some(&Proposal { join: vec![crew], ..Proposal::default() }), None);
         record.newcomers.clear();
         assert_eq!(epochs_after(record, 3, &[2, 3], 50), [(35, vec![1, 2, 3]), (35, vec![2, 3])]);
@@ -441,19 +441,19 @@ mod tests {
     #[test]
     fn a_resize_that_is_asked_for_again_leaves_the_other_limit_alone() {
         let (mut cx, mut admission) = (Coordinator::new(Config::default()).cx, Admission::default());
-        cx.record.limits = Limits { min_workers: 1, max_workers: 50 };
+        cx.job.limits = Limits { min_workers: 1, max_workers: 50 };
         let mut carry_out = |command| {
             let answer = admission.handle_command(&mut cx, command);
-            let proposal = admission.between_commits(&cx, &Liveness::default(), false).unwrap();
-            cx.record.apply(&cx.record.entry(Body::Propose(proposal))).unwrap();
+            let proposal = admission.between_commits(&cx, &FailureDetector::default(), false).unwrap();
+            cx.job.apply(&cx.job.entry(Body::Propose(proposal))).unwrap();
             answer
         };
         let first = carry_out(Command::Resize { min_workers: Some(2), max_workers: None });
         let Answer::Pending(first) = first else { panic!("the first command was answered with {first:?}") };
         carry_out(Command::Resize { min_workers: None, max_workers: Some(3) });
         carry_out(Command::Insist(first.clone()));
-        assert_eq!(cx.record.limits, Limits { min_workers: 2, max_workers: 3 });
-        assert!(first.is_met(&cx.record));
+        assert_eq!(cx.job.limits, Limits { min_workers: 2, max_workers: 3 });
+        assert!(first.is_met(&cx.job));
     }
 
     #[test]

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::failure_detector;
-use super::failure_detector::Liveness;
+use super::failure_detector::FailureDetector;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::job_state::{Cause, Record};
-use crate::membership::{Crew, Proposal};
+use crate::job_state::{Cause, JobState};
+use crate::membership::{HostMembers, Proposal};
 use crate::message::ToHost;
 use crate::{HostId, Step, Time};
 
@@ -75,11 +75,11 @@ impl BrokenLinks {
     }
 
     /// Takes the record that opens the next attempt.
-    pub fn next_attempt(&mut self, cx: &Context, liveness: &mut Liveness) {
+    pub fn next_attempt(&mut self, cx: &Context, detector: &mut FailureDetector) {
         let links = std::mem::take(&mut self.failing);
         // Otherwise a loss may explain the failures, and no link is dialled anew.
-        if matches!(cx.record.cause, Some(Cause::BrokenLink(_))) {
-            let failure = Failure { last: cx.now, agreed: cx.record.agreed, is_mended: false };
+        if matches!(cx.job.cause, Some(Cause::BrokenLink(_))) {
+            let failure = Failure { last: cx.now, agreed: cx.job.agreed, is_mended: false };
             self.remembered.extend(links.iter().map(|link| (*link, failure)));
             self.recent.push(FailedAttempt { ended: cx.now, links });
         }
@@ -87,21 +87,20 @@ impl BrokenLinks {
         if self.remembered.is_empty() && self.kept_out.is_empty() {
             return;
         }
-        let members: BTreeSet<HostId> = cx.record.membership.crews.iter().map(|crew| crew.host.id).collect();
-        let veterans = veteran_hosts(&cx.record);
+        let members: BTreeSet<HostId> = cx.job.membership.hosts.iter().map(|crew| crew.host.id).collect();
+        let veterans = veteran_hosts(&cx.job);
         self.remembered.retain(|link, failure| {
             if !link.ends().iter().all(|host| members.contains(host)) {
                 failure.last = cx.now;
             }
-            failure.is_mended |=
-                cx.record.agreed > failure.agreed && link.ends().iter().all(|it| veterans.contains(it));
+            failure.is_mended |= cx.job.agreed > failure.agreed && link.ends().iter().all(|it| veterans.contains(it));
             cx.since(failure.last) < MEMORY && link.ends().iter().all(|host| cx.fleet.get(*host).is_some())
         });
         self.kept_out.retain(|host, _| !members.contains(host));
         for host in Vec::from_iter(self.kept_out.keys().copied()) {
             if !self.unreached_by(host).any(|other| members.contains(&other)) {
                 self.kept_out.remove(&host);
-                liveness.let_in(host);
+                detector.let_in(host);
             }
         }
     }
@@ -117,14 +116,14 @@ impl BrokenLinks {
     }
 
     /// The members for which this host is kept out. There are none once it only waits for room.
-    pub fn obstacles(&self, cx: &Context, liveness: &Liveness, host: HostId) -> Vec<HostId> {
+    pub fn obstacles(&self, cx: &Context, detector: &FailureDetector, host: HostId) -> Vec<HostId> {
         let is_ready = || cx.fleet.get(host).is_some_and(|peer| peer.applied.is_some());
         if !self.kept_out.contains_key(&host)
-            || (is_ready() && !liveness.is_barred(cx.now, failure_detector::whole(host)))
+            || (is_ready() && !detector.is_barred(cx.now, failure_detector::whole(host)))
         {
             return Vec::new();
         }
-        self.unreached_by(host).filter(|other| cx.record.membership.crew(*other).is_some()).collect()
+        self.unreached_by(host).filter(|other| cx.job.membership.host(*other).is_some()).collect()
     }
 
     fn is_broken(&self, link: Link) -> bool {
@@ -141,22 +140,22 @@ impl BrokenLinks {
     /// | a newcomer, and one of several hosts that have taken a step together | the newcomer |
     /// | a newcomer, and the only host that took the last step, in a job without a store | the newcomer |
     /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed since the last step, then with more that have failed at all, then the one that more removed hosts have yet to reach, then the newcomer, then the higher id |
-    pub fn separate(&mut self, cx: &mut Context, liveness: &mut Liveness) -> Proposal {
-        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+    pub fn separate(&mut self, cx: &mut Context, detector: &mut FailureDetector) -> Proposal {
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         let mut broken: Vec<Link> = self.failing.iter().copied().filter(|link| self.is_broken(*link)).collect();
         let unmended = count_by_host(self.failing.iter().chain(self.unmended()));
         // The links of a host that has just come back are not yet mended, although they may work again.
-        let since_last_step = self.remembered.iter().filter(|(_, failure)| failure.agreed == cx.record.agreed);
+        let since_last_step = self.remembered.iter().filter(|(_, failure)| failure.agreed == cx.job.agreed);
         let fresh = count_by_host(self.failing.iter().chain(since_last_step.map(|(link, _)| link)));
         let failures = count_by_host(self.failing.iter().chain(self.remembered.keys()));
-        let veterans = veteran_hosts(&cx.record);
+        let veterans = veteran_hosts(&cx.job);
         let is_new = |host: &HostId| !veterans.contains(host);
         // Without a store the newcomers had their state from the sole veteran, and may be unable to copy from each other.
         // That is not so if another veteran has just been removed, which comes back with the state if this one goes.
-        let has_other_source = cx.config.store.is_some() || self.veteran_removed_after == Some(cx.record.agreed);
+        let has_other_source = cx.config.store.is_some() || self.veteran_removed_after == Some(cx.job.agreed);
         let is_unproven = veterans.len() == 1 && has_other_source;
         let may_go = |(host, other): &(HostId, HostId)| is_new(host) || !is_new(other) || is_unproven;
-        let membership = cx.record.membership.clone();
+        let membership = cx.job.membership.clone();
         loop {
             let ends = broken.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]).filter(may_go);
             let Some((out, other)) = ends.max_by_key(|(host, _)| {
@@ -165,15 +164,15 @@ impl BrokenLinks {
                 return proposal;
             };
             broken.retain(|link| !link.ends().contains(&out));
-            if let (Some(crew), Some(peer)) = (membership.crew(out), membership.crew(other)) {
+            if let (Some(crew), Some(peer)) = (membership.host(out), membership.host(other)) {
                 proposal.leave.extend(crew.workers());
                 proposal.because(format!("{} can't reach {}", crew.host.name, peer.host.name));
                 cx.send(out, ToHost::MustReach(peer.host.clone()));
                 // A probe passes if only the other direction fails, or only large packets are lost.
-                liveness.keep_out(cx.now, failure_detector::whole(out));
-                self.kept_out.insert(out, (!is_new(&out)).then_some(cx.record.agreed));
+                detector.keep_out(cx.now, failure_detector::whole(out));
+                self.kept_out.insert(out, (!is_new(&out)).then_some(cx.job.agreed));
                 if !is_new(&out) {
-                    self.veteran_removed_after = Some(cx.record.agreed);
+                    self.veteran_removed_after = Some(cx.job.agreed);
                 }
             }
         }
@@ -182,7 +181,7 @@ impl BrokenLinks {
 
 /// How many hosts outside the membership say that they can't reach this one. A new leader has no other record of their links.
 fn missed_by(cx: &Context, host: HostId) -> usize {
-    let outsiders = cx.fleet.heard(cx.now).filter(|peer| cx.record.membership.crew(peer.info().id).is_none());
+    let outsiders = cx.fleet.heard(cx.now).filter(|peer| cx.job.membership.host(peer.info().id).is_none());
     outsiders.filter(|peer| peer.beat.must_reach.contains(&host)).count()
 }
 
@@ -196,7 +195,7 @@ fn count_by_host<'a>(links: impl Iterator<Item = &'a Link>) -> BTreeMap<HostId, 
 }
 
 /// The members' hosts that took part in the last step.
-fn veteran_hosts(record: &Record) -> BTreeSet<HostId> {
-    let is_veteran = |crew: &&Crew| crew.workers().any(|worker| !record.newcomers.contains(&worker));
-    record.membership.crews.iter().filter(is_veteran).map(|crew| crew.host.id).collect()
+fn veteran_hosts(job: &JobState) -> BTreeSet<HostId> {
+    let is_veteran = |crew: &&HostMembers| crew.workers().any(|worker| !job.newcomers.contains(&worker));
+    job.membership.hosts.iter().filter(is_veteran).map(|crew| crew.host.id).collect()
 }

@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::failure_timeout::{PATIENCE, Patience};
+use super::failure_timeout::{FailureTimeout, PATIENCE};
 use super::first_step::{Activity, FirstStep, OVERDUE, Stall};
-use super::stragglers::{LEAST_LAG, Laggards, Runner};
+use super::stragglers::{LEAST_LAG, Runner, Stragglers};
 use crate::audit::{Duty, time_to_hash};
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::ending::finish;
 use crate::coordinator::fleet::Peer;
 use crate::cursor::Samples;
-use crate::membership::{Crew, Proposal};
+use crate::membership::{HostMembers, Proposal};
 use crate::message::{Heartbeat, Rest, Roster};
 use crate::{HostId, Step, Time, WorkerId, notice};
 
@@ -107,12 +107,12 @@ pub struct Census {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Liveness {
+pub struct FailureDetector {
     took_office: Time,
     reputations: BTreeMap<WorkerId, Reputation>,
     slow_samples: Vec<SlowSamples>,
-    patience: Patience,
-    laggards: Laggards,
+    patience: FailureTimeout,
+    stragglers: Stragglers,
     first_step: FirstStep,
     /// The last agreed step, and since when the members could have been computing the next.
     step_began: (Step, Time),
@@ -132,7 +132,7 @@ pub struct Liveness {
     last_heard: Option<Time>,
 }
 
-impl Liveness {
+impl FailureDetector {
     pub fn new(took_office: Time, now: Time) -> Self {
         Self { took_office, opened: now, step_began: (Step(0), now), ..Self::default() }
     }
@@ -166,29 +166,29 @@ impl Liveness {
 
     /// Whether every host that this leader used to hear is gone. A standby may be better placed.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
-        !cx.record.membership.is_empty() && self.last_heard.is_some_and(|heard| cx.since(heard) > SELF_DOUBT)
+        !cx.job.membership.is_empty() && self.last_heard.is_some_and(|heard| cx.since(heard) > SELF_DOUBT)
     }
 
     pub fn next_attempt(&mut self, now: Time) {
         (self.most_waiting_since, self.gathering, self.opened) = (None, None, now);
         self.held_by_flush.clear();
         self.last_waiting.clear();
-        self.laggards.next_attempt();
+        self.stragglers.next_attempt();
         self.reputations.retain(|_, reputation| now < reputation.barred_until() + MEMORY);
     }
 
     /// A step is about to be agreed. A member that was late is forgiven once its work has made up for the others' wait.
     pub fn forgive_lateness(&mut self, cx: &Context) {
-        let membership = &cx.record.membership;
+        let membership = &cx.job.membership;
         let cost = Self::lateness(cx) * membership.len() as u32;
         self.reputations.retain(|worker, reputation| {
             if reputation.slow && membership.contains(*worker) {
-                reputation.served += ms(cx.record.typical_ms.into());
+                reputation.served += ms(cx.job.typical_ms.into());
                 reputation.steps_served += 1;
             }
             reputation.served <= cost
         });
-        let after = &cx.record.deal.after;
+        let after = &cx.job.assignment.after;
         self.slow_samples.retain(|SlowSamples { samples, .. }| {
             samples.overlaps(&after.owed) || samples.ranges().last().is_some_and(|range| range.end > after.next)
         });
@@ -224,7 +224,7 @@ impl Liveness {
 
     /// The same without `--patience`.
     pub fn usual_lateness(cx: &Context) -> Duration {
-        (ms(cx.record.typical_ms.into()) * LATE.0).max(LATE.1)
+        (ms(cx.job.typical_ms.into()) * LATE.0).max(LATE.1)
     }
 
     /// How long members whose loops have ended wait for the others to end theirs.
@@ -234,19 +234,19 @@ impl Liveness {
 
     /// The time that a member may need beyond a typical step's, to hash its whole state before the step and at its end.
     fn hashing_time(cx: &Context, worker: WorkerId) -> Duration {
-        let state_bytes = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
-        if Duty::is_whole(&cx.record, worker) { 2 * time_to_hash(state_bytes) } else { Duration::ZERO }
+        let state_bytes = cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
+        if Duty::is_whole(&cx.job, worker) { 2 * time_to_hash(state_bytes) } else { Duration::ZERO }
     }
 
     /// Whether the last veteran is loading the state again after a dispute. Whoever took its place would be believed
     /// without it, so it is given far longer than a step.
     fn awaits_replay(&self, cx: &Context) -> bool {
-        cx.record.must_replay() && cx.record.veteran_count() == 1 && cx.since(self.step_began.1) < LONGEST_REPLAY
+        cx.job.must_replay() && cx.job.veteran_count() == 1 && cx.since(self.step_began.1) < LONGEST_REPLAY
     }
 
     /// Members that are gone for certain.
     pub fn add_dead(&self, cx: &Context, proposal: &mut Proposal) {
-        for crew in &cx.record.membership.crews {
+        for crew in &cx.job.membership.hosts {
             match cx.fleet.get(crew.host.id) {
                 None if cx.since(self.took_office) > ARRIVAL => {
                     proposal.leave.extend(crew.workers());
@@ -255,7 +255,7 @@ impl Liveness {
                 Some(Peer { roster: Some(roster), .. }) => {
                     for worker in crew.workers().filter(|worker| !roster.alive.contains(&worker.serial)) {
                         proposal.leave.insert(worker);
-                        proposal.because(format!("{} has exited", cx.record.membership.whereabouts(worker)));
+                        proposal.because(format!("{} has exited", cx.job.membership.whereabouts(worker)));
                     }
                 }
                 _ => {}
@@ -265,10 +265,10 @@ impl Liveness {
 
     /// The members to remove now, if any.
     pub fn losses(&mut self, cx: &Context, census: Census) -> Option<Proposal> {
-        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         self.add_dead(cx, &mut proposal);
         let (any_dead, mut blamed) = (!proposal.leave.is_empty(), Vec::new());
-        let wavering = self.add_silent(cx, census, &mut proposal, &mut blamed);
+        let is_any_suspected = self.add_silent(cx, census, &mut proposal, &mut blamed);
         let silent = blamed.len();
         self.add_late(cx, census, &mut proposal, &mut blamed);
         self.add_stuck(cx, &mut proposal, &mut blamed);
@@ -286,11 +286,11 @@ impl Liveness {
         }
         let spread =
             proposal.leave.first().map(|worker| worker.host) != proposal.leave.last().map(|worker| worker.host);
-        // A wave of silences announces itself, by hosts that waver.
+        // A wave of silences announces itself, by hosts that are suspected.
         let wave = (any_dead || census.resting > 0)
             && (spread || self.last_loss.is_some_and(|at| cx.since(at) < LONGEST_GATHERING));
         let lull = cx.since(*last) >= if wave { LULL_IN_WAVE } else { LULL };
-        if cx.since(*first) < LONGEST_GATHERING && (!lull || wavering) {
+        if cx.since(*first) < LONGEST_GATHERING && (!lull || is_any_suspected) {
             return None;
         }
         self.last_loss = Some(cx.now);
@@ -302,14 +302,14 @@ impl Liveness {
 
     /// Remembers what may have made these members late, so that the next try gets longer.
     fn note_late(&mut self, cx: &Context, late: &[WorkerId]) {
-        let hands = cx.record.membership.workers().zip(&cx.record.deal.hands);
+        let hands = cx.job.membership.workers().zip(&cx.job.assignment.by_rank);
         for (worker, hand) in hands.filter(|(worker, _)| late.contains(worker)) {
             let doublings = self.doublings_for_samples(cx, worker) + DOUBLINGS_FOR_SAMPLES;
             let doublings = doublings.min(MOST_DOUBLINGS_FOR_SAMPLES);
             self.slow_samples.retain(|known| known.samples != *hand);
             self.slow_samples.push(SlowSamples { samples: hand.clone(), doublings });
             if let Some(reputation) = self.reputations.get_mut(&worker) {
-                reputation.slow_returns += u32::from(reputation.slow && cx.record.newcomers.contains(&worker));
+                reputation.slow_returns += u32::from(reputation.slow && cx.job.newcomers.contains(&worker));
             }
         }
     }
@@ -318,7 +318,7 @@ impl Liveness {
         if self.slow_samples.is_empty() {
             return 0;
         }
-        let mut hands = cx.record.membership.workers().zip(&cx.record.deal.hands);
+        let mut hands = cx.job.membership.workers().zip(&cx.job.assignment.by_rank);
         let Some((_, hand)) = hands.find(|(member, _)| *member == worker) else { return 0 };
         let held = self.slow_samples.iter().filter(|known| known.samples.overlaps(hand));
         held.map(|known| known.doublings).max().unwrap_or(0)
@@ -327,9 +327,9 @@ impl Liveness {
     /// If the job can't go on without them, removing members gains nothing, and `status` would no longer name them. The
     /// exception is a member with a notice that has `waited` for them for long enough, since it leaves only once the attempt ends.
     fn can_spare(&self, cx: &Context, proposal: &Proposal, count: usize, waited: Duration) -> bool {
-        let staying = cx.record.membership.len().saturating_sub(proposal.leave.len() + count);
-        staying + self.ready_learners(cx).count() >= cx.record.min_members()
-            || (waited >= notice::patience(&cx.record) && is_any_waiting_to_leave(cx))
+        let staying = cx.job.membership.len().saturating_sub(proposal.leave.len() + count);
+        staying + self.ready_learners(cx).count() >= cx.job.min_members()
+            || (waited >= notice::patience(&cx.job) && is_any_waiting_to_leave(cx))
     }
 
     /// Returns whether another host is well on its way to being silent, and so worth a moment's wait.
@@ -341,9 +341,9 @@ impl Liveness {
         blamed: &mut Vec<WorkerId>,
     ) -> bool {
         let usual = self.patience.usual(cx);
-        let brisk = self.patience.brisk(cx).filter(|brisk| *brisk < usual);
-        let usual = brisk.unwrap_or(usual);
-        let crews = &cx.record.membership.crews;
+        let fast = self.patience.fast(cx).filter(|fast| *fast < usual);
+        let usual = fast.unwrap_or(usual);
+        let crews = &cx.job.membership.hosts;
         let peers = || crews.iter().filter_map(|crew| Some((crew, cx.fleet.get(crew.host.id)?)));
         let quiet = peers().filter(|(_, peer)| cx.since(peer.heard) > usual * 2 / 3).count();
         self.most_silent_since = match () {
@@ -354,11 +354,11 @@ impl Liveness {
         };
         let doubting = self.most_silent_since.is_some_and(|since| cx.since(since) < SELF_DOUBT);
         let needed = census.waiting > 0 || census.resting > 0 || census.is_broken || census.relief;
-        if doubting || (!needed && brisk.is_none()) {
+        if doubting || (!needed && fast.is_none()) {
             return false;
         }
 
-        let mut wavering = false;
+        let mut is_any_suspected = false;
         for (crew, peer) in peers() {
             let earned = self.reputations.get(&whole(crew.host.id)).map(|reputation| reputation.patience);
             let (patience, silence) = (usual.max(earned.unwrap_or_default()), cx.since(peer.heard));
@@ -368,40 +368,40 @@ impl Liveness {
                 blamed.push(whole(crew.host.id));
                 continue;
             }
-            wavering |= silence > usual * 2 / 3 && silence <= usual;
+            is_any_suspected |= silence > usual * 2 / 3 && silence <= usual;
             for &(serial, silence) in &peer.beat.silent {
                 let worker = WorkerId { host: crew.host.id, serial };
-                wavering |= silence <= usual;
+                is_any_suspected |= silence <= usual;
                 if silence > usual && crew.workers().any(|member| member == worker) && proposal.leave.insert(worker) {
-                    let whereabouts = cx.record.membership.whereabouts(worker);
+                    let whereabouts = cx.job.membership.whereabouts(worker);
                     proposal.because(format!("{whereabouts} was silent for {} ms", silence.as_millis()));
                     blamed.push(worker);
                 }
             }
         }
-        wavering
+        is_any_suspected
     }
 
     /// Members that the job is quicker without, asked once for each commit.
-    pub fn add_laggards(&mut self, cx: &Context, proposal: &mut Proposal) {
-        let record = &cx.record;
+    pub fn add_stragglers(&mut self, cx: &Context, proposal: &mut Proposal) {
+        let job = &cx.job;
         let runner = |(worker, hand): (WorkerId, &Samples)| {
             let known = self.reputations.get(&worker).is_some_and(Reputation::is_on_trial);
             Runner { worker, samples: hand.len(), known }
         };
-        let members: Vec<Runner> = record.membership.workers().zip(record.deal.hands.iter()).map(runner).collect();
+        let members: Vec<Runner> = job.membership.workers().zip(job.assignment.by_rank.iter()).map(runner).collect();
         let most = self.most_waiting_since.unwrap_or(cx.now).saturating_sub(self.opened);
-        let spare = members.len().saturating_sub(proposal.leave.len() + record.min_members());
+        let spare = members.len().saturating_sub(proposal.leave.len() + job.min_members());
         // Those who wait for a step's commit begin the next one after those who advance, however quick they are.
-        let began_apart = record.step(record.agreed).is_some_and(|last| last.finishes.commit && last.finishes.advance);
+        let began_apart = job.step(job.agreed).is_some_and(|last| last.finishes.commit && last.finishes.advance);
         let may_go =
             |(slow, _): &(Vec<WorkerId>, _)| slow.len() <= spare && cx.config.patience.is_none() && !began_apart;
-        let Some((slow, absence)) = self.laggards.judge(&members, most).filter(may_go) else { return };
-        let first = record.membership.whereabouts(slow[0]);
+        let Some((slow, absence)) = self.stragglers.judge(&members, most).filter(may_go) else { return };
+        let first = job.membership.whereabouts(slow[0]);
         proposal.because(format!("{} cost more time than they were worth, among them {first}", slow.len()));
         for worker in slow {
             let reputation = self.reputations.entry(worker).or_default();
-            reputation.slow_returns += u32::from(record.newcomers.contains(&worker));
+            reputation.slow_returns += u32::from(job.newcomers.contains(&worker));
             reputation.bar(cx.now, absence);
             proposal.leave.insert(worker);
         }
@@ -410,7 +410,7 @@ impl Liveness {
     /// A member in a `flush` or a `commit` looks as if it were computing, but its wait is the job's. Neither it nor those who wait for
     /// it are late for that time. A member that really computes meanwhile is, since the commit may need its removal.
     fn note_flushes(&mut self, cx: &Context) {
-        let crews = &cx.record.membership.crews;
+        let crews = &cx.job.membership.hosts;
         if crews.iter().all(|crew| flushing(cx, crew).next().is_none()) {
             return;
         }
@@ -422,38 +422,37 @@ impl Liveness {
     }
 
     fn add_late(&mut self, cx: &Context, census: Census, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) {
-        let members = cx.record.deal.hands.len();
+        let members = cx.job.assignment.by_rank.len();
         let most_wait = census.waiting > 0 && 2 * census.waiting >= members;
         self.most_waiting_since = most_wait.then(|| self.most_waiting_since.unwrap_or(cx.now));
         let Some(waited) = self.most_waiting_since.map(|since| cx.since(since)) else { return };
         if waited >= LEAST_LAG {
             self.note_flushes(cx);
         }
-        for crew in cx.record.membership.crews.iter().filter(|_| waited >= LEAST_LAG) {
+        for crew in cx.job.membership.hosts.iter().filter(|_| waited >= LEAST_LAG) {
             let said = cx.fleet.get(crew.host.id).map_or(self.opened, |peer| peer.beaten).saturating_sub(self.opened);
             let at_work = busy(cx, crew).filter(|worker| !self.held_by_flush.contains_key(worker));
             for worker in at_work {
-                self.laggards.handle_at_work(worker, said.saturating_sub(Self::hashing_time(cx, worker)));
+                self.stragglers.handle_at_work(worker, said.saturating_sub(Self::hashing_time(cx, worker)));
             }
         }
         let limit = Self::lateness(cx);
         // A member that has waited for a late one may have more to compute afterwards, and is not to blame for that wait.
-        for crew in cx.record.membership.crews.iter().filter(|_| 2 * waited >= limit) {
+        for crew in cx.job.membership.hosts.iter().filter(|_| 2 * waited >= limit) {
             let waiting = activities(cx, crew).filter(|(_, activity)| *activity == Activity::Waiting);
             self.last_waiting.extend(waiting.map(|(worker, _)| (worker, cx.now)));
         }
-        if waited < limit || cx.record.typical_ms == 0 || cx.record.newcomers.len() == members || self.awaits_replay(cx)
-        {
+        if waited < limit || cx.job.typical_ms == 0 || cx.job.newcomers.len() == members || self.awaits_replay(cx) {
             return;
         }
         let mut late = Vec::new();
-        for worker in cx.record.membership.crews.iter().flat_map(|crew| busy(cx, crew)) {
+        for worker in cx.job.membership.hosts.iter().flat_map(|crew| busy(cx, crew)) {
             let excused_until = self.held_by_flush.get(&worker).max(self.last_waiting.get(&worker));
             let waited = excused_until.map_or(waited, |at| waited.min(cx.since(*at)));
             if waited < limit {
                 continue;
             }
-            let reputation = self.reputations.get(&worker).filter(|_| cx.record.newcomers.contains(&worker));
+            let reputation = self.reputations.get(&worker).filter(|_| cx.job.newcomers.contains(&worker));
             let doublings = reputation.map_or(0, Reputation::first_step_doublings);
             let doublings = doublings.max(self.doublings_for_samples(cx, worker));
             let allowed = limit * (1 << doublings) + Self::hashing_time(cx, worker);
@@ -467,8 +466,8 @@ impl Liveness {
         for (worker, waited) in late {
             let reputation =
                 self.reputations.entry(worker).or_insert(Reputation { last: cx.now, ..Reputation::default() });
-            reputation.slow |= !cx.record.newcomers.contains(&worker);
-            let whereabouts = cx.record.membership.whereabouts(worker);
+            reputation.slow |= !cx.job.newcomers.contains(&worker);
+            let whereabouts = cx.job.membership.whereabouts(worker);
             proposal.because(format!("{whereabouts} kept the rest waiting for {} ms", waited.as_millis()));
             proposal.leave.insert(worker);
             blamed.push(worker);
@@ -477,19 +476,19 @@ impl Liveness {
 
     /// Members whose first step takes far longer than the others took. See [`super::first_step`].
     fn add_stuck(&mut self, cx: &Context, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) {
-        let record = &cx.record;
-        let pace_is_known = record.typical_ms > 0;
+        let job = &cx.job;
+        let pace_is_known = job.typical_ms > 0;
         // Members that wait for a commit look as if they were computing.
-        if !record.can_step() || self.step_began.0 != record.agreed || cx.committed.step < record.agreed {
-            self.step_began = (record.agreed, cx.now);
+        if !job.can_step() || self.step_began.0 != job.agreed || cx.committed.step < job.agreed {
+            self.step_began = (job.agreed, cx.now);
         }
         let is_overdue = self.is_overdue(cx);
-        if !record.can_step() || (pace_is_known && record.newcomers.is_empty() && !is_overdue) {
+        if !job.can_step() || (pace_is_known && job.newcomers.is_empty() && !is_overdue) {
             self.first_step = FirstStep::default();
             return;
         }
-        let members = record.membership.crews.iter().flat_map(|crew| activities(cx, crew));
-        self.first_step.update(cx.now, record.agreed, members);
+        let members = job.membership.hosts.iter().flat_map(|crew| activities(cx, crew));
+        self.first_step.update(cx.now, job.agreed, members);
 
         let mut stuck = self.first_step.stragglers();
         stuck.retain(|straggler| {
@@ -497,7 +496,7 @@ impl Liveness {
             let doublings = strikes.min(8).max(self.doublings_for_samples(cx, straggler.worker));
             let grace = straggler.grace.max(Self::lateness(cx)) * (1 << doublings);
             let grace = grace + Self::hashing_time(cx, straggler.worker);
-            let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
+            let is_first_step = !pace_is_known || job.newcomers.contains(&straggler.worker);
             (is_first_step || is_overdue) && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
         });
         let Some(waited) = stuck.iter().map(|straggler| straggler.excess).max() else { return };
@@ -505,8 +504,8 @@ impl Liveness {
             return;
         }
         for straggler in stuck {
-            let (whereabouts, excess) = (record.membership.whereabouts(straggler.worker), straggler.excess.as_millis());
-            let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
+            let (whereabouts, excess) = (job.membership.whereabouts(straggler.worker), straggler.excess.as_millis());
+            let is_first_step = !pace_is_known || job.newcomers.contains(&straggler.worker);
             let step = if is_first_step { "its first step" } else { "its step" };
             proposal.because(format!("{whereabouts} was still in {step} {excess} ms after the others"));
             proposal.leave.insert(straggler.worker);
@@ -517,23 +516,23 @@ impl Liveness {
     /// Members that don't end their loops after a stop, or when others or a spare have ended theirs. No step is running
     /// that would find them late, and the last snapshot and the end of the job wait for every member.
     fn add_stuck_after_stop(&mut self, cx: &Context, census: Census, proposal: &mut Proposal) {
-        let record = &cx.record;
+        let job = &cx.job;
         // After a finish, the others may have begun another loop.
-        let do_members_wait = census.resting > 0 && (record.stopped || (!record.finished && is_ending(cx, census)));
-        let do_spares_wait = census.has_ended_spare && !record.finished;
+        let do_members_wait = census.resting > 0 && (job.stopped || (!job.finished && is_ending(cx, census)));
+        let do_spares_wait = census.has_ended_spare && !job.finished;
         // A loop ends only once its steps are committed.
-        let do_others_wait = (do_members_wait || do_spares_wait) && cx.committed.step >= record.agreed;
+        let do_others_wait = (do_members_wait || do_spares_wait) && cx.committed.step >= job.agreed;
         self.ended_since = do_others_wait.then(|| self.ended_since.unwrap_or(cx.now));
         let Some(waited) = self.ended_since.map(|since| cx.since(since)) else { return };
         let limit = Self::wait_at_end(cx);
         if waited < limit || self.awaits_replay(cx) {
             return;
         }
-        let end = if record.stopped { "the stop" } else { "the others had ended theirs" };
-        for crew in &record.membership.crews {
+        let end = if job.stopped { "the stop" } else { "the others had ended theirs" };
+        for crew in &job.membership.hosts {
             for worker in crew.workers().filter(|worker| resting(cx, crew).all(|(other, _)| other != *worker)) {
                 if waited >= limit + Self::hashing_time(cx, worker) && proposal.leave.insert(worker) {
-                    let whereabouts = record.membership.whereabouts(worker);
+                    let whereabouts = job.membership.whereabouts(worker);
                     proposal.because(format!("{whereabouts} was still in its loop {} s after {end}", waited.as_secs()));
                 }
             }
@@ -541,8 +540,8 @@ impl Liveness {
     }
 
     fn is_overdue(&self, cx: &Context) -> bool {
-        let limit = (ms(cx.record.typical_ms.into()) * OVERDUE.0).max(OVERDUE.1).max(Self::lateness(cx));
-        self.step_began.0 == cx.record.agreed && cx.since(self.step_began.1) >= limit && !self.awaits_replay(cx)
+        let limit = (ms(cx.job.typical_ms.into()) * OVERDUE.0).max(OVERDUE.1).max(Self::lateness(cx));
+        self.step_began.0 == cx.job.agreed && cx.since(self.step_began.1) >= limit && !self.awaits_replay(cx)
     }
 
     /// The learners that could be admitted now.
@@ -555,14 +554,14 @@ impl Liveness {
 
     /// `Some` while no member has finished computing, and all are newcomers or the step is overdue.
     pub fn first_step_stall(&self, cx: &Context) -> Option<Stall> {
-        let all_new = cx.record.newcomers.len() == cx.record.membership.len();
-        self.first_step.stall(cx.record.agreed).filter(|_| all_new || self.is_overdue(cx))
+        let all_new = cx.job.newcomers.len() == cx.job.membership.len();
+        self.first_step.stall(cx.job.agreed).filter(|_| all_new || self.is_overdue(cx))
     }
 }
 
 /// What each member of a crew was doing, by the last heartbeat.
-fn activities<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
-    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.record.attempt);
+fn activities<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
+    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.job.attempt);
     crew.workers().map(move |worker| match beat {
         Some(beat) if beat.busy.contains(&worker.serial) => (worker, Activity::Computing),
         Some(_) => (worker, Activity::Waiting),
@@ -581,8 +580,8 @@ fn activities<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (Work
 ///
 /// Those who have left early are usually let go before any of these waits is over: see [`crate::coordinator::ending::early_leavers`].
 fn is_ending(cx: &Context, census: Census) -> bool {
-    let membership = &cx.record.membership;
-    let rests = || membership.crews.iter().flat_map(|crew| resting(cx, crew)).map(|(_, rest)| rest);
+    let membership = &cx.job.membership;
+    let rests = || membership.hosts.iter().flat_map(|crew| resting(cx, crew)).map(|(_, rest)| rest);
     let is_overdue = cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_end_overdue);
     if 2 * census.resting >= membership.len() {
         is_overdue || !finish::is_deserted_by(cx, rests())
@@ -593,25 +592,25 @@ fn is_ending(cx: &Context, census: Census) -> bool {
 
 /// Whether a member that has been told to leave waits for others in the open attempt.
 fn is_any_waiting_to_leave(cx: &Context) -> bool {
-    cx.record.membership.crews.iter().any(|crew| {
+    cx.job.membership.hosts.iter().any(|crew| {
         let Some(roster) = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref()) else { return false };
         activities(cx, crew).any(|(worker, it)| it == Activity::Waiting && roster.going.contains(&worker.serial))
     })
 }
 
 /// The members of a crew that were at their own work, by the last heartbeat.
-pub fn busy<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = WorkerId> + 'a {
-    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.record.attempt);
+pub fn busy<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = WorkerId> + 'a {
+    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.job.attempt);
     crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.busy.contains(&worker.serial)))
 }
 
 /// The members of a crew that waited in a `flush` or a `commit`, by the last heartbeat.
-fn flushing<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = WorkerId> + 'a {
+fn flushing<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = WorkerId> + 'a {
     let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat);
     crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.flushing.contains(&worker.serial)))
 }
 
-pub fn resting<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (WorkerId, Rest)> + 'a {
+pub fn resting<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = (WorkerId, Rest)> + 'a {
     let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
     let all = roster.into_iter().flat_map(|roster| &roster.resting);
     let members = all.filter(|(serial, _)| crew.members.iter().any(|member| member.serial == *serial));
@@ -624,13 +623,13 @@ fn add_resting(cx: &Context, census: Census, proposal: &mut Proposal) {
         return;
     }
     // After a finish, members that start another loop get the time to do it together.
-    let record = &cx.record;
-    let below_minimum = !record.can_step() && !record.is_over() && census.resting < record.membership.len();
-    let in_the_way = (census.waiting > 0 || below_minimum) && !record.finished;
-    for (worker, rest) in cx.record.membership.crews.iter().flat_map(|crew| resting(cx, crew)) {
+    let job = &cx.job;
+    let below_minimum = !job.can_step() && !job.is_over() && census.resting < job.membership.len();
+    let in_the_way = (census.waiting > 0 || below_minimum) && !job.finished;
+    for (worker, rest) in cx.job.membership.hosts.iter().flat_map(|crew| resting(cx, crew)) {
         if (rest == Rest::Aside || in_the_way) && proposal.leave.insert(worker) {
             let what = if rest == Rest::Aside { "stepped aside" } else { "left" };
-            proposal.because(format!("{} {what}", cx.record.membership.whereabouts(worker)));
+            proposal.because(format!("{} {what}", cx.job.membership.whereabouts(worker)));
         }
     }
 }
@@ -657,10 +656,10 @@ mod tests {
         for message in [ToLeader::Heartbeat(Box::new(beat)), ToLeader::Roster(Box::new(roster))] {
             leader.handle_message(&mut cx, host.id, Duration::ZERO, message);
         }
-        let crews = vec![Crew { host: host.clone(), members: vec![member(1), member(2)] }];
-        cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
+        let crews = vec![HostMembers { host: host.clone(), members: vec![member(1), member(2)] }];
+        cx.job.membership = Arc::new(Membership { hosts: crews, ..Membership::default() });
         let (census, mut proposal) = (Census { waiting: 1, ..Census::default() }, Proposal::default());
-        Liveness::default().add_silent(&cx, census, &mut proposal, &mut Vec::new());
+        FailureDetector::default().add_silent(&cx, census, &mut proposal, &mut Vec::new());
         assert_eq!(Vec::from_iter(proposal.leave), [WorkerId { host: host.id, serial: 2 }]);
     }
 }

@@ -15,30 +15,30 @@ use crate::{HostId, Time, WorkerId};
 pub const PATIENCE: Duration = ms(250);
 /// A host that is heard again after longer than this was not just standing still.
 pub const MOST_PATIENCE: Duration = ms(2_000);
-/// How long scares make a fleet noisy, and how many hosts must have had one.
+/// How long false suspicions make a fleet noisy, and how many hosts must have had one.
 const NOISE: (Duration, usize) = (ms(10_000), 4);
-/// How long a vanishing makes the leader brisk, and a silence that ended holds it back.
+/// After a confirmed host loss, the fast timeout is used for this long. A silence that ended counts for as long.
 const MEMORY: Duration = ms(60_000);
-/// Even a brisk leader waits for this many heartbeats, and for this many times the longest silence that ended.
-const BRISK: (u32, u32) = (3, 2);
+/// Even the fast timeout lasts this many heartbeats, and this many times the longest silence that ended.
+const FAST: (u32, u32) = (3, 2);
 
 #[derive(Clone, Debug, Default)]
-pub struct Patience {
+pub struct FailureTimeout {
     /// The last long silence of each host that turned out alive, and when it ended.
-    scares: BTreeMap<HostId, (Time, Duration)>,
+    false_suspicions: BTreeMap<HostId, (Time, Duration)>,
     /// Silences that ended, and when. Each is shorter and newer than the one before.
     hiccups: Vec<(Time, Duration)>,
     /// When each worker, or under serial 0 each host, was removed for a silence that has not proved short.
     vanished: BTreeMap<WorkerId, Time>,
 }
 
-impl Patience {
+impl FailureTimeout {
     pub fn handle_heard(&mut self, now: Time, who: WorkerId, silence: Duration) {
         if silence >= MOST_PATIENCE {
             return;
         }
         if silence >= PATIENCE && who.serial == 0 {
-            self.scares.insert(who.host, (now, silence));
+            self.false_suspicions.insert(who.host, (now, silence));
         }
         self.vanished.remove(&who);
         while self.hiccups.pop_if(|(_, earlier)| *earlier <= silence).is_some() {}
@@ -49,34 +49,34 @@ impl Patience {
         self.vanished.insert(who, now);
     }
 
-    /// For a silent host or worker that others wait for. One scare is that host's own, and removing it is cheaper than
+    /// For a silent host or worker that others wait for. One false suspicion is that host's own, and removing it is cheaper than
     /// waiting. Several mean a noisy fleet.
     pub fn usual(&mut self, cx: &Context) -> Duration {
-        self.scares.retain(|_, (at, _)| cx.since(*at) < NOISE.0);
-        let mut scares: Vec<Duration> = self.scares.values().map(|(_, silence)| *silence).collect();
-        scares.sort_unstable();
-        let noise = scares.iter().rev().nth(NOISE.1 - 1).map_or(Duration::ZERO, |silence| *silence * 3 / 2);
+        self.false_suspicions.retain(|_, (at, _)| cx.since(*at) < NOISE.0);
+        let mut false_suspicions: Vec<Duration> = self.false_suspicions.values().map(|(_, silence)| *silence).collect();
+        false_suspicions.sort_unstable();
+        let noise = false_suspicions.iter().rev().nth(NOISE.1 - 1).map_or(Duration::ZERO, |silence| *silence * 3 / 2);
         let usual = PATIENCE + heartbeat(cx) * 3 / 2 - ms(25);
         usual.max(noise.min(MOST_PATIENCE)).max(cx.config.patience.unwrap_or_default())
     }
 
     /// For one that is silent while others are vanishing, even if nobody waits yet: the sooner it goes, the more of the
     /// repeated exchange hides behind compute. `None` if they are not, or if the user has chosen a patience.
-    pub fn brisk(&mut self, cx: &Context) -> Option<Duration> {
-        let brisk = self.by_evidence(cx.now).filter(|_| cx.config.patience.is_none() && cx.record.can_step());
-        brisk.map(|brisk| brisk.max(heartbeat(cx) * BRISK.0))
+    pub fn fast(&mut self, cx: &Context) -> Option<Duration> {
+        let fast = self.by_evidence(cx.now).filter(|_| cx.config.patience.is_none() && cx.job.can_step());
+        fast.map(|fast| fast.max(heartbeat(cx) * FAST.0))
     }
 
     fn by_evidence(&mut self, now: Time) -> Option<Duration> {
         self.vanished.retain(|_, at| now < *at + MEMORY);
         self.hiccups.drain(..self.hiccups.partition_point(|(at, _)| now >= *at + MEMORY));
         let longest = self.hiccups.first().map_or(Duration::ZERO, |(_, silence)| *silence);
-        (!self.vanished.is_empty()).then_some(longest * BRISK.1)
+        (!self.vanished.is_empty()).then_some(longest * FAST.1)
     }
 }
 
 fn heartbeat(cx: &Context) -> Duration {
-    Cadence::of(cx.record.membership.crews.len()).heartbeat
+    Cadence::of(cx.job.membership.hosts.len()).heartbeat
 }
 
 #[cfg(test)]
@@ -88,8 +88,8 @@ mod tests {
     }
 
     #[test]
-    fn only_a_recent_loss_that_stays_one_makes_the_leader_brisk() {
-        let mut patience = Patience::default();
+    fn only_a_recent_loss_that_stays_one_shortens_the_timeout() {
+        let mut patience = FailureTimeout::default();
         patience.handle_heard(ms(0), host(1), ms(60));
         assert_eq!(patience.by_evidence(ms(0)), None);
         patience.handle_removed(ms(1_000), host(2));
@@ -103,7 +103,7 @@ mod tests {
 
     #[test]
     fn the_longest_silence_that_ended_in_the_last_minute_holds_it_back() {
-        let mut patience = Patience::default();
+        let mut patience = FailureTimeout::default();
         for (at, silence) in [(0, 60), (1_000, 140), (2_000, 90), (3_000, 55)] {
             patience.handle_heard(ms(at), host(1), ms(silence));
         }

@@ -16,7 +16,7 @@ pub const LEAST_LAG: Duration = ms(100);
 /// It must do so in this many steps running, and have cost this much time in them. The worst step doesn't count, since it
 /// may be a hiccup. Once is enough for a known one.
 const HABIT: (u32, Duration) = (2, ms(900));
-/// The job must then be this many times as quick without the laggards.
+/// The job must then be this many times as quick without the stragglers.
 const GAIN: f64 = 1.2;
 
 /// One member in one step.
@@ -29,7 +29,7 @@ pub struct Runner {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Laggards {
+pub struct Stragglers {
     /// How far into the attempt each member was last known to be at work while most waited.
     at_work: BTreeMap<WorkerId, Duration>,
     habits: BTreeMap<WorkerId, Habit>,
@@ -43,7 +43,7 @@ struct Habit {
     worst: Duration,
 }
 
-impl Laggards {
+impl Stragglers {
     pub fn next_attempt(&mut self) {
         self.at_work.clear();
     }
@@ -96,10 +96,10 @@ mod tests {
         let worker = |serial| WorkerId { host: HostId::default(), serial };
         let members: Vec<_> =
             (0..count).map(|rank| Runner { worker: worker(rank), samples: 8, known: false }).collect();
-        let mut laggards = Laggards::default();
+        let mut stragglers = Stragglers::default();
         (1..100).find_map(|step| {
-            slow(step).into_iter().for_each(|(rank, time)| laggards.handle_at_work(worker(rank), ms(time)));
-            let (gone, _) = laggards.judge(&members, ms(300))?;
+            slow(step).into_iter().for_each(|(rank, time)| stragglers.handle_at_work(worker(rank), ms(time)));
+            let (gone, _) = stragglers.judge(&members, ms(300))?;
             Some((step, gone.iter().map(|worker| worker.serial).collect()))
         })
     }

@@ -13,9 +13,9 @@ use crate::coordinator::Context;
 ///
 /// Other traffic, such as a learner's download beside a member that hangs, must not keep a timeout from ending.
 pub fn is_job_advancing(cx: &Context, is_taking_snapshot: bool, reader: Option<HostId>) -> bool {
-    let awaits_writes = cx.committed.step < cx.record.agreed || is_taking_snapshot;
+    let awaits_writes = cx.committed.step < cx.job.agreed || is_taking_snapshot;
     cx.fleet.heard(cx.now).any(|peer| {
-        let awaits_downloads = !cx.record.can_step() || reader == Some(peer.info().id);
+        let awaits_downloads = !cx.job.can_step() || reader == Some(peer.info().id);
         (awaits_writes && peer.beat.advancing.writes) || (awaits_downloads && peer.beat.advancing.downloads)
     })
 }
@@ -32,7 +32,7 @@ mod tests {
         let is_advancing = |members, agreed, is_taking_snapshot| {
             let mut cx = Context::default();
             cx.fleet.connect(cx.now, Hello { host: HostInfo::default(), job: None, has_unknown_data: false });
-            (cx.record.deal.hands, cx.record.agreed) = (vec![Default::default(); members], Step(agreed));
+            (cx.job.assignment.by_rank, cx.job.agreed) = (vec![Default::default(); members], Step(agreed));
             [(true, false), (false, true)].map(|(downloads, writes)| {
                 cx.fleet.get_mut(HostId::default()).unwrap().beat.advancing = Advancing { downloads, writes };
                 is_job_advancing(&cx, is_taking_snapshot, None)

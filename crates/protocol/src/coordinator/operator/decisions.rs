@@ -75,7 +75,7 @@ pub fn due_forecast(cx: &Context, leader: &Leader) -> Option<Forecast> {
         leader.has_all_it_needs(cx)
     };
     let state = cx.committed.state();
-    is_safe.then(|| Forecast { job: cx.record.commit.job, loss: Loss { had: state, kept: state, ..Loss::default() } })
+    is_safe.then(|| Forecast { job: cx.job.commit.job, loss: Loss { had: state, kept: state, ..Loss::default() } })
 }
 
 /// The ledger has that forecast.
@@ -92,7 +92,7 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
 
 /// The operator may destroy the old place as soon as `instep store` returns.
 fn is_new_place_filled(cx: &Context) -> bool {
-    cx.record.commit.snapshot.is_none() || Protection::of(cx).allows_commit(cx)
+    cx.job.commit.snapshot.is_none() || Protection::of(cx).allows_commit(cx)
 }
 
 /// Whether the job has left its store for a single disk, and has no running member that would make a second copy later.
@@ -106,7 +106,7 @@ fn stays_on_one_disk(cx: &Context) -> bool {
 
 /// The store may have been lost just before the command was given, so an earlier listing shows nothing.
 fn is_store_checked_for(cx: &Context, decision: &Decision) -> bool {
-    cx.record.commit.store.is_none() || cx.store_health.listed_during == Some(decision.id)
+    cx.job.commit.store.is_none() || cx.store_health.listed_during == Some(decision.id)
 }
 
 /// Whether the store has lost objects that the committed steps need, and no member is there to save a new snapshot.
@@ -124,7 +124,7 @@ fn nothing_is_lost(cx: &Context) -> String {
 }
 
 fn report_of_whole_job(cx: &Context, decision: &Decision) -> String {
-    let Some(earlier) = describe_earlier_loss(decision, &cx.record.commit) else { return nothing_is_lost(cx) };
+    let Some(earlier) = describe_earlier_loss(decision, &cx.job.commit) else { return nothing_is_lost(cx) };
     let (step, deleted) = (cx.committed.step, retention::describe_accepted_loss(cx));
     format!("The job is at step {step}, and its members have the state.{deleted}{earlier}")
 }
@@ -170,16 +170,16 @@ impl Coordinator {
         {
             retention::handle_loss_accepted(cx);
         }
-        let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.record.commit.id);
+        let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.job.commit.id);
         let is_changing = leader.is_some_and(|leader| leader.durability.is_changing_store());
         let is_whole = leader.is_some_and(|leader| leader.has_all_it_needs(cx));
         let is_store_failing = cx.own_store_trouble().is_some();
         let is_store_lost = cx.config.store.as_ref().is_some_and(|url| cx.store_calls.is_lost(cx.now, url));
         let mut awaited = "the leader";
-        let is_ours = |url: &str| Some(store_name(url)) == cx.record.commit.store;
+        let is_ours = |url: &str| Some(store_name(url)) == cx.job.commit.store;
         // The options may name the server, so a URL that lacks them is another place too.
         let our_options = cx.config.store.as_deref().and_then(options_of);
-        let answer = match (&decision.kind, cx.record.job, committed) {
+        let answer = match (&decision.kind, cx.job.job, committed) {
             (DecisionKind::Store(_), _, Some(_))
                 if decision.is_dry_run && !is_store_failing && is_store_beyond_repair(cx) =>
             {

@@ -19,7 +19,7 @@ use crate::{HostId, Rank, WorkerId};
 
 impl Coordinator {
     pub fn status(&self) -> Status {
-        let Context { record, .. } = &self.cx;
+        let Context { job: record, .. } = &self.cx;
         let leader = if let Role::Leading(leader) = &self.role { Some(leader) } else { None };
         let holdup = self.holdup();
         let protection = Protection::of(&self.cx);
@@ -126,7 +126,7 @@ impl Coordinator {
 pub fn why_unprotected(cx: &Context) -> &'static str {
     if Protection::of(cx).is_log_too_long() {
         "a snapshot, since the log has grown too long"
-    } else if cx.record.commit.store.is_none() {
+    } else if cx.job.commit.store.is_none() {
         "a snapshot, since part of the log has no reachable copy"
     } else if cx.store_health.is_listed {
         "a snapshot, since the store has lost part of what is committed"
@@ -141,15 +141,15 @@ fn are_all_lost(cx: &Context, leader: &Leader) -> bool {
     let is_present = |set: &Witnesses| cx.fleet.heard(cx.now).any(|peer| set.contains(&peer.info().id.disk));
     let is_away = leader.durability.missing_witnesses().is_some_and(|set| !is_present(set));
     let is_restoring = || leader.failed_downloads.is_any_moving(cx);
-    is_away && has_hosts && !is_restoring() && cx.record.commit.snapshot.is_some() && !Leader::has_state(cx)
+    is_away && has_hosts && !is_restoring() && cx.job.commit.snapshot.is_some() && !Leader::has_state(cx)
 }
 
 fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
-    let record = &cx.record;
+    let job = &cx.job;
     let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000);
     let is_stalled = is_behind || cx.since(leader.last_commit) >= ms(500) || leader.durability.pauses_steps();
     let saving = is_stalled.then(|| leader.durability.holdup(cx)).flatten();
-    if record.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
+    if job.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
         let place = if cx.config.store.is_some() { "the store" } else { "a host's disk" };
         let detail = saving.or_else(|| cx.store_access_trouble()).map(|reason| format!("; that waits for {reason}"));
         return Some(format!(
@@ -162,27 +162,27 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     }
     if let Some(reason) = saving {
         // One more copy would not be enough for another step.
-        let lacks_workers = present_workers(cx) < record.min_members() && !record.is_over();
-        let is_both = lacks_workers && !record.finished && !record.can_step() && lone_disk::Wait::of(cx).is_some();
+        let lacks_workers = present_workers(cx) < job.min_members() && !job.is_over();
+        let is_both = lacks_workers && !job.finished && !job.can_step() && lone_disk::Wait::of(cx).is_some();
         return Some(if is_both { format!("{}; and for {reason}", awaited_workers(cx, leader)) } else { reason });
     }
     if let Some(wait) = leader.result_hashes.awaited_opinion(cx) {
         return Some(wait.describe(cx));
     }
-    if let Some(worker) = leader.result_hashes.awaited_reader(record) {
+    if let Some(worker) = leader.result_hashes.awaited_reader(job) {
         return Some(format!(
             "{} to read the saved data, since only its worker has hashed the result of step {} and must replay it{}",
             cx.fleet.name(worker.host),
-            record.agreed,
+            job.agreed,
             leader.failed_downloads.describe_downloads(cx)
         ));
     }
-    if changed_state::is_blocking(cx) && !record.is_over() {
+    if changed_state::is_blocking(cx) && !job.is_over() {
         return Some(changed_state::describe(cx));
     }
     // Members that were lost between two loops must be replaced.
-    let is_lost_between_loops = !record.closed && record.membership.is_empty();
-    if (finish::is_at_an_end(cx) && !is_lost_between_loops) || record.is_over() {
+    let is_lost_between_loops = !job.closed && job.membership.is_empty();
+    if (finish::is_at_an_end(cx) && !is_lost_between_loops) || job.is_over() {
         return None;
     }
     if is_stalled && leader.snapshots.needs_remaining_room(cx) {
@@ -193,15 +193,15 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     }
     let Some(negotiation) = &leader.negotiation else {
         // The job has not stopped while its last step is still being committed.
-        if !is_stalled && cx.committed.step < record.agreed {
+        if !is_stalled && cx.committed.step < job.agreed {
             return None;
         }
-        if let Some(trouble) = cx.store_access_trouble().filter(|_| record.commit.snapshot.is_none()) {
+        if let Some(trouble) = cx.store_access_trouble().filter(|_| job.commit.snapshot.is_none()) {
             return Some(trouble);
         }
         let present = present_workers(cx);
         let has_founder = cx.fleet.awake(cx.now).any(|(_, roster)| roster.founder.is_some());
-        if record.commit.snapshot.is_none() && present > 0 && !has_founder {
+        if job.commit.snapshot.is_none() && present > 0 && !has_founder {
             return Some(format!(
                 "workers: {present} have joined, and a new job takes its first state from one with LOCAL_RANK 0"
             ));
@@ -216,22 +216,22 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         let unprotected = || format!("{}{}", why_unprotected(cx), moving::writes(cx));
         return Some(if is_safe { "the ledger, to take the step".into() } else { unprotected() });
     }
-    let peers = || record.membership.crews.iter().map(|crew| (crew, cx.fleet.get(crew.host.id)));
+    let peers = || job.membership.hosts.iter().map(|crew| (crew, cx.fleet.get(crew.host.id)));
     let silent = peers().filter(|(_, peer)| peer.is_none_or(|peer| cx.since(peer.heard) > ms(500)));
     if let Some(hosts) = some_of(silent.map(|(crew, _)| &*crew.host.name)) {
         return Some(format!("a sign of life from {hosts}"));
     }
     // After the silence, since a host that falls silent in mid-round also breaks its peers' links.
-    if let Some(why) = leader.troubles.why_broken() {
+    if let Some(why) = leader.retry_policy.why_broken() {
         return Some(format!("another attempt, since {why}"));
     }
     let busy: BTreeSet<WorkerId> =
-        record.membership.crews.iter().flat_map(|crew| failure_detector::busy(cx, crew)).collect();
+        job.membership.hosts.iter().flat_map(|crew| failure_detector::busy(cx, crew)).collect();
     if let Some(first) = busy.first().filter(|_| !negotiation.is_sealed()) {
-        let ranks = record.membership.workers().zip(0..).filter(|(worker, _)| busy.contains(worker));
+        let ranks = job.membership.workers().zip(0..).filter(|(worker, _)| busy.contains(worker));
         let ranks = spans(&ranks.map(|(_, rank)| Rank(rank)).collect::<Vec<_>>());
         let who = if busy.len() == 1 {
-            format!("rank {ranks} ({})", record.membership.whereabouts(*first))
+            format!("rank {ranks} ({})", job.membership.whereabouts(*first))
         } else {
             format!("ranks {ranks}")
         };
@@ -250,7 +250,7 @@ fn present_workers(cx: &Context) -> usize {
 }
 
 fn awaited_workers(cx: &Context, leader: &Leader) -> String {
-    let (members, least) = (cx.record.membership.len(), cx.record.min_members());
+    let (members, least) = (cx.job.membership.len(), cx.job.min_members());
     let kept_out = cx.fleet.heard(cx.now).find_map(|peer| {
         let hosts = some_of(cannot_reach(cx, leader, peer.info().id).iter().map(String::as_str))?;
         Some(format!("; {} is kept out, since it can't reach {hosts}", peer.info().name))
@@ -276,19 +276,19 @@ fn awaited_workers(cx: &Context, leader: &Leader) -> String {
 
 /// The names of the live hosts that this one can't exchange with or download from.
 fn cannot_reach(cx: &Context, leader: &Leader, host: HostId) -> Vec<String> {
-    let mut others = BTreeSet::from_iter(leader.troubles.links.obstacles(cx, &leader.liveness, host));
+    let mut others = BTreeSet::from_iter(leader.retry_policy.links.obstacles(cx, &leader.detector, host));
     others.extend(leader.failed_downloads.silent_sources(cx, host));
     others.into_iter().filter(|other| cx.fleet.is_heard(cx.now, *other)).map(|other| cx.fleet.name(other)).collect()
 }
 
 /// While the job goes on without a host that can't reach others, no holdup of the job tells its workers why they wait.
 pub fn tell_unreachable_hosts(cx: &mut Context, leader: &Leader) {
-    if !cx.record.can_step() || !Leader::has_state(cx) {
+    if !cx.job.can_step() || !Leader::has_state(cx) {
         return;
     }
     for host in cx.fleet.ids().collect::<Vec<_>>() {
         if let Some(others) = some_of(cannot_reach(cx, leader, host).iter().map(String::as_str))
-            && cx.record.membership.crew(host).is_none()
+            && cx.job.membership.host(host).is_none()
         {
             let reason = format!(
                 "the network, since {} can't reach {others}. Each host must be able to dial the others' --listen ports",
@@ -310,7 +310,7 @@ pub fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
 
 fn survives(cx: &Context, protection: Protection) -> String {
     match protection {
-        _ if cx.record.commit.snapshot.is_none() => "nothing is saved yet".into(),
+        _ if cx.job.commit.snapshot.is_none() => "nothing is saved yet".into(),
         Protection { stored: true, .. } => "the loss of every host: the store has every committed step".into(),
         _ if let Some(suspect) = &cx.store_health.suspect => {
             format!("AT RISK: part of what is committed can't be read from the store: {}", suspect.error)
@@ -333,15 +333,13 @@ fn survives(cx: &Context, protection: Protection) -> String {
 fn hosts(cx: &Context, leader: &Leader) -> Vec<HostStatus> {
     let host = |peer: &crate::coordinator::fleet::Peer| {
         let (info, roster) = (peer.info(), peer.roster.clone().unwrap_or_default());
-        let crew = cx.record.membership.crew(info.id);
+        let crew = cx.job.membership.host(info.id);
         let state = |serial| match crew.is_some_and(|crew| crew.members.iter().any(|member| member.serial == serial)) {
             _ if cx.since(peer.heard) > ms(1_000) || peer.beat.silent.iter().any(|silent| silent.0 == serial) => {
                 WorkerState::Silent
             }
             _ if roster.resting.iter().any(|resting| resting.0 == serial) => WorkerState::Resting,
-            true if peer.beat.attempt != cx.record.attempt || peer.beat.busy.contains(&serial) => {
-                WorkerState::Computing
-            }
+            true if peer.beat.attempt != cx.job.attempt || peer.beat.busy.contains(&serial) => WorkerState::Computing,
             true => WorkerState::Waiting,
             false if roster.stalled.contains(&serial) => WorkerState::Stalled,
             false if roster.candidates.iter().any(|candidate| candidate.serial == serial) => WorkerState::Spare,

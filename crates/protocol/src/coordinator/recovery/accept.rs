@@ -18,7 +18,7 @@ use crate::Step;
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::operator::decisions::describe_earlier_loss;
-use crate::job_state::{Contest, Record};
+use crate::job_state::{Contest, JobState};
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Decision, Holdup};
 
@@ -55,11 +55,11 @@ impl Recovery {
         overruled: &Overruled,
     ) -> Result<Accepted, Holdup> {
         let id = decision.id;
-        if decision.is_dry_run && self.answers.is_empty() && store.is_none() && cx.record.has_left_state_on_hosts() {
+        if decision.is_dry_run && self.answers.is_empty() && store.is_none() && cx.job.has_left_state_on_hosts() {
             let why = format!(
                 "the job has finished at step {}, and its state is on the disks of hosts that have exited, so nothing can \
                  be checked\nhint: to see what those disks hold, start the hosts and run this command again",
-                cx.record.agreed
+                cx.job.agreed
             );
             return self.end(cx, id, Answer::Refused(why));
         }
@@ -96,7 +96,7 @@ impl Recovery {
             return self.end(cx, id, Answer::Forecast(describe(false) + if has_work { next } else { "" }, forecast));
         }
         let [bound, in_ledger] =
-            [&decision.bound, &cx.record.forecast].map(|it| it.as_ref().filter(|it| it.job == chosen.job));
+            [&decision.bound, &cx.job.forecast].map(|it| it.as_ref().filter(|it| it.job == chosen.job));
         if bound.into_iter().chain(in_ledger).any(|printed| !loss.is_within(&printed.loss)) {
             let how = if decision.may_give_up_store() { "with --dry-run in place of" } else { "without" };
             let why = format!(
@@ -122,7 +122,7 @@ impl Recovery {
 
     /// Waits until the ledger has the forecast. The next command may come from another machine.
     fn record_forecast(&mut self, cx: &Context, forecast: &Forecast) -> Result<(), Holdup> {
-        if cx.record.forecast.as_ref() == Some(forecast) {
+        if cx.job.forecast.as_ref() == Some(forecast) {
             return Ok(());
         }
         self.forecast = Some(forecast.clone());
@@ -138,20 +138,20 @@ impl Recovery {
 
     /// An operator decides a contest by stopping a host. While both sides run, they would repeat their hashes to the
     /// new leader, and its dispute would make a worker drop what may be the only right state.
-    pub(super) fn remaining_contest(&self, cx: &Context, state: &Record) -> Option<Contest> {
+    pub(super) fn remaining_contest(&self, cx: &Context, state: &JobState) -> Option<Contest> {
         state.contest.as_ref()?.among(|host| self.answers.contains_key(&host) && cx.fleet.is_heard(cx.now, host))
     }
 
     /// The command may end a contest too, although `instep status` may have named only another wait.
     fn describe_contest(&self, cx: &Context) -> String {
-        if cx.record.contest.is_none() || cx.record.hash_after(cx.record.agreed).is_some() {
+        if cx.job.contest.is_none() || cx.job.hash_after(cx.job.agreed).is_some() {
             return String::new();
         }
-        let outcome = match self.remaining_contest(cx, &cx.record) {
+        let outcome = match self.remaining_contest(cx, &cx.job) {
             Some(_) => "Their hosts are still running. To choose, first stop the host that you don't trust.",
             None => "With --accept-data-loss, those that are still running are believed.",
         };
-        format!("\nWorkers have had different hashes of the result of step {}. {outcome}", cx.record.agreed)
+        format!("\nWorkers have had different hashes of the result of step {}. {outcome}", cx.job.agreed)
     }
 
     /// Whether a worker is there that may replay what others could not. Steps that are whole are not given up meanwhile.
@@ -227,7 +227,7 @@ impl Recovery {
 
 /// The last step of `chosen` that could be replayed, if the workers that last tried didn't get to its end.
 fn replay_limit(cx: &Context, chosen: &CommitRecord) -> Option<Step> {
-    cx.record.replay_limit.filter(|limit| limit.applies_to(chosen)).map(|limit| limit.step)
+    cx.job.replay_limit.filter(|limit| limit.applies_to(chosen)).map(|limit| limit.step)
 }
 
 fn describe(loss: &Loss, is_unreplayable: bool, overruled: &Overruled, is_accepted: bool) -> String {

@@ -13,7 +13,7 @@ use super::{Recovery, resume};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::message::{DecisionKind, Holdup};
 use crate::saved::AgreedStep;
 use crate::{AttemptId, DiskId, HostId};
@@ -45,9 +45,9 @@ impl Recovery {
         cx.since(self.asked) < ANSWER && alive.any(|peer| !has_answered(peer.info().id))
     }
 
-    pub(super) fn known_state<'a>(&'a self, cx: &'a Context, commit: &CommitRecord) -> Option<&'a Record> {
+    pub(super) fn known_state<'a>(&'a self, cx: &'a Context, commit: &CommitRecord) -> Option<&'a JobState> {
         // The ledger's comes last, and so wins a tie.
-        resume::newest_state(self.states.values().chain([&cx.record]), commit)
+        resume::newest_state(self.states.values().chain([&cx.job]), commit)
     }
 
     pub(super) fn holders(&self, attempt: AttemptId) -> Vec<HostId> {
@@ -75,11 +75,11 @@ impl Recovery {
 
     /// What is saved may be gone without anybody knowing, until a worker that is here has the committed state. Absent workers
     /// that have applied agreed steps would drop their copy of it if the term began without those steps.
-    fn may_absent_workers_have_last_copy(&self, cx: &Context, known: &Record, commit: &CommitRecord) -> bool {
-        let members = known.membership.crews.iter().map(|crew| crew.host.id.disk);
+    fn may_absent_workers_have_last_copy(&self, cx: &Context, known: &JobState, commit: &CommitRecord) -> bool {
+        let members = known.membership.hosts.iter().map(|crew| crew.host.id.disk);
         let is_back = |disk| self.answers.keys().any(|host| host.disk == disk);
         self.answers.values().all(|answer| answer.applied < Some(commit.step))
-            && !members.chain(other_holders(&cx.record, Some(known), commit)).all(is_back)
+            && !members.chain(other_holders(&cx.job, Some(known), commit)).all(is_back)
     }
 
     /// Steps that are agreed and not committed live in the hosts' memory. Going on without them would be safe, but
@@ -87,13 +87,13 @@ impl Recovery {
     pub(super) fn check_hosts_had_time(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
         let known = self.known_state(cx, commit);
         let is_back = |disk| self.answers.keys().any(|host| host.disk == disk);
-        let crews = known.map_or(&[][..], |known| &known.membership.crews);
+        let crews = known.map_or(&[][..], |known| &known.membership.hosts);
         let are_all_back = !crews.is_empty() && crews.iter().all(|crew| is_back(crew.host.id.disk));
         let is_early = if cx.config.embedded { self.answers.is_empty() } else { cx.now < ARRIVAL && !are_all_back };
         if is_early || self.is_any_answer_due(cx) {
             return wait("the hosts, to say what they hold");
         }
-        let are_all_back = are_all_back && other_holders(&cx.record, known, commit).all(is_back);
+        let are_all_back = are_all_back && other_holders(&cx.job, known, commit).all(is_back);
         let is_held = |attempt| !self.holders(attempt).is_empty();
         // The last leader may have had learners that no record names, and that are dialling again.
         let knows_all = are_all_back && cx.config.embedded;
@@ -122,12 +122,12 @@ impl Recovery {
     /// | has members | none of their hosts, which vote on every step, has answered |
     /// | has none | one of the witnesses has not answered |
     /// | is older than `commit` | always, since nobody knows who the members were |
-    fn may_miss_agreed_steps(&self, known: Option<&Record>, commit: &CommitRecord) -> bool {
+    fn may_miss_agreed_steps(&self, known: Option<&JobState>, commit: &CommitRecord) -> bool {
         let last = known.map_or(commit.logged(commit.step), |known| known.step(known.agreed));
         let is_unheard = match known {
-            Some(Record { finished: true, .. }) => false,
-            Some(Record { membership, .. }) if !membership.is_empty() => {
-                membership.crews.iter().all(|crew| !self.answers.contains_key(&crew.host.id))
+            Some(JobState { finished: true, .. }) => false,
+            Some(JobState { membership, .. }) if !membership.is_empty() => {
+                membership.hosts.iter().all(|crew| !self.answers.contains_key(&crew.host.id))
             }
             Some(_) => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
             None => true,
@@ -139,8 +139,8 @@ impl Recovery {
 /// The disks of hosts that are no longer members, or not yet, and may hold agreed steps too. The newest record alone
 /// doesn't name them all, since a host whose disk has just failed is no witness.
 fn other_holders<'a>(
-    ledger: &'a Record,
-    known: Option<&'a Record>,
+    ledger: &'a JobState,
+    known: Option<&'a JobState>,
     commit: &'a CommitRecord,
 ) -> impl Iterator<Item = DiskId> + 'a {
     let witnesses = commit.quorums.all().chain(ledger.commit.quorums.all()).flatten().copied();

@@ -26,11 +26,11 @@ impl Recovery {
             return Ok(());
         };
         let nonce = stored.ballot().nonce;
-        let fenced = cx.record.commit.lineage.fences().map(|fence| fence.ballot.nonce);
-        let is_known = cx.record.claims.iter().copied().chain(fenced).any(|known| known == nonce);
+        let fenced = cx.job.commit.lineage.fences().map(|fence| fence.ballot.nonce);
+        let is_known = cx.job.claims.iter().copied().chain(fenced).any(|known| known == nonce);
         // A leader puts no further record until its ledger has the last. So ours is a copy if it lacks more than one.
         let is_fence = stored.id.sequence == stored.lineage.current().sequence;
-        let is_in_step = is_fence || stored.id.sequence <= cx.record.commit.id.sequence.saturating_add(1);
+        let is_in_step = is_fence || stored.id.sequence <= cx.job.commit.id.sequence.saturating_add(1);
         let is_deposed = (is_known && is_in_step) || cx.last_fence == Some(nonce);
         if is_deposed || listing.unchanged_for >= cx.config.takeover_wait {
             return Ok(());
@@ -78,10 +78,10 @@ impl Recovery {
     }
 
     pub(super) fn check_quorum(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
-        let has_later_pieces = self.newest_later_piece(commit.job) > Some(cx.record.agreed.next());
-        let is_ledger_newest = cx.record.commit.id == commit.id
+        let has_later_pieces = self.newest_later_piece(commit.job) > Some(cx.job.agreed.next());
+        let is_ledger_newest = cx.job.commit.id == commit.id
             && !has_later_pieces
-            && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
+            && self.states.keys().all(|attempt| attempt.index <= cx.job.attempt.index);
         // A witness that has lost its record can't say that there is no later one, so it counts as away.
         let has_forgotten =
             |host: HostId, answer: &Inventory| answer.job.is_none() && commit.quorums.all_name(host.disk);
@@ -124,7 +124,7 @@ impl Recovery {
 
     /// A quorum of old disks doesn't outweigh pieces of steps that nobody in sight has heard of.
     fn check_pieces_are_known(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
-        let known = self.states.values().map(|state| state.agreed).fold(cx.record.agreed.max(commit.step), Ord::max);
+        let known = self.states.values().map(|state| state.agreed).fold(cx.job.agreed.max(commit.step), Ord::max);
         let Some(step) = self.newest_later_piece(commit.job).filter(|step| *step > known.next()) else { return Ok(()) };
         let holder = self.answers.iter().find(|(_, answer)| {
             [answer.last_piece_without_record, answer.last_piece_with_given_up].contains(&Some(step))
@@ -184,7 +184,7 @@ pub fn check_newest_readable(commit: &CommitRecord, listing: &Listing) -> Result
 
 /// Whether the ledger was lost or restored. A sound one may lack the store's newest record, but not two.
 pub fn is_ledger_old(cx: &Context, commit: &CommitRecord) -> bool {
-    cx.record.job.is_none() || cx.record.commit.id.sequence.saturating_add(1) < commit.id.sequence
+    cx.job.job.is_none() || cx.job.commit.id.sequence.saturating_add(1) < commit.id.sequence
 }
 
 /// A store may lose its newest records and keep the log of their steps.

@@ -8,9 +8,9 @@ use crate::coordinator::Context;
 use crate::coordinator::durability::epoch_limit;
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::store::scan::Listing;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::lineage::{Ballot, Fence, Lineage};
-use crate::membership::Crew;
+use crate::membership::HostMembers;
 use crate::message::Inventory;
 use crate::reserve::Reserve;
 use crate::{AttemptId, Epoch, Step};
@@ -34,14 +34,14 @@ impl Recovery {
     ) -> bool {
         // A host doesn't send a record that the ledger has, or has gone beyond in the same term.
         let sent = self.sightings.of(commit.job).find(|sighting| Some(sighting.record.id) == answer.newest);
-        let theirs = sent.map_or(&cx.record.commit, |sighting| &sighting.record);
+        let theirs = sent.map_or(&cx.job.commit, |sighting| &sighting.record);
         answer.job == Some(commit.job) && commit.lineage.shared_with(&theirs.lineage).includes(step)
     }
 
     /// The lineage of a later term that has kept every step of `commit` and of the ledger, and has agreed more. The fence
     /// must continue it in order to keep those. Its own records were outranked, as by the closing record of a store.
     fn successors_lineage(&self, cx: &Context, commit: &CommitRecord) -> Option<&Lineage> {
-        let (ours, agreed) = (commit.lineage.current(), cx.record.agreed.max(commit.step));
+        let (ours, agreed) = (commit.lineage.current(), cx.job.agreed.max(commit.step));
         let newest = self.states.values().rfind(|state| state.job == Some(commit.job))?;
         let theirs = &newest.commit.lineage;
         let is_successor = theirs.fences().any(|fence| *fence == ours) && newest.agreed > agreed;
@@ -100,7 +100,7 @@ impl Recovery {
         let sequence = seen().map(|record| record.id.sequence).chain(listed).max().unwrap_or(0).saturating_add(1);
         let kept = steps.last().map(|last| last.step).or(commit.state());
         // The job may be going on from a worker's memory. Should that worker go before the next snapshot, only the reserve is left.
-        let named = known.unwrap_or(&cx.record).reserve.clone().filter(|it| it.in_place_of(&commit).is_some());
+        let named = known.unwrap_or(&cx.job).reserve.clone().filter(|it| it.in_place_of(&commit).is_some());
         let is_given_up = |reserve: &Reserve| is_new_generation && Some(reserve.snapshot.step) > kept;
         let reserves = named.into_iter().chain(self.hosts_reserves(cx, &commit));
         let reserve = reserves.filter(|it| !is_given_up(it)).max_by_key(|it| it.snapshot.step);
@@ -129,18 +129,18 @@ impl Recovery {
         commit.epoch_limit = epoch_limit(next_epoch);
         let fence = commit.fenced(generation, Fence { ballot: self.ballot, sequence, kept });
 
-        let mut state = resume::resume(&cx.record, known, Arc::new(fence), steps);
+        let mut state = resume::resume(&cx.job, known, Arc::new(fence), steps);
         if let Some(mut reserve) = reserve {
             reserve.carry_into(generation);
             state.reserve = Some(reserve);
         }
         // Members whose hosts have been on a history that is given up no longer have the state.
-        let has_strayed = |crew: &Crew| {
+        let has_strayed = |crew: &HostMembers| {
             self.answers
                 .get(&crew.host.id)
                 .is_some_and(|answer| !self.is_on_history(cx, answer, &commit, commit.state()))
         };
-        let crews = &state.membership.crews;
+        let crews = &state.membership.hosts;
         if crews.iter().all(|crew| cx.fleet.get(crew.host.id).is_none())
             || (is_new_generation && crews.iter().any(has_strayed))
             // A snapshot needs every member, and those who wait for the commit of such a step could not give theirs.
@@ -149,10 +149,10 @@ impl Recovery {
             resume::disband(&mut state);
         }
         // Giving steps up removes the members too, and must not undo an operator's stop.
-        let is_same_run = |known: &Record| {
+        let is_same_run = |known: &JobState| {
             self.is_trusted
                 || cx.has_seen_stop
-                || known.membership.crews.iter().any(|crew| cx.fleet.get(crew.host.id).is_some())
+                || known.membership.hosts.iter().any(|crew| cx.fleet.get(crew.host.id).is_some())
         };
         state.stopped |= known.is_some_and(|known| known.stopped && is_same_run(known));
         // Attempts are ordered by their indices, so each term has a range of its own.

@@ -14,7 +14,7 @@ impl Recovery {
     /// Tells the hosts that have missed the end, if there was one. Returns what the job waits for, given that `holdup`
     /// describes the missing quorum.
     pub(super) fn report_finish(&mut self, cx: &mut Context, commit: &CommitRecord, holdup: Holdup) -> Holdup {
-        let record = &cx.record;
+        let record = &cx.job;
         let is_ledger_newest =
             record.commit.id == commit.id && self.states.keys().all(|attempt| attempt.index <= record.attempt.index);
         // A job on one machine has no other host that could have taken its state away.
@@ -35,9 +35,9 @@ impl Recovery {
         let last = record.agreed;
         if cx.since(self.finish_reported) >= ASK_EVERY {
             self.finish_reported = cx.now;
-            late.into_iter().for_each(|host| cx.send(host, ToHost::Finished(Box::new(cx.record.clone()))));
+            late.into_iter().for_each(|host| cx.send(host, ToHost::Finished(Box::new(cx.job.clone()))));
         }
-        if is_needed || !cx.record.finished {
+        if is_needed || !cx.job.finished {
             return holdup;
         }
         let reason = format!("the hosts that finished the job at step {last}, if it is to go any further");

@@ -60,7 +60,7 @@ impl Recovery {
 
     /// What the job waits for, if our store fails and the newest record in sight names another.
     pub fn wrong_store_holdup(&self, cx: &Context) -> Option<String> {
-        let newest = &self.sightings.of(cx.record.job.or(self.sightings.any_job())?).next()?.record;
+        let newest = &self.sightings.of(cx.job.job.or(self.sightings.any_job())?).next()?.record;
         let ours = cx.config.store.as_deref().filter(|url| Some(store_name(url)) != newest.store)?;
         let delay = cx.store_calls.delay(cx.now, |url| url == ours)?;
         // Our store may have a later record, if the ledger is old. So the operator is told of its failure too.
@@ -79,10 +79,10 @@ impl Recovery {
 
     /// Whether the newest record closes a move to this store. Any coordinator may then finish the operator's command.
     pub(super) fn is_moving_to(&self, cx: &Context, url: Option<&str>) -> bool {
-        let Some(job) = cx.record.job else { return false };
+        let Some(job) = cx.job.job else { return false };
         let Some(newest) = self.sightings.of(job).next() else { return false };
         // Another leader may have committed further steps, and the job then goes on from those, where they are.
-        let choice = self.sightings.choose(job, Some(cx.record.commit.id));
+        let choice = self.sightings.choose(job, Some(cx.job.commit.id));
         let is_overtaken = matches!(choice, Some(Ok(chosen)) if chosen.record.store != newest.record.store);
         newest.record.is_closing && newest.record.store == url.map(store_name) && !is_overtaken
     }
@@ -115,7 +115,7 @@ impl Recovery {
             listing.previous.iter().for_each(|previous| self.sightings.add_stored(previous));
             let is_held = cx.fleet.iter().any(|peer| peer.hello.job == Some(record.job))
                 || self.answers.values().any(|answer| answer.job == Some(record.job));
-            let is_ours = cx.record.job.map_or(is_held, |job| job == record.job);
+            let is_ours = cx.job.job.map_or(is_held, |job| job == record.job);
             if let Some(id) =
                 cx.decisions.current().map(|it| it.id).filter(|_| cx.decisions.gives_up_store() && !is_ours)
             {
@@ -130,14 +130,14 @@ impl Recovery {
     /// The ledger's job, or else the store's, or else the hosts'. `None` if nobody has one.
     pub(super) fn find_job(&mut self, cx: &Context, listing: Option<&Listing>) -> Result<Option<JobId>, Holdup> {
         let stored = listing.and_then(|listing| listing.record.as_ref()).map(|record| record.job);
-        if let Some((ours, theirs)) = cx.record.job.zip(stored).filter(|(ours, theirs)| ours != theirs) {
+        if let Some((ours, theirs)) = cx.job.job.zip(stored).filter(|(ours, theirs)| ours != theirs) {
             self.is_misconfigured = true;
             return wait(format!(
                 "the right store or ledger: the ledger has job {ours}, and the store has job {theirs}. Start the \
                  coordinator with that job's --store, or with an empty ledger to go on with this store's"
             ));
         }
-        if let Some(job) = cx.record.job.or(stored) {
+        if let Some(job) = cx.job.job.or(stored) {
             return Ok(Some(job));
         }
         if !cx.config.embedded && cx.now < ARRIVAL || self.is_any_answer_due(cx) {
@@ -239,11 +239,10 @@ impl Recovery {
         let was_created_alone = commit.lineage.fences().any(|fence| fence.ballot.nonce == commit.job.0);
         let is_new_run =
             cx.config.embedded && !self.answers.is_empty() && self.answers.values().all(|it| !it.has_followed);
-        let is_on_disk =
-            cx.record.job == Some(commit.job) && self.answers.values().all(|it| it.job == Some(commit.job));
+        let is_on_disk = cx.job.job == Some(commit.job) && self.answers.values().all(|it| it.job == Some(commit.job));
         let has_no_step = commit.state() == Some(Step(0))
             && self.sightings.of(commit.job).all(|sighting| sighting.record.step == Step(0));
-        let has_result = cx.record.finished || commit.result_hash.is_some();
+        let has_result = cx.job.finished || commit.result_hash.is_some();
         was_created_alone && is_new_run && (is_stored || is_on_disk) && has_no_step && !has_result
     }
 
@@ -258,7 +257,7 @@ impl Recovery {
         let ours = url.map(store_name);
         let stored = listing.and_then(|listing| listing.record.as_ref());
         // A store that was mounted or copied elsewhere may be adopted, if nobody else knows it by its old name.
-        let is_known_elsewhere = cx.record.job.is_some() || self.answers.values().any(|it| it.job == Some(commit.job));
+        let is_known_elsewhere = cx.job.job.is_some() || self.answers.values().any(|it| it.job == Some(commit.job));
         let is_adopted =
             stored.is_some_and(|stored| !stored.is_closing && stored.id == commit.id) && !is_known_elsewhere;
         if ours != commit.store && !is_adopted {

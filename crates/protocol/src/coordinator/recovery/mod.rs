@@ -36,7 +36,7 @@ use super::{Context, StoreAnswer, StoreRequest};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::hash_archive::Descent;
-use crate::job_state::{Body, LaterPieces, Record};
+use crate::job_state::{Body, JobState, LaterPieces};
 use crate::lineage::Ballot;
 use crate::loss::Forecast;
 use crate::message::{Answer, Command, Holdup, Inquiry, Inventory, PieceList, Promise, ToHost};
@@ -52,7 +52,7 @@ const ASK_ALL_EVERY: Duration = ms(2_000);
 #[derive(Clone, Debug, Default)]
 pub struct Start {
     /// Its commit record is the fence.
-    pub state: Record,
+    pub state: JobState,
     /// The URL of the job's store, with its options.
     pub store: Option<String>,
     /// The sequence number of the record that the fence was made from.
@@ -99,7 +99,7 @@ pub struct Recovery {
     /// The job that the ledger had before it was rolled back.
     remembered_job: Option<JobId>,
     /// What the hosts, and this process before its ledger was rolled back, had agreed. By open attempt.
-    states: BTreeMap<AttemptId, Record>,
+    states: BTreeMap<AttemptId, JobState>,
     answers: BTreeMap<HostId, Inventory>,
     /// The ledger's, and those that it has yet to be given.
     later_pieces: LaterPieces,
@@ -138,9 +138,9 @@ pub struct Recovery {
 
 impl Recovery {
     /// Our claim is the ledger's last entry. `remembered` is what the ledger held before it was rolled back.
-    pub fn begin(cx: &mut Context, remembered: Option<Record>, is_trusted: bool) -> Self {
+    pub fn begin(cx: &mut Context, remembered: Option<JobState>, is_trusted: bool) -> Self {
         let mut recovery = Self {
-            ballot: Ballot { term: cx.record.term, nonce: cx.record.claims.back().copied().unwrap_or_default() },
+            ballot: Ballot { term: cx.job.term, nonce: cx.job.claims.back().copied().unwrap_or_default() },
             began: cx.now,
             asked: cx.now,
             last_asked: cx.now,
@@ -155,7 +155,7 @@ impl Recovery {
             remembered_job: remembered.as_ref().and_then(|state| state.job),
             states: BTreeMap::new(),
             answers: BTreeMap::new(),
-            later_pieces: cx.record.later_pieces.clone(),
+            later_pieces: cx.job.later_pieces.clone(),
             pieces_with_given_up: LaterPieces::default(),
             scan: cx.config.store.clone().map(|url| StoreScan::begin(cx, &url, false)),
             is_prepared: false,
@@ -176,8 +176,8 @@ impl Recovery {
             sought_descents: BTreeSet::new(),
             last_sources: LastSources::default(),
         };
-        if cx.record.job.is_some() {
-            recovery.sightings.add(&cx.record.commit, None, "the ledger");
+        if cx.job.job.is_some() {
+            recovery.sightings.add(&cx.job.commit, None, "the ledger");
         }
         for (job, step) in remembered.iter().flat_map(|state| &state.later_pieces) {
             recovery.note_later_piece(cx, *job, *step);
@@ -191,15 +191,15 @@ impl Recovery {
     }
 
     fn ask(&self, cx: &mut Context, hosts: Vec<HostId>) {
-        let record = &cx.record;
-        let deposed = record.claims.iter().copied().chain(record.job.map(|_| record.commit.ballot().nonce)).collect();
-        let (newest, attempt) = (record.commit.id, record.attempt);
-        let later = record.opened.iter().filter(|(step, _)| *step > record.agreed.next());
+        let job = &cx.job;
+        let deposed = job.claims.iter().copied().chain(job.job.map(|_| job.commit.ballot().nonce)).collect();
+        let (newest, attempt) = (job.commit.id, job.attempt);
+        let later = job.opened.iter().filter(|(step, _)| *step > job.agreed.next());
         let given_up = later.map(|(_, hash)| *hash).collect();
         let (sought_hashes, sought_descents) = (self.sought_hashes.clone(), self.sought_descents.clone());
         let ballot = self.ballot;
         let inquiry =
-            Inquiry { ballot, job: record.job, deposed, newest, attempt, given_up, sought_hashes, sought_descents };
+            Inquiry { ballot, job: job.job, deposed, newest, attempt, given_up, sought_hashes, sought_descents };
         cx.out.push_back(super::Action::Send(hosts, ToHost::Inquiry(inquiry)));
     }
 
@@ -233,7 +233,7 @@ impl Recovery {
                 self.sightings.add_followed(&record, inventory.committed, &source, host.disk);
             }
             None if inventory.newest.is_some() => {
-                self.sightings.add_followed(&cx.record.commit, inventory.committed, "the ledger", host.disk)
+                self.sightings.add_followed(&cx.job.commit, inventory.committed, "the ledger", host.disk)
             }
             None => {}
         }
@@ -252,7 +252,7 @@ impl Recovery {
     /// The ledger's fence may never have been committed, if a witness lacks it. A leader on another ledger may then have
     /// committed the steps that it gives up, so their pieces count like any others.
     fn note_given_up_pieces(&mut self, cx: &Context) {
-        let commit = &cx.record.commit;
+        let commit = &cx.job.commit;
         let is_fence = commit.lineage.current().sequence == commit.id.sequence;
         let lacks_it = |(host, answer): (&HostId, &Inventory)| {
             commit.quorums.witnesses.contains(&host.disk) && answer.newest.is_some_and(|it| it.term < commit.id.term)
@@ -268,8 +268,8 @@ impl Recovery {
     /// Results are written at most one step ahead of the agreed one. The host has left out the later pieces of steps
     /// that the ledger has given up.
     fn note_later_piece(&mut self, cx: &Context, job: Option<JobId>, step: Step) {
-        let is_of_another_job = job.zip(cx.record.job).is_some_and(|(theirs, ours)| theirs != ours);
-        if !is_of_another_job && step > cx.record.agreed.next() {
+        let is_of_another_job = job.zip(cx.job.job).is_some_and(|(theirs, ours)| theirs != ours);
+        if !is_of_another_job && step > cx.job.agreed.next() {
             let newest = self.later_pieces.entry(job).or_default();
             *newest = step.max(*newest);
         }
@@ -366,7 +366,7 @@ impl Recovery {
     }
 
     /// Returns the checkpoint to append, if one is due.
-    pub fn advance(&mut self, cx: &mut Context) -> Option<Record> {
+    pub fn advance(&mut self, cx: &mut Context) -> Option<JobState> {
         if let Phase::Ready(start) = &self.phase {
             return Some(start.state.clone());
         }
@@ -435,7 +435,7 @@ impl Recovery {
 
     /// Returns the entry to append while the leader waits: a sign of later steps, a reserve, or the forecast of `instep recover`.
     pub fn take_entry(&mut self, cx: &Context) -> Option<Body> {
-        if self.later_pieces != cx.record.later_pieces {
+        if self.later_pieces != cx.job.later_pieces {
             return Some(Body::LaterPieces(self.later_pieces.clone()));
         }
         let reserve = self.due_reserve(cx).map(Body::Reserve).or_else(|| self.reserve_copies.due_entry(cx));

@@ -22,7 +22,7 @@ use super::history::{Fork, Sighting};
 use super::{Recovery, Start, resume};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::loss::Doubt;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};
 
@@ -33,7 +33,7 @@ pub const IF_NEW: &str = "If the job has had none, run `instep recover`";
 pub enum Plan {
     Begin(Box<Start>),
     /// The job has left our store. The ledger is told, so that a coordinator with the right store can go on.
-    Remember(Box<Record>),
+    Remember(Box<JobState>),
 }
 
 pub fn wait<T>(reason: impl Into<String>) -> Result<T, Holdup> {
@@ -78,7 +78,7 @@ impl Recovery {
             }
             check => check,
         };
-        let ledger = cx.record.job.map(|_| cx.record.commit.id);
+        let ledger = cx.job.job.map(|_| cx.job.commit.id);
         let commit = match self.sightings.choose(job, ledger) {
             None => return wait("a host, to send its commit record"),
             Some(Ok(chosen)) => {
@@ -105,20 +105,20 @@ impl Recovery {
         if abandons_store {
             self.check_store_was_judged(cx, &commit, store.as_deref(), listing.as_ref())?;
         } else if let Err(holdup) = self.check_store(cx, &commit, store.as_deref(), listing.as_ref()) {
-            if commit.is_closing && (cx.record.job.is_none() || cx.record.commit.id < commit.id) {
-                let known = resume::newest_state([&cx.record].into_iter(), &commit).cloned();
+            if commit.is_closing && (cx.job.job.is_none() || cx.job.commit.id < commit.id) {
+                let known = resume::newest_state([&cx.job].into_iter(), &commit).cloned();
                 // The leader that goes on will ask who holds the agreed steps.
                 let steps = known.iter().flat_map(|known| resume::savable_steps(known, &commit, |_| true)).collect();
-                return Ok(Plan::Remember(Box::new(resume::resume(&cx.record, known.as_ref(), commit, steps))));
+                return Ok(Plan::Remember(Box::new(resume::resume(&cx.job, known.as_ref(), commit, steps))));
             }
             return Err(holdup);
         }
-        if cx.record.job == Some(job) || listing.as_ref().is_some_and(|listing| listing.record.is_some()) {
+        if cx.job.job == Some(job) || listing.as_ref().is_some_and(|listing| listing.record.is_some()) {
             cx.turn_away_strangers(job, |host| self.answers.get(&host).and_then(|answer| answer.job));
         }
         if let Some(listing) = &listing {
             // The store may be a copy on a server that ignores conditional puts, and then no fence would hold.
-            if cx.record.job.is_none() && listing.record.is_some() {
+            if cx.job.job.is_none() && listing.record.is_some() {
                 self.list_store(cx, store.as_deref(), true)?;
             }
             // The log is listed during the wait for the last leader, so that it costs no time.
@@ -131,7 +131,7 @@ impl Recovery {
         }
         self.outbid(cx, job)?;
         let is_stored = listing.as_ref().is_some_and(|listing| !is_rolled_back(&commit, listing));
-        if commit.quorums.is_provisional() && !is_stored && cx.record.commit.id != commit.id {
+        if commit.quorums.is_provisional() && !is_stored && cx.job.commit.id != commit.id {
             overrule(
                 Doubt::AbsentHosts,
                 wait(format!(
@@ -140,7 +140,7 @@ impl Recovery {
             )?;
         }
         // A record that our ledger lacks shows that another leader has come since, which may still be committing steps.
-        self.is_trusted &= cx.record.commit.id == commit.id;
+        self.is_trusted &= cx.job.commit.id == commit.id;
         // A new store has no record yet, but no host knows more than the leader that has just closed the old one.
         let has_just_closed = self.is_trusted && commit.is_closing;
         if commit.quorums.is_provisional() && !is_stored && !has_just_closed {
@@ -155,7 +155,7 @@ impl Recovery {
         if !is_stored && !is_trusted {
             let quorum = self.check_quorum(cx, &commit);
             // What shows that the ledger is behind may be known to this process alone.
-            self.lacks_access = quorum.is_err() && cx.record.commit.id == commit.id;
+            self.lacks_access = quorum.is_err() && cx.job.commit.id == commit.id;
             let quorum = match quorum {
                 Err(holdup) if recovering.is_none() => Err(self.report_finish(cx, &commit, holdup)),
                 other => other,

@@ -14,7 +14,7 @@ use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::GONE;
 use crate::hash_archive::Descent;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::message::{CopyError, CopyId, Inventory, ReserveStatus, ToHost};
 use crate::piece::Replicas;
 use crate::reserve::Reserve;
@@ -35,13 +35,13 @@ impl Recovery {
 
     /// The step of the ledger's reserve, if its disk is here.
     fn reserved_step(&self, cx: &Context) -> Option<Step> {
-        let snapshot = &cx.record.reserve.as_ref()?.snapshot;
+        let snapshot = &cx.job.reserve.as_ref()?.snapshot;
         snapshot.replicas.iter().all(|replicas| self.has_a_copy(cx, replicas)).then_some(snapshot.step)
     }
 
     /// Asks a host for a reserve, or how far it has got. Hosts that are only dialling again are given the time for that.
     pub(super) fn ask_for_reserve(&mut self, cx: &mut Context) {
-        let commit = self.chosen.clone().unwrap_or_else(|| cx.record.commit.clone());
+        let commit = self.chosen.clone().unwrap_or_else(|| cx.job.commit.clone());
         if commit.store.is_some() || cx.since(self.began) < REDIAL || cx.since(self.reserve_asked) < ASK_EVERY {
             return;
         }
@@ -62,7 +62,7 @@ impl Recovery {
         };
         // A host may have kept a reserve from long ago, which must not stand in the way of a newer state.
         let saved = self.reserve_statuses(cx).filter_map(|(_, status)| match status {
-            ReserveStatus::Saved(reserve) if !reserve.is_refuted_by(&cx.record) => Some(reserve.snapshot.step),
+            ReserveStatus::Saved(reserve) if !reserve.is_refuted_by(&cx.job) => Some(reserve.snapshot.step),
             _ => None,
         });
         let newest_saved = saved.max().max(self.reserved_step(cx));
@@ -76,7 +76,7 @@ impl Recovery {
 
     /// Gives the ledger's reserve its copies, if the hosts that have had the time to dial again lack a piece.
     pub(super) fn copy_reserve(&mut self, cx: &mut Context) {
-        if cx.record.reserve.is_some() && cx.since(self.began) >= REDIAL {
+        if cx.job.reserve.is_some() && cx.since(self.began) >= REDIAL {
             cx.fleet.expect_only_pings();
             self.reserve_copies.give_up_stalled(cx);
             self.reserve_copies.advance(cx, false);
@@ -86,7 +86,7 @@ impl Recovery {
 
     /// Takes from a host's answer what the copying of the reserve would otherwise learn from its heartbeats.
     pub(super) fn note_copying(cx: &mut Context, host: HostId, answer: &Inventory) {
-        let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.record.reserve.is_some()) else { return };
+        let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.job.reserve.is_some()) else { return };
         peer.activity.observe(cx.now, answer.moved);
         peer.beat.disk_failing = answer.disk_failing;
         // That is from an earlier term, and nothing would take it back.
@@ -101,7 +101,7 @@ impl Recovery {
     pub(super) fn hosts_reserves(&self, cx: &Context, commit: &CommitRecord) -> Vec<Reserve> {
         let newest = self.newest_state(cx, commit);
         // The ledger may be older than `commit`, or empty.
-        let on_disks = Record { commit: Arc::new(commit.clone()), ..Record::default() };
+        let on_disks = JobState { commit: Arc::new(commit.clone()), ..JobState::default() };
         let is_sound = |reserve: &Reserve| !reserve.is_refuted_by(newest) && !reserve.is_refuted_by(&on_disks);
         let saved = self.answers.values().filter_map(|answer| {
             let ReserveStatus::Saved(reserve) = &answer.reserve else { return None };
@@ -127,7 +127,7 @@ impl Recovery {
 
     /// Asks the hosts' archives about reserves that no record can judge any more. Returns whether all have answered.
     pub(super) fn seek_in_archives(&mut self, cx: &mut Context, commit: &CommitRecord) -> bool {
-        let on_disks = Record { commit: Arc::new(commit.clone()), ..Record::default() };
+        let on_disks = JobState { commit: Arc::new(commit.clone()), ..JobState::default() };
         let records = [self.newest_state(cx, commit), &on_disks];
         let saved = self.answers.values().filter_map(|answer| match &answer.reserve {
             ReserveStatus::Saved(reserve) => Some(reserve),
@@ -150,21 +150,21 @@ impl Recovery {
     }
 
     /// The newest state of this job that the hosts or the ledger have.
-    pub(super) fn newest_state<'a>(&'a self, cx: &'a Context, commit: &CommitRecord) -> &'a Record {
-        let states = self.states.values().chain([&cx.record]).filter(|state| state.job == Some(commit.job));
-        states.max_by_key(|state| state.attempt.index).unwrap_or(&cx.record)
+    pub(super) fn newest_state<'a>(&'a self, cx: &'a Context, commit: &CommitRecord) -> &'a JobState {
+        let states = self.states.values().chain([&cx.job]).filter(|state| state.job == Some(commit.job));
+        states.max_by_key(|state| state.attempt.index).unwrap_or(&cx.job)
     }
 
     /// A host's reserve that the ledger should name: one of the ledger's own history, and newer than any that it has.
     pub(super) fn due_reserve(&self, cx: &Context) -> Option<Reserve> {
-        let record = &cx.record;
+        let job = &cx.job;
         let saved = self.reserve_statuses(cx).filter_map(|(host, status)| {
             let ReserveStatus::Saved(reserve) = status else { return None };
             let step = reserve.snapshot.step;
             // Any other is checked by its attempt.
-            let is_old = record.commit.has_snapshot_after(step);
-            let is_ours = !is_old || self.is_on_history(cx, &self.answers[&host], &record.commit, Some(step));
-            reserve.for_ledger(record).filter(|_| is_ours && Some(step) > self.reserved_step(cx))
+            let is_old = job.commit.has_snapshot_after(step);
+            let is_ours = !is_old || self.is_on_history(cx, &self.answers[&host], &job.commit, Some(step));
+            reserve.for_ledger(job).filter(|_| is_ours && Some(step) > self.reserved_step(cx))
         });
         saved.max_by_key(|reserve| reserve.snapshot.step)
     }

@@ -3,27 +3,27 @@
 use std::sync::Arc;
 
 use crate::commit::CommitRecord;
-use crate::job_state::{Contest, Dispute, Record};
+use crate::job_state::{Contest, Dispute, JobState};
 use crate::membership::Membership;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, Step};
 
 /// The newest of the `states` that continues `commit`. They come from the ledger and from the hosts' memory.
-pub fn newest_state<'a>(states: impl Iterator<Item = &'a Record>, commit: &CommitRecord) -> Option<&'a Record> {
-    let continues = |state: &&Record| {
+pub fn newest_state<'a>(states: impl Iterator<Item = &'a JobState>, commit: &CommitRecord) -> Option<&'a JobState> {
+    let continues = |state: &&JobState| {
         let shared = state.commit.lineage.shared_with(&commit.lineage);
         // A deposed leader may have agreed more than its successor kept. Its earlier steps still count.
         let first_agreed = state.agreed.min(commit.step.next());
         state.job == Some(commit.job) && state.agreed >= commit.step && shared.includes(Some(first_agreed))
     };
     // Within one attempt, a contest only grows.
-    let contested_hashes = |state: &Record| state.contest.as_deref().map_or(0, Contest::hash_count);
+    let contested_hashes = |state: &JobState| state.contest.as_deref().map_or(0, Contest::hash_count);
     states.filter(continues).max_by_key(|state| (state.attempt.index, contested_hashes(state)))
 }
 
 /// The agreed steps of `state` after `commit`, up to the first that was given up or that no host holds.
 pub fn savable_steps(
-    state: &Record,
+    state: &JobState,
     commit: &CommitRecord,
     is_held: impl Fn(AttemptId) -> bool,
 ) -> Vec<Arc<AgreedStep>> {
@@ -39,11 +39,11 @@ pub fn drop_unapplied(steps: &mut Vec<Arc<AgreedStep>>) {
 
 /// Builds the state to go on with. `ledger` has the operator's settings, and `known` is the [`newest_state`].
 pub fn resume(
-    ledger: &Record,
-    known: Option<&Record>,
+    ledger: &JobState,
+    known: Option<&JobState>,
     commit: Arc<CommitRecord>,
     steps: Vec<Arc<AgreedStep>>,
-) -> Record {
+) -> JobState {
     let mut state = known.unwrap_or(ledger).clone();
     let position = commit.position();
     let agreed = steps.last().map_or(position.step, |last| last.step);
@@ -68,7 +68,7 @@ pub fn resume(
     state.farewell_hashes.extend(in_snapshot.filter(|it| Some(it.attempt.index) > newest_kept));
     state.note_evicted(ledger.evicted.iter().copied());
     let changed_after = ledger.changed_after.filter(|it| *it == state.last_agreed).or(state.changed_after);
-    Record {
+    JobState {
         job: Some(commit.job),
         head: ledger.head,
         term: ledger.term,
@@ -89,12 +89,12 @@ pub fn resume(
 }
 
 /// Removes every member. Those that are alive come back as learners, and keep their states where those are still right.
-pub fn disband(state: &mut Record) {
+pub fn disband(state: &mut JobState) {
     let last = state.last_agreed;
-    state.farewells.extend(state.membership.crews.iter().map(|crew| (crew.host.id, last)));
-    state.membership = Arc::new(Membership { epoch: state.epoch(), crews: Vec::new() });
+    state.farewells.extend(state.membership.hosts.iter().map(|crew| (crew.host.id, last)));
+    state.membership = Arc::new(Membership { epoch: state.epoch(), hosts: Vec::new() });
     state.newcomers.clear();
-    state.deal.hands.clear();
+    state.assignment.by_rank.clear();
     // A job that was stopped and is started again goes on.
     state.stopped = false;
 }

@@ -8,7 +8,7 @@ use crate::commit::CommitRecord;
 use crate::coordinator::{Config, Coordinator};
 use crate::lineage::Fence;
 use crate::local::Finish;
-use crate::membership::{Crew, HostInfo, Member, Membership};
+use crate::membership::{HostInfo, HostMembers, Member, Membership};
 use crate::message::Hello;
 use crate::saved::{AgreedStep, Manifest};
 
@@ -24,15 +24,15 @@ fn recovery(is_trusted: bool) -> (Context, Recovery) {
     commit.lineage.push(Default::default());
     let mut step = AgreedStep { step: Step(1), attempt: AttemptId { index: 1, hash: 1 }, ..AgreedStep::default() };
     step.finishes.add(Finish::Advance);
-    let crews = vec![Crew { host: host(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
-    cx.record = Record {
+    let crews = vec![HostMembers { host: host(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+    cx.job = JobState {
         job: Some(job),
         term: crate::Term(1),
         commit: Arc::new(commit),
         agreed: Step(1),
         pending: [Arc::new(step)].into(),
-        membership: Arc::new(Membership { crews, ..Membership::default() }),
-        ..Record::default()
+        membership: Arc::new(Membership { hosts: crews, ..Membership::default() }),
+        ..JobState::default()
     };
     cx.fleet.connect(cx.now, Hello { host: host(2), job: None, has_unknown_data: false });
     let mut recovery = Recovery::begin(&mut cx, None, is_trusted);
@@ -64,7 +64,7 @@ fn two_leaders_that_accept_a_loss_from_one_record_use_different_epochs() {
     let [first, second] = [1, 2].map(|nonce| {
         let (cx, mut recovery) = recovery(false);
         recovery.ballot.nonce = nonce;
-        let mut commit = CommitRecord::clone(&cx.record.commit);
+        let mut commit = CommitRecord::clone(&cx.job.commit);
         commit.id.sequence = 1;
         recovery.start(&cx, commit, None, None, true).state.next_epoch
     });
@@ -74,14 +74,14 @@ fn two_leaders_that_accept_a_loss_from_one_record_use_different_epochs() {
 #[test]
 fn a_leader_that_gives_steps_up_keeps_the_job_stopped() {
     let (mut cx, mut recovery) = recovery(true);
-    (cx.now, cx.record.stopped) = (ms(10_000), true);
+    (cx.now, cx.job.stopped) = (ms(10_000), true);
     let state = recovery.advance(&mut cx).unwrap();
     assert_eq!((state.agreed, state.stopped), (Step(0), true));
 }
 
 #[test]
 fn a_state_that_is_ahead_of_a_later_fence_still_gives_the_steps_that_the_fence_kept() {
-    let mut state = recovery(false).0.record;
+    let mut state = recovery(false).0.job;
     state.pending.push_back(Arc::new(AgreedStep { step: Step(2), ..AgreedStep::default() }));
     state.agreed = Step(2);
     let mut fence = (*state.commit).clone();
@@ -93,8 +93,8 @@ fn a_state_that_is_ahead_of_a_later_fence_still_gives_the_steps_that_the_fence_k
 #[test]
 fn it_waits_for_a_witness_although_the_members_are_back() {
     let (mut cx, mut recovery) = recovery(false);
-    Arc::make_mut(&mut cx.record.membership).crews[0].host = host(2);
-    let mut commit = (*cx.record.commit).clone();
+    Arc::make_mut(&mut cx.job.membership).hosts[0].host = host(2);
+    let mut commit = (*cx.job.commit).clone();
     commit.quorums.witnesses = [1, 2].into();
     cx.now = ms(3_000);
     assert!(recovery.check_hosts_had_time(&cx, &commit).is_err());
@@ -105,20 +105,20 @@ fn it_waits_for_a_witness_although_the_members_are_back() {
 #[test]
 fn it_waits_for_a_witness_although_the_ledger_knows_of_no_member_and_no_step() {
     let (mut cx, recovery) = recovery(false);
-    cx.record = Record { agreed: Step(0), pending: [].into(), membership: Arc::default(), ..cx.record };
-    Arc::make_mut(&mut cx.record.commit).quorums.witnesses = [1, 2].into();
+    cx.job = JobState { agreed: Step(0), pending: [].into(), membership: Arc::default(), ..cx.job };
+    Arc::make_mut(&mut cx.job.commit).quorums.witnesses = [1, 2].into();
     for (now, waits) in [(3_000, true), (4_000, false)] {
         cx.now = ms(now);
-        assert_eq!(recovery.check_hosts_had_time(&cx, &cx.record.commit).is_err(), waits);
+        assert_eq!(recovery.check_hosts_had_time(&cx, &cx.job.commit).is_err(), waits);
     }
 }
 
 #[test]
 fn a_move_is_not_finished_from_a_closing_record_that_lacks_committed_steps() {
     let (mut cx, _) = recovery(false);
-    let mut ahead = CommitRecord { step: Step(5), confirmed: Some(Step(5)), ..(*cx.record.commit).clone() };
+    let mut ahead = CommitRecord { step: Step(5), confirmed: Some(Step(5)), ..(*cx.job.commit).clone() };
     ahead.id.sequence += 1;
-    let closing = Arc::make_mut(&mut cx.record.commit);
+    let closing = Arc::make_mut(&mut cx.job.commit);
     (closing.is_closing, closing.store) = (true, Some("s3://new".into()));
     closing.id.generation = closing.id.generation.next();
     let mut recovery = Recovery::begin(&mut cx, None, false);

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::{Step, WorkerId};
 
 /// A member that gives one step up this often is removed. Being removed in error costs it only a second.
@@ -19,19 +19,19 @@ pub struct Aborts {
 
 impl Aborts {
     /// Hosts report each worker at most once in an attempt.
-    pub fn handle_abort(&mut self, record: &Record, worker: WorkerId) {
-        if std::mem::replace(&mut self.agreed, record.agreed) != record.agreed {
+    pub fn handle_abort(&mut self, job: &JobState, worker: WorkerId) {
+        if std::mem::replace(&mut self.agreed, job.agreed) != job.agreed {
             self.counts.clear();
         }
         *self.counts.entry(worker).or_default() += 1;
     }
 
     /// The members to remove. `spares` is how many learners could be admitted in their place.
-    pub fn take_failed(&mut self, record: &Record, spares: usize) -> Vec<WorkerId> {
-        self.counts.retain(|worker, _| self.agreed == record.agreed && record.membership.contains(*worker));
+    pub fn take_failed(&mut self, job: &JobState, spares: usize) -> Vec<WorkerId> {
+        self.counts.retain(|worker, _| self.agreed == job.agreed && job.membership.contains(*worker));
         let has_failed = |count: &u32| *count >= REMOVED_AT;
-        let staying = record.membership.len() - self.counts.values().filter(|count| has_failed(count)).count();
-        if staying + spares < record.min_members() {
+        let staying = job.membership.len() - self.counts.values().filter(|count| has_failed(count)).count();
+        if staying + spares < job.min_members() {
             return Vec::new();
         }
         self.counts.extract_if(.., |_, count| has_failed(count)).map(|(worker, _)| worker).collect()

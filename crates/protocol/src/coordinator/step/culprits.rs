@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::mismatch::Mismatch;
 use crate::status::LastMismatch;
 use crate::{HostId, Time, WorkerId};
@@ -50,23 +50,23 @@ impl Culprits {
     pub fn handle_mismatch(
         &mut self,
         now: Time,
-        record: &Record,
+        job: &JobState,
         mut mismatch: Mismatch,
         spares: impl Iterator<Item = WorkerId>,
     ) -> Consequences {
         let culprits: BTreeSet<WorkerId> = mismatch.workers.iter().copied().collect();
-        let others = record.membership.len() - culprits.len();
+        let others = job.membership.len() - culprits.len();
         let remove = if others > 0 { &culprits & &self.named } else { BTreeSet::new() };
         self.named.extend(&culprits);
 
         // The veterans have agreed before, and nobody joins a job that can step until it commits. So removing
         // newcomers ends the mismatches however many there are, as long as enough members remain.
-        let has_veterans = record.membership.len() > record.newcomers.len();
-        let only_newcomers = has_veterans && culprits.is_subset(&record.newcomers);
+        let has_veterans = job.membership.len() > job.newcomers.len();
+        let only_newcomers = has_veterans && culprits.is_subset(&job.newcomers);
         let named_hosts: BTreeSet<HostId> = self.named.iter().map(|worker| worker.host).collect();
         let spares = spares.filter(|spare| !named_hosts.contains(&spare.host)).count();
-        let are_needed = others + spares < record.min_members();
-        let has_moved = self.note_sides(record, &mismatch) && !only_newcomers;
+        let are_needed = others + spares < job.min_members();
+        let has_moved = self.note_sides(job, &mismatch) && !only_newcomers;
         if !only_newcomers || are_needed {
             self.in_a_row += 1;
         }
@@ -83,8 +83,8 @@ impl Culprits {
     }
 
     /// Remembers who sided with most members, and returns whether one who did so before is named now.
-    fn note_sides(&mut self, record: &Record, mismatch: &Mismatch) -> bool {
-        let members: Vec<WorkerId> = record.membership.workers().collect();
+    fn note_sides(&mut self, job: &JobState, mismatch: &Mismatch) -> bool {
+        let members: Vec<WorkerId> = job.membership.workers().collect();
         let sided = self.sided_with_most.entry(mismatch.tensor.clone()).or_default();
         let has_moved = mismatch.workers.iter().any(|worker| sided.contains(worker));
         if let Some((_, ranks)) = mismatch.groups.first().filter(|(_, ranks)| 2 * ranks.len() > members.len()) {

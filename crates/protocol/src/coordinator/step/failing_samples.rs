@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::cursor::Samples;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::{DiskId, Serial, Step, Time, WorkerId};
 
 /// The samples must have been given up at this many different steps, and by as many workers and hosts if the job has them.
@@ -57,10 +57,10 @@ impl Abort {
 
 impl FailingSamples {
     /// The member has given the open attempt up. Returns the samples that are to blame, if that is now established.
-    pub fn handle_abort(&mut self, now: Time, record: &Record, worker: WorkerId) -> Option<Samples> {
-        let (_, hand) = record.membership.workers().zip(&record.deal.hands).find(|(member, _)| *member == worker)?;
+    pub fn handle_abort(&mut self, now: Time, job: &JobState, worker: WorkerId) -> Option<Samples> {
+        let (_, hand) = job.membership.workers().zip(&job.assignment.by_rank).find(|(member, _)| *member == worker)?;
         self.suspects.retain_mut(|suspect| {
-            suspect.samples = record.cursor.unconsumed(&suspect.samples);
+            suspect.samples = job.cursor.unconsumed(&suspect.samples);
             !suspect.samples.is_empty()
         });
         let index = self.suspects.iter().position(|suspect| suspect.samples.overlaps(hand)).unwrap_or_else(|| {
@@ -71,7 +71,7 @@ impl FailingSamples {
         let suspect = &mut self.suspects[index];
         suspect.samples = suspect.samples.shared_with(hand);
         if suspect.workers < LEAST_HOSTS_AND_STEPS {
-            let neighbours = record.membership.workers().filter(|member| member.host == worker.host);
+            let neighbours = job.membership.workers().filter(|member| member.host == worker.host);
             let newest = neighbours.map(|member| member.serial).max().unwrap_or(worker.serial);
             suspect.aborts.retain(|earlier| !earlier.may_be_by(worker));
             suspect.aborts.push(Abort { worker, newest });
@@ -81,11 +81,11 @@ impl FailingSamples {
             suspect.hosts.insert(worker.host.disk);
         }
         if suspect.steps.len() < LEAST_HOSTS_AND_STEPS {
-            suspect.steps.insert(record.agreed);
+            suspect.steps.insert(job.agreed);
         }
         let is_widespread = suspect.steps.len() == LEAST_HOSTS_AND_STEPS
-            && suspect.workers >= record.membership.len().min(LEAST_HOSTS_AND_STEPS)
-            && suspect.hosts.len() >= record.membership.crews.len().min(LEAST_HOSTS_AND_STEPS);
+            && suspect.workers >= job.membership.len().min(LEAST_HOSTS_AND_STEPS)
+            && suspect.hosts.len() >= job.membership.hosts.len().min(LEAST_HOSTS_AND_STEPS);
         (is_widespread && now.saturating_sub(suspect.since) >= LEAST_TIME).then(|| suspect.samples.clone())
     }
 }
@@ -103,7 +103,7 @@ mod tests {
     fn is_blamed(events: &str) -> bool {
         let (mut failing, mut record, mut blamed) = (FailingSamples::default(), record("AAA"), None);
         let sample = Samples::from_iter(std::iter::once(0..1));
-        (record.cursor.next, record.cursor.owed, record.deal.hands) = (9, sample.clone(), vec![sample; 3]);
+        (record.cursor.next, record.cursor.owed, record.assignment.by_rank) = (9, sample.clone(), vec![sample; 3]);
         for (event, turn) in events.chars().zip(0..) {
             let worker = event.to_digit(10).and_then(|rank| record.membership.workers().nth(rank as usize));
             match worker {
@@ -128,14 +128,14 @@ mod tests {
         let is_blamed = |ranks: [usize; 4]| {
             let (mut failing, mut record, mut blamed) = (FailingSamples::default(), record("AAA"), None);
             let sample = Samples::from_iter(std::iter::once(0..1));
-            (record.cursor.next, record.cursor.owed, record.deal.hands) = (9, sample.clone(), vec![sample; 3]);
-            let crews = &mut Arc::make_mut(&mut record.membership).crews;
+            (record.cursor.next, record.cursor.owed, record.assignment.by_rank) = (9, sample.clone(), vec![sample; 3]);
+            let crews = &mut Arc::make_mut(&mut record.membership).hosts;
             crews.truncate(1);
             crews[0].members = (0..3).map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
             for (rank, turn) in ranks.into_iter().zip(0..) {
                 let worker = record.membership.workers().nth(rank).expect("there are three");
                 blamed = failing.handle_abort(ms(u64::from(turn) * 20_000), &record, worker);
-                let members = &mut Arc::make_mut(&mut record.membership).crews[0].members;
+                let members = &mut Arc::make_mut(&mut record.membership).hosts[0].members;
                 members.remove(rank);
                 members.push(Member { serial: 3 + turn, pid: 0, batch: 1 });
                 record.agreed = record.agreed.next();

@@ -4,14 +4,14 @@ use crate::catalogue::Catalogue;
 use crate::tensor::Key;
 
 #[derive(Clone, Debug, Default)]
-pub struct Uncut {
+pub struct FusionQueue {
     keys: Vec<Key>,
     /// How many of the keys are in `payload`. The catalogue forgets nothing within an attempt, so none is counted again.
     counted: usize,
     payload: u64,
 }
 
-impl Uncut {
+impl FusionQueue {
     pub fn keys(&self) -> &[Key] {
         &self.keys
     }

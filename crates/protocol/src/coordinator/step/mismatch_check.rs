@@ -1,7 +1,7 @@
 //! When to ask members what they have done, and when to pronounce a mismatch.
 //!
 //! The leader hears only what is ready on whole hosts. That is enough until someone is kept waiting; only then, and
-//! only then can anyone be given an error, does it ask for each member's conduct.
+//! only then can anyone be given an error, does it ask for each member's submissions.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use crate::catalogue::Catalogue;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::message::{Cadence, ToHost};
-use crate::mismatch::{Case, Conduct, Kind, Mismatch, Posture};
+use crate::mismatch::{Case, Kind, Mismatch, Submissions, WorkerPhase};
 use crate::{HostId, Time};
 
 /// How long members may wait before they are asked. Ordinary stragglers arrive sooner.
@@ -22,15 +22,15 @@ const ABSENCE_GRACE: Duration = ms(2_000);
 const UNSETTLED_GRACE: Duration = ms(2_000);
 
 #[derive(Clone, Debug, Default)]
-pub struct Inquest {
+pub struct MismatchCheck {
     ask_at: Option<Time>,
     /// `Some` while a question is out.
-    testimony: Option<BTreeMap<HostId, Vec<Conduct>>>,
+    reported: Option<BTreeMap<HostId, Vec<Submissions>>>,
     proved: Option<Time>,
     pub mismatch: Option<Mismatch>,
 }
 
-impl Inquest {
+impl MismatchCheck {
     /// Something is known to be wrong.
     pub fn hurry(&mut self, now: Time) {
         if self.proved.is_none() {
@@ -40,16 +40,16 @@ impl Inquest {
 
     /// `blocked`: some member waits, and the attempt is not sealed.
     pub fn handle_tick(&mut self, cx: &mut Context, blocked: bool) {
-        if self.testimony.is_some() || self.mismatch.is_some() {
+        if self.reported.is_some() || self.mismatch.is_some() {
             return;
         }
-        let wait = FIRST_ASK + Cadence::of(cx.record.membership.crews.len()).batching;
+        let wait = FIRST_ASK + Cadence::of(cx.job.membership.hosts.len()).batching;
         match self.ask_at {
             Some(at) if at <= cx.now => {
                 self.ask_at = None;
                 if blocked {
-                    self.testimony = Some(BTreeMap::new());
-                    cx.send_to_members(ToHost::Inquire(cx.record.attempt));
+                    self.reported = Some(BTreeMap::new());
+                    cx.send_to_members(ToHost::Inquire(cx.job.attempt));
                 }
             }
             None if blocked => self.ask_at = Some(cx.now + wait),
@@ -57,32 +57,41 @@ impl Inquest {
         }
     }
 
-    pub fn handle_testimony(&mut self, cx: &mut Context, catalogue: &Catalogue, host: HostId, conduct: Vec<Conduct>) {
-        let expected = cx.record.membership.crew(host).map(|crew| crew.members.len());
-        let Some(testimony) = self.testimony.as_mut().filter(|_| expected == Some(conduct.len())) else { return };
-        let mut unknown: Vec<_> = conduct.iter().flat_map(|member| &member.submitted).copied().collect();
+    pub fn handle_submissions(
+        &mut self,
+        cx: &mut Context,
+        catalogue: &Catalogue,
+        host: HostId,
+        submissions: Vec<Submissions>,
+    ) {
+        let expected = cx.job.membership.host(host).map(|crew| crew.members.len());
+        let Some(reported) = self.reported.as_mut().filter(|_| expected == Some(submissions.len())) else { return };
+        let mut unknown: Vec<_> = submissions.iter().flat_map(|member| &member.submitted).copied().collect();
         unknown.retain(|key| catalogue.get(*key).is_none());
         unknown.sort_unstable();
         unknown.dedup();
         if !unknown.is_empty() {
             cx.send(host, ToHost::Describe(unknown));
         }
-        testimony.insert(host, conduct);
+        reported.insert(host, submissions);
         self.deliberate(cx, catalogue);
     }
 
-    /// Judges, once all testimony and all signatures are in.
+    /// Judges, once all reports and all signatures are in.
     pub fn deliberate(&mut self, cx: &Context, catalogue: &Catalogue) {
-        let membership = &cx.record.membership;
-        let Some(testimony) = self.testimony.as_ref().filter(|all| all.len() == membership.crews.len()) else { return };
-        let conduct: Vec<&Conduct> = membership.crews.iter().flat_map(|crew| &testimony[&crew.host.id]).collect();
-        let step = cx.record.agreed.next();
-        let Some(case) = Case::new(step, membership, &cx.record.newcomers, &conduct, catalogue) else { return };
+        let membership = &cx.job.membership;
+        let Some(reported) = self.reported.as_ref().filter(|all| all.len() == membership.hosts.len()) else { return };
+        let submissions: Vec<&Submissions> =
+            membership.hosts.iter().flat_map(|crew| &reported[&crew.host.id]).collect();
+        let step = cx.job.agreed.next();
+        let Some(case) = Case::new(step, membership, &cx.job.newcomers, &submissions, catalogue) else { return };
         self.ask_at = None;
         if let Some(mismatch) = case.judge() {
-            let computing = conduct.iter().any(|member| member.posture == Posture::Computing);
+            let computing = submissions.iter().any(|member| member.phase == WorkerPhase::Computing);
             let (complete, grace) = match mismatch.kind {
-                Kind::Shape | Kind::DType | Kind::Op | Kind::Twice => (mismatch.covers(conduct.len()), CONFLICT_GRACE),
+                Kind::Shape | Kind::DType | Kind::Op | Kind::Twice => {
+                    (mismatch.covers(submissions.len()), CONFLICT_GRACE)
+                }
                 Kind::Name | Kind::Missing | Kind::Extra | Kind::Cycle => (false, ABSENCE_GRACE),
                 Kind::Overflow | Kind::Results => (true, CONFLICT_GRACE),
             };
@@ -92,6 +101,6 @@ impl Inquest {
             }
             self.ask_at = Some(cx.now + ms(50));
         }
-        self.testimony = None;
+        self.reported = None;
     }
 }

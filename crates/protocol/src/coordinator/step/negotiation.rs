@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::fusion_queue::Uncut;
+use super::fusion_queue::FusionQueue;
 use super::planner::Observation;
 use crate::audit::{Audit, Finding};
 use crate::catalogue::Catalogue;
@@ -51,7 +51,7 @@ pub struct Negotiation {
     cadence: Cadence,
     /// On how many hosts each tensor is ready, until it is ready on all.
     partial: FxHashMap<Key, usize>,
-    uncut: Uncut,
+    uncut: FusionQueue,
     uncut_since: Time,
     wanted: FxHashSet<Key>,
     last_cut: Time,
@@ -87,13 +87,13 @@ impl Negotiation {
             bytes: round.extent.payload,
         };
         let traces = planned().map(trace).collect();
-        let hosts = || cx.record.membership.crews.iter().map(|crew| &crew.host);
-        let last_bytes = cx.record.step_bytes().unwrap_or(0);
+        let hosts = || cx.job.membership.hosts.iter().map(|crew| &crew.host);
+        let last_bytes = cx.job.step_bytes().unwrap_or(0);
         Self {
             seats: hosts().map(|host| (host.id, Seat::default())).collect(),
             cadence: Cadence::of(hosts().count()),
             partial: FxHashMap::default(),
-            uncut: Uncut::default(),
+            uncut: FusionQueue::default(),
             uncut_since: cx.now,
             wanted: FxHashSet::default(),
             last_cut: Time::ZERO,
@@ -110,9 +110,9 @@ impl Negotiation {
             audit: Audit::default(),
             finding: None,
             leaving: BTreeSet::new(),
-            trace: Trace { epoch: cx.record.epoch(), opened: cx.now, rounds: traces, ..Trace::default() },
-            membership: cx.record.membership.clone(),
-            samples: cx.record.deal.total(),
+            trace: Trace { epoch: cx.job.epoch(), opened: cx.now, rounds: traces, ..Trace::default() },
+            membership: cx.job.membership.clone(),
+            samples: cx.job.assignment.total(),
         }
     }
 
@@ -183,7 +183,7 @@ impl Negotiation {
     pub fn cancel_plan(&mut self, cx: &mut Context) {
         if let (Schedule::Planned(plan), false) = (&self.schedule, self.sealed) {
             self.schedule = Schedule::Cancelled { plan: plan.clone(), awaited: self.seats.len() };
-            cx.send_to_members(ToHost::CancelPlan(cx.record.attempt));
+            cx.send_to_members(ToHost::CancelPlan(cx.job.attempt));
         }
     }
 
@@ -201,7 +201,7 @@ impl Negotiation {
         self.schedule = Schedule::Negotiated;
         let started = |host: HostId| self.seats.get(&host).and_then(|seat| seat.left_plan).unwrap_or(0) as usize;
         let hosts: Vec<(HostId, usize)> =
-            self.membership.crews.iter().map(|it| (it.host.id, started(it.host.id))).collect();
+            self.membership.hosts.iter().map(|it| (it.host.id, started(it.host.id))).collect();
         let kept = hosts.iter().map(|(_, started)| *started).min().unwrap_or(0);
         for (host, started) in hosts {
             let keys = plan.rounds[kept..started].iter().flat_map(|round| &round.keys).copied().collect();
@@ -211,7 +211,7 @@ impl Negotiation {
         self.trace.rounds.truncate(kept);
         self.expected = self.rounds.iter().map(Extent::bytes).fold(self.last_bytes, u64::saturating_sub);
         let rounds = kept as u32..plan.rounds.len() as u32;
-        cx.send_to_members(ToHost::Withdraw { attempt: cx.record.attempt, rounds });
+        cx.send_to_members(ToHost::Withdraw { attempt: cx.job.attempt, rounds });
     }
 
     fn is_negotiated(&self) -> bool {
@@ -240,14 +240,14 @@ impl Negotiation {
         }
         if let Some(state_hash) = self.state_hash().filter(|_| last && !self.sealed) {
             (self.sealed, self.trace.sealed) = (true, cx.now);
-            cx.send_to_members(ToHost::Prepare { attempt: cx.record.attempt, state_hash });
+            cx.send_to_members(ToHost::Prepare { attempt: cx.job.attempt, state_hash });
         }
     }
 
     fn cut(&mut self, cx: &mut Context, catalogue: &Catalogue, keys: Vec<Key>) {
         let (payload, table) = sizes(catalogue, &keys).unwrap_or_default();
         let extent = Extent::new(payload, table);
-        let (attempt, index) = (cx.record.attempt, self.rounds.len() as u32);
+        let (attempt, index) = (cx.job.attempt, self.rounds.len() as u32);
         self.rounds.push(extent);
         let (ready, tensors) = (self.uncut_since, keys.len() as u32);
         self.trace.rounds.push(RoundTrace { ready, announced: cx.now, tensors, bytes: payload });
@@ -277,8 +277,8 @@ impl Negotiation {
             let state_hash = self.state_hash()?;
             let digest = self.seats.values().next()?.vote?;
             let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
-            self.step = unanimous
-                .then(|| Arc::new(cx.record.next_step(self.rounds.clone(), state_hash, digest, self.finishes)));
+            self.step =
+                unanimous.then(|| Arc::new(cx.job.next_step(self.rounds.clone(), state_hash, digest, self.finishes)));
         }
         self.step.clone()
     }

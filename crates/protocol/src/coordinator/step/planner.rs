@@ -75,7 +75,7 @@ impl Planner {
         }
         self.age += 1;
         if self.profiles.len() >= PROFILES.0 && (self.plan.is_none() || self.age >= REPLAN_EVERY) {
-            let spacing = Cadence::of(cx.record.membership.crews.len()).batching;
+            let spacing = Cadence::of(cx.job.membership.hosts.len()).batching;
             let rounds = self.tensors(catalogue).map(|tensors| cut(&tensors, spacing)).unwrap_or_default();
             self.age = 0;
             self.plan = (!rounds.is_empty()).then(|| Arc::new(Plan { id: cx.random(), rounds }));

@@ -9,7 +9,7 @@ use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Protection;
 use crate::coordinator::membership::broken_links::BrokenLinks;
-use crate::coordinator::membership::failure_detector::Liveness;
+use crate::coordinator::membership::failure_detector::FailureDetector;
 use crate::job_state::{Body, Cause};
 use crate::membership::Proposal;
 use crate::message::{ToHost, Trouble};
@@ -19,7 +19,7 @@ use crate::{HostId, Time, WorkerId};
 const GATHERING: Duration = ms(100);
 
 #[derive(Clone, Debug, Default)]
-pub struct Troubles {
+pub struct RetryPolicy {
     /// Why the open attempt must be run again, and since when.
     broken: Option<(String, Time)>,
     /// A member has called `abort` in the open attempt.
@@ -31,12 +31,12 @@ pub struct Troubles {
     pub links: BrokenLinks,
 }
 
-impl Troubles {
-    pub fn next_attempt(&mut self, cx: &Context, liveness: &mut Liveness) {
+impl RetryPolicy {
+    pub fn next_attempt(&mut self, cx: &Context, detector: &mut FailureDetector) {
         self.broken = None;
         self.aborted = false;
         self.has_link_failed = false;
-        self.links.next_attempt(cx, liveness);
+        self.links.next_attempt(cx, detector);
     }
 
     pub fn break_attempt(&mut self, now: Time, why: String) {
@@ -68,9 +68,9 @@ impl Troubles {
     }
 
     fn handle_abort(&mut self, cx: &mut Context, worker: WorkerId) {
-        self.aborts.handle_abort(&cx.record, worker);
+        self.aborts.handle_abort(&cx.job, worker);
         // The error ends the workers, so the saved data must be able to rebuild their state.
-        if let Some(samples) = self.failing_samples.handle_abort(cx.now, &cx.record, worker)
+        if let Some(samples) = self.failing_samples.handle_abort(cx.now, &cx.job, worker)
             && Protection::of(cx).allows_commit(cx)
         {
             cx.note(format!("warning: whoever is dealt the samples {:?} gives its step up", samples.ranges()));
@@ -82,10 +82,10 @@ impl Troubles {
         self.broken.as_ref().map(|(why, _)| why.as_str())
     }
 
-    pub fn decide(&mut self, cx: &mut Context, liveness: &mut Liveness) -> Option<Body> {
+    pub fn decide(&mut self, cx: &mut Context, detector: &mut FailureDetector) -> Option<Body> {
         let (why, _) = self.broken.clone().filter(|(_, since)| cx.since(*since) >= GATHERING)?;
         // Another attempt would fare no better while a host is silent.
-        let members = || cx.record.membership.crews.iter().map(|crew| cx.fleet.get(crew.host.id));
+        let members = || cx.job.membership.hosts.iter().map(|crew| cx.fleet.get(crew.host.id));
         let awake: BTreeSet<HostId> = cx.fleet.awake(cx.now).map(|(peer, _)| peer.info().id).collect();
         if !members().all(|peer| peer.is_some_and(|peer| awake.contains(&peer.info().id))) {
             return None;
@@ -98,13 +98,13 @@ impl Troubles {
             Cause::Trouble(why)
         };
         let mut proposal = match cause {
-            Cause::BrokenLink(_) => self.links.separate(cx, liveness),
-            _ => Proposal { changes: cx.record.epoch(), ..Proposal::default() },
+            Cause::BrokenLink(_) => self.links.separate(cx, detector),
+            _ => Proposal { changes: cx.job.epoch(), ..Proposal::default() },
         };
-        for worker in self.aborts.take_failed(&cx.record, liveness.ready_learners(cx).count()) {
+        for worker in self.aborts.take_failed(&cx.job, detector.ready_learners(cx).count()) {
             proposal.leave.insert(worker);
-            proposal.because(format!("{} kept giving its step up", cx.record.membership.whereabouts(worker)));
-            liveness.keep_out(cx.now, worker);
+            proposal.because(format!("{} kept giving its step up", cx.job.membership.whereabouts(worker)));
+            detector.keep_out(cx.now, worker);
         }
         Some(Body::Retry { cause, proposal: (!proposal.is_empty()).then_some(proposal) })
     }

@@ -28,7 +28,7 @@ impl UncomparedReserve {
 
 impl Host {
     pub(in crate::host) fn archive_hashes(&mut self) {
-        let new = self.archive.add_from(&self.cx.record, &self.cx.committed);
+        let new = self.archive.add_from(&self.cx.job, &self.cx.committed);
         self.save_hashes(new);
     }
 
@@ -62,7 +62,7 @@ impl Host {
     /// Sets the host's reserve aside while the record can't judge it, and brings it back once the archive has shown it to be sound.
     pub(in crate::host) fn compare_reserve_with_archive(&mut self) {
         let (cx, archive) = (&mut self.cx, &self.archive);
-        let (record, commit) = (&cx.record, &cx.record.commit);
+        let (record, commit) = (&cx.job, &cx.job.commit);
         let snapshot = commit.snapshot_id();
         if let Some(kept) = cx.kept_reserve.take_if(|it| it.reserve.lacks_hash_in(record) || it.is_forgotten_by(commit))
         {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::host::Context;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::lineage::Shared;
 use crate::local::ToWorker;
 use crate::loss::ReplayLimit;
@@ -76,9 +76,9 @@ impl StateChecks {
     /// | it is a spare that stays after its notice | yes, since it may have to save its state at once |
     /// | it is the job's last step | yes |
     /// | otherwise, so while it follows the members | as often as it can afford |
-    pub fn replays(&mut self, record: &Record, step: Step, newest: Step, is_awaited: bool) -> bool {
-        let has_veterans = record.membership.len() > record.newcomers.len();
-        let is_due = step == newest && self.is_due_at_newest(record, step, is_awaited);
+    pub fn replays(&mut self, job: &JobState, step: Step, newest: Step, is_awaited: bool) -> bool {
+        let has_veterans = job.membership.len() > job.newcomers.len();
+        let is_due = step == newest && self.is_due_at_newest(job, step, is_awaited);
         let is_due = is_due || (self.drifts > 0 && !has_veterans);
         (self.is_deferred, self.has_replayed, self.verification) = (step < newest && !is_due, true, None);
         self.has_skipped |= !is_due;
@@ -89,14 +89,14 @@ impl StateChecks {
         is_due
     }
 
-    fn is_due_at_newest(&self, record: &Record, step: Step, is_awaited: bool) -> bool {
-        let state_bytes = record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
+    fn is_due_at_newest(&self, job: &JobState, step: Step, is_awaited: bool) -> bool {
+        let state_bytes = job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
         let is_affordable = |last: Step| {
-            let elapsed_ms = step.0.saturating_sub(last.0).saturating_mul(record.typical_ms.into());
-            record.typical_ms == 0 || elapsed_ms >= state_bytes / CHECKED_BYTES_PER_MS
+            let elapsed_ms = step.0.saturating_sub(last.0).saturating_mul(job.typical_ms.into());
+            job.typical_ms == 0 || elapsed_ms >= state_bytes / CHECKED_BYTES_PER_MS
         };
-        let has_veterans = record.membership.len() > record.newcomers.len();
-        let is_last = step == record.agreed && record.is_over();
+        let has_veterans = job.membership.len() > job.newcomers.len();
+        let is_last = step == job.agreed && job.is_over();
         !has_veterans || is_awaited || is_last || self.compared.is_none_or(is_affordable)
     }
 
@@ -104,11 +104,11 @@ impl StateChecks {
     ///
     /// Without a store, its state may become the job's only one at any moment, and must then not be
     /// [beyond checking](Self::is_beyond_checking). So a step that it would not hash waits until the hash of its result is saved.
-    pub fn last_to_replay(&self, record: &Record, released: Step, is_awaited: bool) -> Step {
-        let is_unhashed = released == record.agreed
-            && record.hash_after(released).is_none()
-            && !self.is_due_at_newest(record, released, is_awaited);
-        if is_unhashed && record.commit.store.is_none() { Step(released.0.saturating_sub(1)) } else { released }
+    pub fn last_to_replay(&self, job: &JobState, released: Step, is_awaited: bool) -> Step {
+        let is_unhashed = released == job.agreed
+            && job.hash_after(released).is_none()
+            && !self.is_due_at_newest(job, released, is_awaited);
+        if is_unhashed && job.commit.store.is_none() { Step(released.0.saturating_sub(1)) } else { released }
     }
 
     /// The worker is given a step that it took part in.
@@ -132,10 +132,10 @@ impl StateChecks {
 
     /// Whether nothing is left to check its state after the newest agreed step. It followed the members without hashing
     /// at that step, and they have gone without saving the result's hash. The step's own hash is of the state before.
-    pub fn is_beyond_checking(&self, record: &Record) -> bool {
-        let has_veterans = record.membership.len() > record.newcomers.len();
-        let is_unchecked = !self.is_checked_at(record.agreed) && !self.is_verifying();
-        is_unchecked && !has_veterans && record.hash_after(record.agreed).is_none()
+    pub fn is_beyond_checking(&self, job: &JobState) -> bool {
+        let has_veterans = job.membership.len() > job.newcomers.len();
+        let is_unchecked = !self.is_checked_at(job.agreed) && !self.is_verifying();
+        is_unchecked && !has_veterans && job.hash_after(job.agreed).is_none()
     }
 
     /// The worker is due a step or a stop, and lacks only a saved hash to be compared with. Returns whether it must load the state
@@ -152,7 +152,7 @@ impl StateChecks {
         }
         self.requests = self.requests.wrapping_add(1);
         self.verification = Some(Verification { step, has_passed: false });
-        self.is_deferred &= step != cx.record.agreed;
+        self.is_deferred &= step != cx.job.agreed;
         cx.tell(serial, ToWorker::Verify { request: self.requests, step, hash });
         false
     }
@@ -202,9 +202,9 @@ impl StateChecks {
     }
 
     /// Once a hash is saved for the step of a tie, it says whether this worker had drifted.
-    pub fn settle_tie(&mut self, record: &Record) {
+    pub fn settle_tie(&mut self, job: &JobState) {
         let Some(tie) = self.tie else { return };
-        let Some(saved) = record.hash_after(tie.step) else { return };
+        let Some(saved) = job.hash_after(tie.step) else { return };
         self.tie = None;
         if saved != tie.hash {
             self.handle_drifted();
@@ -261,10 +261,10 @@ pub enum LastCheck {
 }
 
 impl LastCheck {
-    pub fn of(record: &Record, step: Step) -> Self {
-        match record.hash_after(step) {
+    pub fn of(job: &JobState, step: Step) -> Self {
+        match job.hash_after(step) {
             Some(hash) => Self::Compare(hash),
-            None if step == record.agreed && record.can_step() && !record.finished => Self::Wait,
+            None if step == job.agreed && job.can_step() && !job.finished => Self::Wait,
             None => Self::Skip,
         }
     }
@@ -276,24 +276,24 @@ mod tests {
 
     use super::*;
     use crate::commit::ResultHash;
-    use crate::membership::{Crew, HostInfo, Member, Membership};
+    use crate::membership::{HostInfo, HostMembers, Member, Membership};
     use crate::saved::Manifest;
 
     /// A job with a snapshot of step 0, whose steps take 100 ms.
-    fn job(state_bytes: u64, members: u32) -> Record {
+    fn job(state_bytes: u64, members: u32) -> JobState {
         let members = (0..members).map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
-        let crews = vec![Crew { host: HostInfo::default(), members }];
+        let crews = vec![HostMembers { host: HostInfo::default(), members }];
         let snapshot = Some(Arc::new(Manifest { bytes: state_bytes, ..Manifest::default() }));
-        Record {
+        JobState {
             commit: Arc::new(CommitRecord { snapshot, ..CommitRecord::default() }),
-            membership: Arc::new(Membership { crews, ..Membership::default() }),
+            membership: Arc::new(Membership { hosts: crews, ..Membership::default() }),
             typical_ms: 100,
-            ..Record::default()
+            ..JobState::default()
         }
     }
 
     /// The steps at which a worker hashes, if it replays up to step 50 and then follows the job to step 56.
-    fn hashed(checks: &mut StateChecks, record: Record) -> Vec<u64> {
+    fn hashed(checks: &mut StateChecks, record: JobState) -> Vec<u64> {
         let is_hashed = |step: &u64| checks.replays(&record, Step(*step), Step(50.max(*step)), false);
         (1..=56).filter(is_hashed).collect()
     }
@@ -307,14 +307,14 @@ mod tests {
 
     #[test]
     fn a_replay_is_compared_in_the_jobs_last_step_whatever_that_costs() {
-        let last = Record { agreed: Step(56), stopped: true, ..job(16 << 30, 1) };
+        let last = JobState { agreed: Step(56), stopped: true, ..job(16 << 30, 1) };
         assert_eq!(hashed(&mut StateChecks::default(), last), [50, 56]);
     }
 
     #[test]
     fn no_check_is_left_to_do_once_the_worker_has_taken_part_in_a_step() {
         let (mut checks, mut cx) = (StateChecks::default(), Context::default());
-        cx.record.agreed = Step(54);
+        cx.job.agreed = Step(54);
         checks.replays(&job(64, 1), Step(53), Step(54), false);
         // Its first loop ends there. Step 54 is then given up, and the worker takes it anew.
         checks.verify(&mut cx, 1, Step(53), 0);

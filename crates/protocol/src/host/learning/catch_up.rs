@@ -75,8 +75,8 @@ impl CatchUp {
     }
 
     fn time_allowed(&self, cx: &Context) -> Duration {
-        let step_bytes = cx.record.step_bytes().unwrap_or(0);
-        let apply = APPLY + 2 * ms(cx.record.typical_ms.into()) + ms(step_bytes / BYTES_PER_MS);
+        let step_bytes = cx.job.step_bytes().unwrap_or(0);
+        let apply = APPLY + 2 * ms(cx.job.typical_ms.into()) + ms(step_bytes / BYTES_PER_MS);
         // A worker whose loads are slower than we think would otherwise lose the log after each of them.
         let load = |loading: Loading| (LOAD + ms(loading.bytes / BYTES_PER_MS)).max(2 * self.longest_load);
         apply + self.loading.filter(|loading| !loading.is_queued).map_or(Duration::ZERO, load)
@@ -104,7 +104,7 @@ mod tests {
     fn job(step_bytes: u64) -> Context {
         let mut cx = Context::default();
         let step = AgreedStep { step: Step(1), rounds: vec![Extent::new(step_bytes, 0)], ..AgreedStep::default() };
-        (cx.record.agreed, cx.record.pending) = (Step(1), [Arc::new(step)].into());
+        (cx.job.agreed, cx.job.pending) = (Step(1), [Arc::new(step)].into());
         cx
     }
 

@@ -34,7 +34,7 @@ impl LogCopy {
         let pieces = cx.committed.log.iter().flat_map(|segment| segment.locations());
         let lacking = pieces.filter(|piece| piece.key.step > state && !is_here(cx, piece));
         let snapshot = cx.committed.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
-        let reserve = cx.record.step_bytes().unwrap_or(0).saturating_mul(RESERVED_STEPS).saturating_add(snapshot);
+        let reserve = cx.job.step_bytes().unwrap_or(0).saturating_mul(RESERVED_STEPS).saturating_add(snapshot);
         let needed = lacking.map(|piece| piece.len).fold(reserve, u64::saturating_add);
         let copy = Self { attempt, last: cx.committed.step, unwritten: BTreeMap::new(), writes: 0 };
         cx.disk.room.is_none_or(|room| room >= needed).then_some(copy)

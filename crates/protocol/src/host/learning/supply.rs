@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::host::{Action, Context, Keep, Wanted};
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::lineage::Shared;
 use crate::membership::HostInfo;
 use crate::message::ToLeader;
@@ -33,8 +33,8 @@ const MISSES_EVERYWHERE: u32 = 8 * MISSES_AT_MEMBERS;
 const ASK_EVERYONE_AFTER: u32 = 2;
 
 /// How many steps are fetched, and handed to a worker, ahead of what it has applied. Large steps cost memory.
-pub fn depth(record: &Record) -> u64 {
-    if record.step_bytes().is_some_and(|bytes| bytes > 64 << 20) { 1 } else { 6 }
+pub fn depth(job: &JobState) -> u64 {
+    if job.step_bytes().is_some_and(|bytes| bytes > 64 << 20) { 1 } else { 6 }
 }
 
 /// What a worker should be given next.
@@ -118,14 +118,14 @@ impl Supply {
     /// Whether this step can't be had while the newest commit record, which covers it, waits for its witnesses. No download
     /// fails meanwhile: the step is sought only in memory, and not at all if that record's snapshot has released it.
     fn is_out_of_reach(&self, cx: &Context, step: Step) -> bool {
-        let awaits_commit = cx.committed.step < step && step <= cx.record.commit.step;
+        let awaits_commit = cx.committed.step < step && step <= cx.job.commit.step;
         let is_here = self.steps.get(&step).is_some_and(|(_, here)| *here);
-        let is_lost = cx.record.step(step).is_none() || self.misses >= MISSES_EVERYWHERE;
-        cx.record.commit.store.is_none() && awaits_commit && !is_here && is_lost && self.has_job_stalled(cx)
+        let is_lost = cx.job.step(step).is_none() || self.misses >= MISSES_EVERYWHERE;
+        cx.job.commit.store.is_none() && awaits_commit && !is_here && is_lost && self.has_job_stalled(cx)
     }
 
     fn has_job_stalled(&self, cx: &Context) -> bool {
-        self.newest.0 == cx.record.last_agreed && cx.since(self.newest.1) >= STALLED
+        self.newest.0 == cx.job.last_agreed && cx.since(self.newest.1) >= STALLED
     }
 
     /// Lets go of whatever a new leader's history doesn't share with the last one's.
@@ -145,7 +145,7 @@ impl Supply {
     pub fn next_for(&mut self, cx: &mut Context, state: Option<Step>, may_skip: bool) -> Option<Feed> {
         let newest = cx.committed.snapshot.clone()?;
         let replays = state.filter(|&state| {
-            let shortcut = cx.record.finished
+            let shortcut = cx.job.finished
                 || self.has_gap(state, newest.step)
                 || (may_skip && newest.step.0.saturating_sub(state.0) > WORTH_LOADING);
             (state > cx.committed.step || cx.committed.replays_from(state)) && !(shortcut && newest.step > state)
@@ -154,10 +154,10 @@ impl Supply {
         self.asked.insert(from);
         self.blocked.extend(state.filter(|state| replays.is_none() && self.has_gap(*state, newest.step)));
         let released = cx.released();
-        for step in (1..=depth(&cx.record)).map(|ahead| Step(from.0.saturating_add(ahead))) {
+        for step in (1..=depth(&cx.job)).map(|ahead| Step(from.0.saturating_add(ahead))) {
             let is_saved = step <= cx.committed.step;
             let known =
-                if is_saved { cx.committed.logged(step) } else { cx.record.step(step).filter(|_| step <= released) };
+                if is_saved { cx.committed.logged(step) } else { cx.job.step(step).filter(|_| step <= released) };
             let Some(known) = known.cloned() else { break };
             self.need_step(cx, known);
         }
@@ -179,7 +179,7 @@ impl Supply {
     /// Fetches the step after `state` if its commit is long in coming, so that this host could save it.
     pub fn fetch_unsaved(&mut self, cx: &mut Context, state: Step) {
         let is_stalled = self.has_job_stalled(cx);
-        if let Some(step) = cx.record.step(state.next()).filter(|_| is_stalled).cloned() {
+        if let Some(step) = cx.job.step(state.next()).filter(|_| is_stalled).cloned() {
             self.need_step(cx, step);
         }
     }
@@ -209,7 +209,7 @@ impl Supply {
     /// A few of the members' hosts. If there is no other, or they don't help, also those that the leader has named.
     fn likely_holders(&mut self, cx: &Context) -> Vec<HostInfo> {
         let is_other = |host: &&HostInfo| host.id != cx.id();
-        let mut hosts: Vec<_> = cx.record.membership.crews.iter().map(|crew| &crew.host).filter(is_other).collect();
+        let mut hosts: Vec<_> = cx.job.membership.hosts.iter().map(|crew| &crew.host).filter(is_other).collect();
         if hosts.is_empty() || self.misses >= MISSES_AT_MEMBERS {
             hosts.extend(self.directory.iter().filter(is_other));
         }
@@ -221,13 +221,13 @@ impl Supply {
 
     /// Whether every shard of an unsaved step that was passed on to this host should have arrived by now.
     fn is_overdue(&self, cx: &Context, step: &AgreedStep) -> bool {
-        step.step < cx.record.agreed || (self.newest.0 == step.attempt && cx.since(self.newest.1) >= PASSING)
+        step.step < cx.job.agreed || (self.newest.0 == step.attempt && cx.since(self.newest.1) >= PASSING)
     }
 
     /// An attempt has begun.
     pub fn follow_record(&mut self, cx: &Context) {
-        if self.newest.0 != cx.record.last_agreed {
-            self.newest = (cx.record.last_agreed, cx.now);
+        if self.newest.0 != cx.job.last_agreed {
+            self.newest = (cx.job.last_agreed, cx.now);
         }
     }
 
@@ -238,7 +238,7 @@ impl Supply {
             let useful = Some(held.step) > state
                 && cx.committed.replays_from(held.step)
                 && !self.has_gap(held.step, newest.step);
-            held.id == newest.id || (useful && !cx.record.finished)
+            held.id == newest.id || (useful && !cx.job.finished)
         };
         // A snapshot that can't be read may have been replaced for that very reason.
         let is_unreadable = self.image_failure.as_ref().is_some_and(|failure| !failure.is_only_slow());
@@ -279,7 +279,7 @@ impl Supply {
     }
 
     fn fetch(&self, cx: &mut Context, what: Wanted) {
-        let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
+        let members = cx.job.membership.hosts.iter().map(|crew| &crew.host);
         let peers: Vec<HostInfo> = members.chain(&self.directory).cloned().collect();
         let mut pieces: Vec<Location> = match &what {
             Wanted::Snapshot(manifest) => manifest.locations().collect(),
@@ -317,7 +317,7 @@ impl Supply {
     /// the image, so it is fetched for them once, and kept. The last one is fetched in any case, since its keepers
     /// are about to go.
     pub fn end_pass(&mut self, cx: &mut Context, starting: bool) {
-        let last = cx.record.finished;
+        let last = cx.job.finished;
         if starting && (self.image.is_some() || !self.prefetched || last) && cx.committed.snapshot.is_some() {
             self.prefetched = true;
             // An image that has arrived and been replaced would hold the log, although no worker is there to apply it.
@@ -345,7 +345,7 @@ impl Supply {
         self.lease = wanted.filter(|_| !cx.activity.has_stalled(Flow::Fetch, self.progressed, cx.now));
         asked.append(&mut self.blocked);
         asked.extend(self.image.as_ref().map(|(manifest, _)| manifest.step));
-        let reach = 2 * depth(&cx.record);
+        let reach = 2 * depth(&cx.job);
         let pinned_after = self.pinned_after.take();
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         let is_wanted = |step: &Step| {
@@ -358,12 +358,12 @@ impl Supply {
         self.interrupted.retain(|step, _| is_wanted(step));
         self.unsaved.retain(|step| self.steps.contains_key(step));
         // A host that only follows the attempts has been sent the shards of steps that it may not apply yet.
-        let uncommitted = (cx.committed.step.0..cx.record.agreed.0).rev();
-        let uncommitted = uncommitted.map_while(|before| cx.record.step(Step(before + 1)));
+        let uncommitted = (cx.committed.step.0..cx.job.agreed.0).rev();
+        let uncommitted = uncommitted.map_while(|before| cx.job.step(Step(before + 1)));
         let attempts = self.steps.values().map(|(step, _)| step).chain(uncommitted).map(|step| step.attempt);
         let keep = Keep {
             attempts: attempts.chain(self.interrupted.values().copied()).collect::<BTreeSet<_>>().into_iter().collect(),
-            open: cx.record.attempt,
+            open: cx.job.attempt,
             snapshot: self.image.as_ref().map(|(manifest, _)| manifest.id),
         };
         if keep != self.kept {
@@ -445,7 +445,7 @@ mod tests {
     use super::*;
     use crate::HostId;
     use crate::commit::CommitRecord;
-    use crate::membership::{Crew, Membership};
+    use crate::membership::{HostMembers, Membership};
     use crate::saved::{Extent, Segment};
 
     /// A host that knows of a snapshot, and of a log with these steps.
@@ -462,7 +462,7 @@ mod tests {
     #[test]
     fn a_step_whose_record_awaits_its_commit_is_out_of_reach_once_it_is_released_or_missed_everywhere() {
         let mut cx = context(&Arc::default(), 1..9, 8);
-        cx.record.commit = context(&Arc::default(), 18..21, 20).committed;
+        cx.job.commit = context(&Arc::default(), 18..21, 20).committed;
         let mut supply = Supply::default();
         let reach = |supply: &Supply, cx: &Context| [8, 16, 19, 21].map(|it| supply.is_out_of_reach(cx, Step(it)));
         assert_eq!(reach(&supply, &cx), [false; 4]);
@@ -482,7 +482,7 @@ mod tests {
             supply.end_pass(&mut cx, false);
         }
         let fetches = cx.out.iter().filter(|action| matches!(action, Action::Fetch { .. })).count();
-        assert_eq!(fetches as u64, 2 * depth(&cx.record));
+        assert_eq!(fetches as u64, 2 * depth(&cx.job));
     }
 
     #[test]
@@ -491,9 +491,9 @@ mod tests {
         let mut step = AgreedStep { step: Step(1), rounds: vec![Extent::new(8, 0)], ..AgreedStep::default() };
         (step.attempt.index, step.finishes.advance) = (1, true);
         let (step, member) = (Arc::new(step), HostId { disk: 7, boot: 0 });
-        let crews = vec![Crew { host: HostInfo { id: member, ..HostInfo::default() }, members: Vec::new() }];
-        cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
-        (cx.record.agreed, cx.record.last_agreed, cx.record.pending) = (Step(1), step.attempt, [step.clone()].into());
+        let crews = vec![HostMembers { host: HostInfo { id: member, ..HostInfo::default() }, members: Vec::new() }];
+        cx.job.membership = Arc::new(Membership { hosts: crews, ..Membership::default() });
+        (cx.job.agreed, cx.job.last_agreed, cx.job.pending) = (Step(1), step.attempt, [step.clone()].into());
         let mut supply = Supply::default();
         supply.follow_record(&cx);
         for expected in [vec![], vec![member]] {

@@ -49,11 +49,11 @@ impl TrialRead {
     /// Reads on, and tells the leader once nothing is missing.
     pub fn advance(&mut self, cx: &mut Context, supply: &mut Supply) {
         let Some((attempt, asked)) = self.request else { return };
-        if attempt != cx.record.last_agreed || cx.record.hash_after(cx.record.agreed).is_some() {
+        if attempt != cx.job.last_agreed || cx.job.hash_after(cx.job.agreed).is_some() {
             *self = Self::default();
             return;
         }
-        if cx.since(asked) < REQUEST_LASTS && !cx.record.must_replay() {
+        if cx.since(asked) < REQUEST_LASTS && !cx.job.must_replay() {
             self.read(cx, supply, attempt);
         } else {
             self.reached = None;
@@ -72,7 +72,7 @@ impl TrialRead {
             self.copy = if fits { None } else { LogCopy::begin(cx, attempt, snapshot.step) };
         }
         let mut reached = self.reached.unwrap_or_default().max(snapshot.step);
-        while reached < cx.record.agreed
+        while reached < cx.job.agreed
             && let Some(Feed::Apply(step)) = supply.next_for(cx, Some(reached), false)
             && !self.copy.as_ref().is_some_and(|copy| copy.is_busy(cx))
         {
@@ -82,7 +82,7 @@ impl TrialRead {
         self.reached = Some(reached);
         if self.is_writing(cx) {
             supply.note_progress(cx.now);
-        } else if reached == cx.record.agreed && !std::mem::replace(&mut self.is_answered, true) {
+        } else if reached == cx.job.agreed && !std::mem::replace(&mut self.is_answered, true) {
             cx.send(ToLeader::TrialReadDone(attempt));
         }
     }

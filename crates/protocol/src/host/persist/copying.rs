@@ -150,7 +150,7 @@ impl Copying {
     }
 
     pub fn handle_peer_reached(&mut self, cx: &Context, peer: HostId) {
-        let is_member = cx.record.membership.crew(peer).is_some();
+        let is_member = cx.job.membership.host(peer).is_some();
         self.probing.take_if(|probing| is_member || probing.first_probed.contains_key(&peer));
     }
 
@@ -163,7 +163,7 @@ impl Copying {
 
 impl Probing {
     fn send(&mut self, cx: &mut Context) {
-        let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
+        let members = cx.job.membership.hosts.iter().map(|crew| &crew.host);
         let others = members.filter(|host| host.id != cx.info.id && !self.sources.contains(host));
         let before = std::mem::take(&mut self.first_probed);
         // A host that has restarted is among its own sources, and reaching itself would show nothing.

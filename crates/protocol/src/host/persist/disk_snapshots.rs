@@ -29,12 +29,12 @@ impl DiskSnapshots {
 ///
 /// Those of steps before the newest recorded snapshot's are left out. They may be held for a learner, and a trim frees them.
 pub fn unrecorded(cx: &Context, synced: Option<u64>) -> Vec<u64> {
-    let oldest = cx.record.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
+    let oldest = cx.job.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
     unnamed(cx, synced).filter(|(_, step)| Some(*step) >= oldest).map(|(id, _)| id).take(MAX_LISTED).collect()
 }
 
 fn unnamed(cx: &Context, synced: Option<u64>) -> impl Iterator<Item = (u64, Step)> {
-    let named = [synced, cx.record.commit.snapshot_id(), cx.committed.snapshot_id()];
+    let named = [synced, cx.job.commit.snapshot_id(), cx.committed.snapshot_id()];
     let is_named = move |id: u64| named.contains(&Some(id)) || cx.reserves().any(|reserve| reserve.id == id);
     cx.disk_snapshots.0.iter().map(|(id, step)| (*id, *step)).filter(move |(id, _)| !is_named(*id))
 }

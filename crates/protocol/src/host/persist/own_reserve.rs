@@ -71,7 +71,7 @@ impl Host {
         let able = self.reserve_source().filter(|_| matches!(self.own_reserve, OwnReserve::None));
         let saved = self.cx.kept_reserve.as_ref().map(|kept| &kept.reserve).or_else(|| self.named_reserve());
         // The leader takes what is saved to be on the history that this host has followed.
-        let uncompared = self.cx.uncompared_reserve.as_ref().filter(|it| it.kept.is_of(&self.cx.record.commit));
+        let uncompared = self.cx.uncompared_reserve.as_ref().filter(|it| it.kept.is_of(&self.cx.job.commit));
         let saved = saved.or(uncompared.filter(|_| able.is_none()).map(|it| &it.kept.reserve));
         match (&self.own_reserve, saved, able) {
             (OwnReserve::Saving(..), ..) => ReserveStatus::Saving,
@@ -93,7 +93,7 @@ impl Host {
             && matches!(self.reserve_status(), ReserveStatus::Able(_))
         {
             let random = XxHash3_64::oneshot(&encode(&(cx.id(), cx.now)));
-            let id = Manifest::new_id(cx.record.commit.id.generation, random);
+            let id = Manifest::new_id(cx.job.commit.id.generation, random);
             // A leader that is heard again must welcome the host anew, and run the attempt again.
             self.cx.leader = None;
             self.begin_reserve(id);
@@ -136,20 +136,20 @@ impl Host {
     /// Lets go of the host's own reserve once the ledger has it, or can have no use for it. Has the ledger's described on the disk.
     pub(in crate::host) fn follow_reserve(&mut self) {
         self.compare_reserve_with_archive();
-        let record = &self.cx.record;
+        let job = &self.cx.job;
         // The ledger may have taken an older reserve in place of this disk's while this host was away.
-        let named_step = record.reserve.as_ref().map(|named| named.snapshot.step);
+        let named_step = job.reserve.as_ref().map(|named| named.snapshot.step);
         if let Some(described) = self.described_reserve.take_if(|it| named_step < Some(it.reserve.snapshot.step))
             && named_step.is_some()
         {
             self.cx.kept_reserve.get_or_insert(described);
         }
-        self.cx.kept_reserve.take_if(|kept| !kept.is_of(&record.commit) || kept.reserve.if_news_to(record).is_none());
+        self.cx.kept_reserve.take_if(|kept| !kept.is_of(&job.commit) || kept.reserve.if_news_to(job).is_none());
         // The disk has room for one description, and a reserve that is still news to the ledger is the newer.
         let described = self.described_reserve.as_ref().map(|it| &it.reserve);
         if let Some(named) = self.named_reserve().filter(|it| self.cx.kept_reserve.is_none() && Some(*it) != described)
         {
-            let kept = KeptReserve { reserve: named.clone(), lineage: record.commit.lineage.clone() };
+            let kept = KeptReserve { reserve: named.clone(), lineage: job.commit.lineage.clone() };
             self.cx.out.push_back(Action::KeepReserve(Box::new(kept.clone())));
             self.described_reserve = Some(kept);
         }
@@ -157,14 +157,14 @@ impl Host {
 
     /// The ledger's reserve, if it is on this disk and none of its steps has been given up.
     fn named_reserve(&self) -> Option<&Reserve> {
-        let record = &self.cx.record;
-        record.reserve.as_ref().filter(|it| it.is_on(self.cx.id().disk) && it.for_ledger(record).is_some())
+        let job = &self.cx.job;
+        job.reserve.as_ref().filter(|it| it.is_on(self.cx.id().disk) && it.for_ledger(job).is_some())
     }
 
     /// The worker with the newest state that can be proved.
     fn reserve_source(&self) -> Option<(Serial, Step, Proof)> {
         let cx = &self.cx;
-        let snapshot = cx.record.commit.snapshot.as_ref().filter(|_| cx.record.commit.store.is_none())?;
+        let snapshot = cx.job.commit.snapshot.as_ref().filter(|_| cx.job.commit.store.is_none())?;
         if self.has_live_leader()
             || cx.disk.is_failing(cx.now)
             || cx.disk.room.is_some_and(|room| room < snapshot.bytes)
@@ -178,7 +178,7 @@ impl Host {
     }
 
     fn reserve_proof(&self, serial: Serial, worker: &Worker) -> Option<Proof> {
-        let record = &self.cx.record;
+        let job = &self.cx.job;
         let attempt = self.attempt.as_ref().filter(|attempt| worker.has_opened(attempt.id) && !worker.is_done());
         if attempt.is_some_and(|attempt| attempt.busy().contains(&serial)) {
             return None;
@@ -186,7 +186,7 @@ impl Host {
         if let Some(hash) = worker.saved_hash(&self.cx) {
             return Some(Proof::SavedHash(hash));
         }
-        if !worker.is_sound() || record.dispute != Dispute::None {
+        if !worker.is_sound() || job.dispute != Dispute::None {
             return None;
         }
         match attempt {
@@ -207,8 +207,8 @@ impl Host {
         }
         self.save_log_after(step, id);
         let applied = self.workers.get(&serial).and_then(Worker::applied_step);
-        let Some(manifest) = applied.map(|applied| applied.begin_manifest(&self.cx.record, id)) else { return };
-        let count = slice_count(self.cx.record.commit.snapshot.as_ref().map_or(0, |last| last.bytes), 1);
+        let Some(manifest) = applied.map(|applied| applied.begin_manifest(&self.cx.job, id)) else { return };
+        let count = slice_count(self.cx.job.commit.snapshot.as_ref().map_or(0, |last| last.bytes), 1);
         let order = Order {
             owner: manifest.owner,
             snapshot: id,
@@ -231,8 +231,8 @@ impl Host {
     /// heard of a commit that others have had receipts for. Nobody waits for this: `instep recover` looks for every piece.
     fn save_log_after(&mut self, step: Step, reserve: u64) {
         let held: Vec<AttemptId> = self.supply.held(step).collect();
-        let record = &self.cx.record;
-        let agreed = (step.0..record.agreed.0).map_while(|before| record.step(Step(before + 1)).cloned());
+        let job = &self.cx.job;
+        let agreed = (step.0..job.agreed.0).map_while(|before| job.step(Step(before + 1)).cloned());
         let in_memory = Vec::from_iter(agreed.take_while(|later| held.contains(&later.attempt)));
         for (later, part) in in_memory.iter().zip(0..) {
             let pieces = later.shards().map(|it| (it.key, Source::Shard { round: it.buffer, shard: it.number }));
@@ -253,9 +253,9 @@ impl Host {
         };
         self.own_reserve = match saving.completed(&self.cx, begun).filter(is_proved) {
             Some(manifest) => {
-                let mut reserve = Reserve::new(&self.cx.record, Arc::new(manifest));
+                let mut reserve = Reserve::new(&self.cx.job, Arc::new(manifest));
                 reserve.is_compared |= matches!(proof, Proof::SavedHash(_));
-                let kept = KeptReserve { reserve, lineage: self.cx.record.commit.lineage.clone() };
+                let kept = KeptReserve { reserve, lineage: self.cx.job.commit.lineage.clone() };
                 self.cx.out.push_back(Action::KeepReserve(Box::new(kept.clone())));
                 self.cx.kept_reserve = Some(kept);
                 OwnReserve::Keeping(self.cx.now)

@@ -6,7 +6,7 @@ use crate::Serial;
 use crate::audit::Hashes;
 use crate::host::workers::Worker;
 use crate::host::{Action, Context, Source, Write, WriteId};
-use crate::local::{Chore, Copied, ToWorker};
+use crate::local::{Copied, SnapshotTask, ToWorker};
 use crate::message::{Order, Sink, SnapshotReport, ToLeader};
 use crate::piece::{ObjectName, PieceKey};
 use crate::saved::{Manifest, slice_range};
@@ -58,12 +58,12 @@ impl Saving {
     fn begin(cx: &mut Context, workers: &BTreeMap<Serial, Worker>, order: Order) -> Self {
         let Order { snapshot, step, count, hold, .. } = order;
         let is_able = |serial: &Serial| workers.get(serial).is_some_and(|worker| worker.will_reach(cx, step));
-        let blank = Chore { snapshot, step, count, hold, copy: Vec::new(), duty: None };
-        let mut chores: BTreeMap<Serial, Chore> = BTreeMap::new();
+        let blank = SnapshotTask { snapshot, step, count, hold, copy: Vec::new(), duty: None };
+        let mut chores: BTreeMap<Serial, SnapshotTask> = BTreeMap::new();
         let mut refusals = Vec::new();
         for &(serial, duty) in &order.hashers {
             if is_able(&serial) {
-                chores.insert(serial, Chore { duty: Some(duty), ..blank.clone() });
+                chores.insert(serial, SnapshotTask { duty: Some(duty), ..blank.clone() });
             } else {
                 refusals.push(SnapshotReport::Hashed { serial, hashes: None, may_be_borrowed: false });
             }
@@ -88,7 +88,7 @@ impl Saving {
             writing: BTreeSet::new(),
             is_own: false,
         };
-        chores.into_iter().for_each(|(serial, chore)| cx.tell(serial, ToWorker::Chore(chore)));
+        chores.into_iter().for_each(|(serial, chore)| cx.tell(serial, ToWorker::SnapshotTask(chore)));
         refusals.into_iter().for_each(|report| saving.report(cx, report));
         saving
     }
@@ -133,7 +133,7 @@ impl Saving {
 
     /// Whether it was begun without a leader, or was ordered by one that has since been replaced.
     pub fn is_orphaned(&self, cx: &Context) -> bool {
-        self.is_own || self.order.owner.term != cx.record.commit.owner().term
+        self.is_own || self.order.owner.term != cx.job.commit.owner().term
     }
 
     pub fn handle_hashed(&mut self, cx: &mut Context, serial: Serial, hashes: Option<Hashes>, may_be_borrowed: bool) {
@@ -208,7 +208,7 @@ impl Saving {
     pub fn check(&mut self, cx: &mut Context, workers: &BTreeMap<Serial, Worker>, crew: &[Serial]) {
         let step = self.order.step;
         // An order arrives just before its step is agreed, and the founder is no member.
-        let is_judged = cx.record.commit.snapshot.is_some() && cx.record.agreed >= step;
+        let is_judged = cx.job.commit.snapshot.is_some() && cx.job.agreed >= step;
         let is_lost = |serial: &Serial| {
             workers.get(serial).is_none_or(|worker| {
                 let is_in_place = self.is_own || crew.contains(serial) || worker.waits_at(cx) == Some(step);

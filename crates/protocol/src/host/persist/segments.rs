@@ -13,7 +13,7 @@ use crate::transfer::Failure;
 pub fn report_lacking(cx: &mut Context, supply: &Supply, segment: &Segment) {
     let held = BTreeSet::from_iter(supply.held(cx.committed.step));
     for step in &segment.steps {
-        let is_pending = cx.record.pending.iter().any(|pending| pending.attempt == step.attempt);
+        let is_pending = cx.job.pending.iter().any(|pending| pending.attempt == step.attempt);
         if is_pending && !held.contains(&step.attempt) {
             cx.send(ToLeader::LacksResults(step.attempt));
         }
@@ -29,7 +29,7 @@ pub fn save(cx: &mut Context, order: &SaveOrder) {
         let (write, _) = parts.entry(part).or_insert((blank, 0));
         match sink {
             Sink::Store => write.to_store = Some(segment.object(part)),
-            Sink::Disk if cx.record.commit.store.is_some() => write.to_disk = cx.disk.can_cache(cx.now),
+            Sink::Disk if cx.job.commit.store.is_some() => write.to_disk = cx.disk.can_cache(cx.now),
             Sink::Disk if cx.disk.is_hung(cx.now) => {
                 let error = Some("its disk doesn't answer".into());
                 cx.send(ToLeader::PartSaved { segment: segment.id, part, sink, error });
@@ -51,7 +51,7 @@ pub fn save(cx: &mut Context, order: &SaveOrder) {
 
 pub fn handle_written(cx: &mut Context, segment: u64, part: u32, sink: Sink, error: Option<Failure>) {
     // Nobody waits for a cache.
-    if sink == Sink::Store || cx.record.commit.store.is_none() {
+    if sink == Sink::Store || cx.job.commit.store.is_none() {
         cx.send(ToLeader::PartSaved { segment, part, sink, error });
     }
 }

@@ -119,7 +119,7 @@ impl Witness {
 
     /// Takes the leader's newest record, and syncs it.
     pub fn follow(&mut self, cx: &mut Context) {
-        let record = cx.record.commit.clone();
+        let record = cx.job.commit.clone();
         let still_committed = self.newest.as_ref().is_some_and(|old| record.contains(old, self.committed));
         self.committed = record.confirmed.max(self.committed.filter(|_| still_committed));
         self.promised = record.ballot();

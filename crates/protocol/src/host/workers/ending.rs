@@ -5,7 +5,7 @@ use super::{Worker, missed_end};
 use crate::host::integrity::state_checks::LastCheck;
 use crate::host::persist::saving::Saving;
 use crate::host::{Context, Host};
-use crate::job_state::Record;
+use crate::job_state::JobState;
 use crate::local::{Ending, ToWorker};
 use crate::message::{Holdup, Rest};
 use crate::{AttemptId, Serial, Step, Time};
@@ -16,7 +16,7 @@ impl Worker {
     /// know that any are alive.
     pub(super) fn stays_for_snapshot(&self, cx: &Context) -> bool {
         let has_ended =
-            self.rest == Some(Rest::Ended) && !self.released && !self.going && self.reached == cx.record.agreed;
+            self.rest == Some(Rest::Ended) && !self.released && !self.going && self.reached == cx.job.agreed;
         let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached)
             || cx.committed.may_store_lack_snapshot_of(self.reached)
             || self.awaits_listing(cx);
@@ -24,14 +24,14 @@ impl Worker {
             && is_unsaved
             && !self.skips_snapshot
             && self.is_sound()
-            && (!cx.record.can_step() || self.checks.has_replayed())
+            && (!cx.job.can_step() || self.checks.has_replayed())
     }
 
     /// Whether it has come after the newest step of a job with a store, which may have lost the snapshot since.
     /// The leader tells only workers outside the membership that the store still has it.
     fn awaits_listing(&self, cx: &Context) -> bool {
-        let has_members = cx.record.membership.crew(cx.id()).is_some();
-        let is_job_idle = self.agreed_at_start >= Some(cx.record.agreed);
+        let has_members = cx.job.membership.host(cx.id()).is_some();
+        let is_job_idle = self.agreed_at_start >= Some(cx.job.agreed);
         cx.committed.store.is_some() && cx.committed.snapshot.is_some() && is_job_idle && !has_members
     }
 
@@ -39,10 +39,10 @@ impl Worker {
     /// may be there to save that step, and the worker would hand on a state that the job has left behind.
     fn must_catch_up(&self, cx: &Context) -> bool {
         let has_ended = self.rest == Some(Rest::Ended) && self.has_result && !self.released && !self.going;
-        let is_job_idle = self.agreed_at_start >= Some(cx.record.agreed);
+        let is_job_idle = self.agreed_at_start >= Some(cx.job.agreed);
         // The program may give `apply` other settings for its next loop, and only a saved hash would show that.
-        let is_checked = self.reached < cx.record.agreed && cx.record.hash_after(self.reached.next()).is_some();
-        let is_safe = is_checked || is_inside_a_loop(&cx.record, self.reached);
+        let is_checked = self.reached < cx.job.agreed && cx.job.hash_after(self.reached.next()).is_some();
+        let is_safe = is_checked || is_inside_a_loop(&cx.job, self.reached);
         has_ended && is_job_idle && is_safe && self.catch_up_to.is_none()
     }
 
@@ -63,7 +63,7 @@ impl Worker {
     /// Whether a worker whose loop has ended may be released. If it has a result, this has it compared first.
     fn poll_last_check(&mut self, cx: &mut Context, serial: Serial) -> bool {
         let has_result = self.has_result && self.sent.is_some();
-        match LastCheck::of(&cx.record, self.reached) {
+        match LastCheck::of(&cx.job, self.reached) {
             _ if self.stays_for_snapshot(cx) || self.stay.is_some() => false,
             LastCheck::Compare(hash) if has_result => self.checks.verify(cx, serial, self.reached, hash),
             LastCheck::Wait if has_result => self.going,
@@ -73,10 +73,10 @@ impl Worker {
 
     /// Whether a notice or an eviction keeps it from waiting for the hash or the snapshot that would have checked its state.
     fn leaves_unchecked(&self, cx: &Context) -> bool {
-        let has_ended_last = self.rest == Some(Rest::Ended) && self.reached == cx.record.agreed;
-        let awaits_others = has_ended_last && (cx.record.had_several_members() || self.checks.has_replayed());
+        let has_ended_last = self.rest == Some(Rest::Ended) && self.reached == cx.job.agreed;
+        let awaits_others = has_ended_last && (cx.job.had_several_members() || self.checks.has_replayed());
         let is_unchecked = awaits_others || !self.checks.is_checked_at(self.reached);
-        self.going && is_unchecked && cx.record.hash_after(self.reached).is_none()
+        self.going && is_unchecked && cx.job.hash_after(self.reached).is_none()
     }
 
     /// A worker that was started after an early stop may be the first of another run. The others get nearly all of its
@@ -116,7 +116,7 @@ impl Worker {
         let attempt = awaited.or(self.dropped.and(self.opened)).filter(|_| self.going);
         self.detained_since = attempt.map(|_| self.detained_since.unwrap_or(cx.now));
         if let Some((attempt, since)) = attempt.zip(self.detained_since)
-            && cx.since(since) >= crate::notice::patience(&cx.record)
+            && cx.since(since) >= crate::notice::patience(&cx.job)
         {
             (self.opened, self.awaited, self.dropped, self.present) = (None, None, None, false);
             self.ended = true;
@@ -144,9 +144,9 @@ impl Worker {
 
 /// Whether the loops that took `step` went on to take the next. A loop that has only replayed up to its end leaves
 /// a snapshot there.
-fn is_inside_a_loop(record: &Record, step: Step) -> bool {
-    let is_unsaved = record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < step);
-    is_unsaved && step < record.agreed && record.step(step).is_some_and(|logged| !logged.finishes.ends_loop)
+fn is_inside_a_loop(job: &JobState, step: Step) -> bool {
+    let is_unsaved = job.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < step);
+    is_unsaved && step < job.agreed && job.step(step).is_some_and(|logged| !logged.finishes.ends_loop)
 }
 
 impl Host {
@@ -195,25 +195,25 @@ impl Host {
             worker.was_removed = !member;
         }
         worker.remember_hash(cx);
-        let has_left_behind = worker.rest == Some(Rest::Left) && !worker.released && worker.reached < cx.record.agreed;
+        let has_left_behind = worker.rest == Some(Rest::Left) && !worker.released && worker.reached < cx.job.agreed;
         if !member && !worker.ended && (worker.rest.is_none() || has_left_behind) && worker.opened.is_none() {
             worker.begin_stay(cx);
         }
         worker.update_stay(cx, member, is_saving);
-        let current = worker.sent == Some(cx.record.agreed);
+        let current = worker.sent == Some(cx.job.agreed);
         if cx.leader.is_some() {
-            worker.agreed_at_start.get_or_insert(cx.record.agreed);
+            worker.agreed_at_start.get_or_insert(cx.job.agreed);
         }
-        if worker.catch_up_to > Some(cx.record.agreed) {
-            worker.catch_up_to = Some(cx.record.agreed);
-            cx.tell(serial, ToWorker::CatchUp(cx.record.agreed));
+        if worker.catch_up_to > Some(cx.job.agreed) {
+            worker.catch_up_to = Some(cx.job.agreed);
+            cx.tell(serial, ToWorker::CatchUp(cx.job.agreed));
         }
         if worker.must_catch_up(cx) {
             // It needs no other answer until its loop has ended again.
-            (worker.catch_up_to, worker.released) = (Some(cx.record.agreed), true);
-            cx.tell(serial, ToWorker::CatchUp(cx.record.agreed));
+            (worker.catch_up_to, worker.released) = (Some(cx.job.agreed), true);
+            cx.tell(serial, ToWorker::CatchUp(cx.job.agreed));
         } else if worker.is_done() {
-            if !worker.released && (!member || cx.record.finished) && worker.poll_last_check(cx, serial) {
+            if !worker.released && (!member || cx.job.finished) && worker.poll_last_check(cx, serial) {
                 worker.released = true;
                 let is_unchecked = worker.leaves_unchecked(cx);
                 cx.tell(serial, if is_unchecked { ToWorker::ReleasedUnchecked } else { ToWorker::Released });
@@ -221,17 +221,17 @@ impl Host {
         } else if worker.going
             && worker.opened.is_none()
             && worker.stay.is_none()
-            && !(member && (cx.record.can_step() || worker.is_behind_with_last_copy(cx)))
+            && !(member && (cx.job.can_step() || worker.is_behind_with_last_copy(cx)))
         {
             worker.end(cx, serial, Ending::Preempted);
-        } else if current && cx.record.cursor.is_exhausted(worker.introduction.pace) {
+        } else if current && cx.job.cursor.is_exhausted(worker.introduction.pace) {
             worker.end(cx, serial, Ending::Finished);
-        } else if current && cx.record.stopped && !worker.ended && worker.poll_checked(cx, serial) {
+        } else if current && cx.job.stopped && !worker.ended && worker.poll_checked(cx, serial) {
             // A stop may come after the last step, when a spare has already replayed that without hashing.
             worker.end(cx, serial, Ending::Stopped);
         }
         let is_in_loop = worker.rest.is_none() && worker.silence(cx.now).is_none();
-        worker.has_seen_job_run |= cx.record.can_step();
+        worker.has_seen_job_run |= cx.job.can_step();
         let end = missed_end::find(cx, worker.sent, worker.introduction.pace, worker.has_seen_job_run);
         let end = end.filter(|end| !end.is_deserted || !worker.awaits_another_run(cx));
         let is_idle = is_in_loop && worker.sent <= Some(worker.reached);
@@ -270,7 +270,8 @@ mod tests {
             let commit = Arc::new(CommitRecord { snapshot, ..CommitRecord::default() });
             let mut steps = [1, 2].map(|step| AgreedStep { step: Step(step), ..AgreedStep::default() });
             steps[0].finishes.ends_loop = ends_loop;
-            let record = Record { commit, agreed: Step(2), pending: steps.map(Arc::new).into(), ..Record::default() };
+            let record =
+                JobState { commit, agreed: Step(2), pending: steps.map(Arc::new).into(), ..JobState::default() };
             assert_eq!(is_inside_a_loop(&record, Step(1)), !ends_loop);
         }
     }
@@ -280,7 +281,7 @@ mod tests {
         for (sent, is_checked) in [(39, true), (25, false)] {
             let mut host = Host::new(HostInfo::default(), DiskContents::default());
             let snapshot = Some(Arc::new(Manifest { step: Step(39), ..Manifest::default() }));
-            host.cx.record.commit = Arc::new(CommitRecord { snapshot, ..CommitRecord::default() });
+            host.cx.job.commit = Arc::new(CommitRecord { snapshot, ..CommitRecord::default() });
             host.handle_attached(Time::ZERO, 1, Introduction::default());
             host.for_workers(&[1], |worker| worker.sent = Some(Step(sent)));
             host.handle_worker(Time::ZERO, 1, ToAgent::Rest(Rest::Ended, Step(39)));

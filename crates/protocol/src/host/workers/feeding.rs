@@ -31,11 +31,11 @@ impl Worker {
 
     /// Whether its state after the newest step has been checked. If not, this has it compared once there is a hash.
     pub(super) fn poll_checked(&mut self, cx: &mut Context, serial: Serial) -> bool {
-        let step = cx.record.agreed;
+        let step = cx.job.agreed;
         if self.checks.is_checked_at(step) {
             return !self.checks.is_verifying();
         }
-        match cx.record.hash_after(step) {
+        match cx.job.hash_after(step) {
             // One whose loop has ended may have stopped at an earlier step.
             _ if self.is_done() => {}
             Some(hash) => _ = self.checks.verify(cx, serial, step, hash),
@@ -48,7 +48,7 @@ impl Worker {
     /// Whether its state is one side of a dispute that only a new replay can decide. Any other than the last veteran's is
     /// judged by that member's replay, unless the member has gone or a snapshot may be taken without it.
     fn must_replay(&self, cx: &Context, serial: Serial) -> bool {
-        let (record, id) = (&cx.record, WorkerId { host: cx.id(), serial });
+        let (record, id) = (&cx.job, WorkerId { host: cx.id(), serial });
         if !record.must_replay() {
             return false;
         }
@@ -64,27 +64,27 @@ impl Worker {
 
     /// Whether it is to hash its state at the newest step, whatever that costs.
     fn must_hash(&self, cx: &Context, serial: Serial, step: Step) -> bool {
-        let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+        let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
         is_member || self.stay.is_some() || is_hash_wanted(cx, step)
     }
 
     fn last_to_replay(&self, cx: &Context, serial: Serial) -> Step {
         let released = cx.released();
-        self.checks.last_to_replay(&cx.record, released, self.must_hash(cx, serial, released))
+        self.checks.last_to_replay(&cx.job, released, self.must_hash(cx, serial, released))
     }
 
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
         let AgreedStep { attempt, step, epoch, state_hash, .. } = *commit;
         let took_part = self.opened.take() == Some(attempt);
-        let saved = cx.record.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
-        let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+        let saved = cx.job.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
+        let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
         let reports = !took_part && !is_member && is_hash_wanted(cx, step);
         let hash_now = if took_part {
             self.checks.handle_took_part();
             false
         } else {
             let (newest, must_hash) = (self.last_to_replay(cx, serial), self.must_hash(cx, serial, step));
-            self.checks.replays(&cx.record, step, newest, must_hash)
+            self.checks.replays(&cx.job, step, newest, must_hash)
         };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
@@ -103,14 +103,14 @@ impl Worker {
 
 /// Whether a worker that is no member reports its hash of this step's result.
 fn is_hash_wanted(cx: &Context, step: Step) -> bool {
-    step == cx.record.agreed && (cx.record.is_checked_by_spares() || cx.record.wants_second_opinion())
+    step == cx.job.agreed && (cx.job.is_checked_by_spares() || cx.job.wants_second_opinion())
 }
 
 impl Host {
     pub(super) fn feed(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let Self { cx, supply, result_hashes, .. } = self;
         worker.confirm(cx, serial, worker.given.unwrap_or_default());
-        worker.checks.settle_tie(&cx.record);
+        worker.checks.settle_tie(&cx.job);
         if let Some(why) = worker.checks.verdict() {
             if !std::mem::replace(&mut worker.given_up, true) {
                 cx.out.push_back(Action::GiveUp { launch: worker.introduction.launch });
@@ -128,7 +128,7 @@ impl Host {
         }
         if worker.opened.is_none() && worker.must_replay(cx, serial) {
             // It stays a member, or a spare with another program could take its place and be believed.
-            worker.handle_tie(cx.record.agreed, result_hashes.whole_hash_of(cx, serial));
+            worker.handle_tie(cx.job.agreed, result_hashes.whole_hash_of(cx, serial));
             cx.tell(serial, ToWorker::Unconfirmed);
             cx.tell(serial, ToWorker::Drifted);
         }
@@ -139,7 +139,7 @@ impl Host {
         if worker.catch_up.is_working() && !away {
             supply.note_progress(cx.now);
         }
-        if worker.is_done() || worker.opened.is_some() || (away && !cx.record.finished) {
+        if worker.is_done() || worker.opened.is_some() || (away && !cx.job.finished) {
             (worker.candidate, worker.is_stranded) = (false, false);
             return;
         }
@@ -147,7 +147,7 @@ impl Host {
         let released = cx.released();
         while worker.sent < Some(released) {
             let has_room =
-                worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.record));
+                worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.job));
             let may_skip = worker.catch_up.is_losing_ground(cx, worker.reached);
             // A worker in a flush, or still in the step that it was removed from, applies nothing. If a step that it was
             // sent is given up, it must reload all the same.
@@ -171,9 +171,9 @@ impl Host {
                 None => break,
             }
         }
-        let is_undisputed = cx.record.dispute == Dispute::None;
-        if worker.sent == Some(cx.record.agreed) && is_undisputed && cx.record.veteran_count() == 0 {
-            worker.outlived_members = Some(cx.record.last_agreed);
+        let is_undisputed = cx.job.dispute == Dispute::None;
+        if worker.sent == Some(cx.job.agreed) && is_undisputed && cx.job.veteran_count() == 0 {
+            worker.outlived_members = Some(cx.job.last_agreed);
         }
         if worker.sent == Some(released) {
             // It may not be given the later steps yet, but its host may be the only one that can save them.
@@ -184,14 +184,14 @@ impl Host {
         let behind = worker.last_to_replay(cx, serial).0.saturating_sub(worker.reached.0);
         let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
         // As a member of a job that stands still, it could neither take a step nor save its state.
-        let must_save = worker.is_stranded && !cx.record.can_step() && cx.record.commit.store.is_none();
+        let must_save = worker.is_stranded && !cx.job.can_step() && cx.job.commit.store.is_none();
         worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended && !must_save;
     }
 
     pub(super) fn offer(&mut self, serial: Serial, worker: &mut Worker, crews: &mut Option<Arc<Crews>>) {
         let cx = &mut self.cx;
         let Some(attempt) =
-            self.attempt.as_ref().filter(|_| worker.sent == Some(cx.record.agreed) && worker.opened.is_none())
+            self.attempt.as_ref().filter(|_| worker.sent == Some(cx.job.agreed) && worker.opened.is_none())
         else {
             return;
         };
@@ -203,9 +203,9 @@ impl Host {
         let mut opening = attempt.opening(cx, seat);
         if worker.knows_members_of.replace(attempt.epoch) != Some(attempt.epoch) {
             let all = cx
-                .record
+                .job
                 .membership
-                .crews
+                .hosts
                 .iter()
                 .map(|crew| (crew.host.id, crew.members.iter().map(|member| member.serial).collect()));
             opening.members = Some(crews.get_or_insert_with(|| Arc::new(all.collect())).clone());

@@ -38,32 +38,32 @@ impl FirstTry {
 impl Host {
     /// A worker that had joined the job has ended or is being stopped, and not for a preemption.
     pub fn handle_worker_ended(&mut self) {
-        let record = &self.cx.record;
+        let job = &self.cx.job;
         // The state that a loop without steps has left is a result, from which any later run is meant to go on.
         let mut finished_by = self.workers.values().map(|worker| worker.finished_by).chain([self.finished_by]);
-        let has_finished = record.finished || finished_by.any(|attempt| attempt == Some(record.last_agreed));
-        let is_result = (has_finished && !record.stopped) || record.commit.result_hash.is_some();
-        if record.agreed == Step(0) && record.commit.snapshot.is_some() && !is_result {
-            self.changed_state_after = Some(record.last_agreed);
+        let has_finished = job.finished || finished_by.any(|attempt| attempt == Some(job.last_agreed));
+        let is_result = (has_finished && !job.stopped) || job.commit.result_hash.is_some();
+        if job.agreed == Step(0) && job.commit.snapshot.is_some() && !is_result {
+            self.changed_state_after = Some(job.last_agreed);
             self.tend_workers();
         }
     }
 
     /// Whether this host has reported a failed first try that the ledger doesn't have yet.
     pub fn has_unrecorded_first_try(&self) -> bool {
-        self.knows_of_failed_first_try() && !self.cx.record.has_failed_first_try()
+        self.knows_of_failed_first_try() && !self.cx.job.has_failed_first_try()
     }
 
     fn knows_of_failed_first_try(&self) -> bool {
-        let record = &self.cx.record;
-        let is_before_step_1 = record.agreed == Step(0) && record.commit.snapshot.is_some();
-        let has_reported = is_before_step_1 && self.changed_state_after == Some(record.last_agreed);
-        has_reported || record.has_failed_first_try()
+        let job = &self.cx.job;
+        let is_before_step_1 = job.agreed == Step(0) && job.commit.snapshot.is_some();
+        let has_reported = is_before_step_1 && self.changed_state_after == Some(job.last_agreed);
+        has_reported || job.has_failed_first_try()
     }
 
     pub(super) fn follow_first_try(&mut self) {
         if !self.knows_of_failed_first_try() {
-            self.first_try.is_of_first_try |= self.cx.record.job.is_some();
+            self.first_try.is_of_first_try |= self.cx.job.job.is_some();
         } else if self.first_slot.is_none() && self.workers.is_empty() {
             self.first_try = FirstTry::default();
         }
@@ -89,12 +89,12 @@ impl Host {
 
     /// Whether the worker may be given the job's state. If that depends on its own, this has the two compared.
     pub(super) fn poll_first_try(&mut self, serial: Serial, worker: &mut Worker) -> bool {
-        let record = &self.cx.record;
+        let job = &self.cx.job;
         if !self.knows_of_failed_first_try() || self.accepts_first_state() || worker.sent.is_some() {
             return true;
         }
-        let has_members = !record.membership.is_empty();
-        if let Some(hash) = record.hash_after(Step(0))
+        let has_members = !job.membership.is_empty();
+        if let Some(hash) = job.hash_after(Step(0))
             && self.may_found(worker)
             && !std::mem::replace(&mut worker.is_comparing, true)
         {

@@ -41,7 +41,7 @@ impl Worker {
     /// Begins the stay of a worker outside the membership, if one is due.
     pub(super) fn begin_stay(&mut self, cx: &Context) {
         if self.going && !self.has_stayed && self.may_have_last_copy(cx) {
-            let (agreed, snapshot) = (cx.record.agreed, cx.record.commit.snapshot_id());
+            let (agreed, snapshot) = (cx.job.agreed, cx.job.commit.snapshot_id());
             self.stay = Some(Stay { since: cx.now, agreed, snapshot, replayed: cx.now });
             self.has_stayed = true;
         }
@@ -61,10 +61,10 @@ impl Worker {
     }
 
     pub(in crate::host) fn has_state_that_the_disk_lacks(&self, cx: &Context) -> bool {
-        let commit = &cx.record.commit;
+        let commit = &cx.job.commit;
         let has_state = self.sent.is_some() && commit.snapshot.is_some();
         let lacks_a_piece = || commit.needed_replicas().any(|hosts| hosts.iter().all(|host| host.disk != cx.id().disk));
-        commit.store.is_none() && has_state && !cx.record.has_ended() && lacks_a_piece()
+        commit.store.is_none() && has_state && !cx.job.has_ended() && lacks_a_piece()
     }
 
     /// Whether it lacks the newest step, and may have the only state. Such a member is not told to leave: it either catches
@@ -82,25 +82,25 @@ impl Worker {
     pub(super) fn remember_hash(&mut self, cx: &Context) {
         if let Some(last) = self.last_sent.as_mut().filter(|last| last.hash.is_none() && last.step < cx.committed.step)
         {
-            last.hash = cx.record.hash_after(last.step);
+            last.hash = cx.job.hash_after(last.step);
         }
     }
 
     /// The saved hash of the state that it is known to have.
     pub(in crate::host) fn saved_hash(&self, cx: &Context) -> Option<u64> {
-        cx.record.hash_after(self.reached).or_else(|| self.applied_step()?.hash)
+        cx.job.hash_after(self.reached).or_else(|| self.applied_step()?.hash)
     }
 
     /// Whether its state is older than the job's snapshot, and the job has kept the members' hash of it. The leader proves a
     /// snapshot of such a state against that hash.
     pub(super) fn has_kept_hash(&self, cx: &Context) -> bool {
-        let old = self.applied_step().filter(|it| cx.record.commit.has_snapshot_after(it.step));
-        old.is_some_and(|it| cx.record.hash_of_result(it.step, it.attempt).is_some())
+        let old = self.applied_step().filter(|it| cx.job.commit.has_snapshot_after(it.step));
+        old.is_some_and(|it| cx.job.hash_of_result(it.step, it.attempt).is_some())
     }
 
     /// How long a worker with a notice stays in a flush that stands still.
     pub(super) fn flush_patience(&self, cx: &Context) -> Duration {
-        patience(&cx.record) * if self.may_have_last_copy(cx) && !self.has_stayed { PATIENCES } else { 1 }
+        patience(&cx.job) * if self.may_have_last_copy(cx) && !self.has_stayed { PATIENCES } else { 1 }
     }
 
     /// Ends the stay if one of the reasons above holds. `is_saving` says that slices are on their way to this disk.
@@ -111,7 +111,7 @@ impl Worker {
             stay.replayed = cx.now;
         }
         if cx.since(stay.since.max(cx.back_in_touch)) < BACKLOG {
-            (stay.agreed, stay.snapshot) = (cx.record.agreed, cx.record.commit.snapshot_id());
+            (stay.agreed, stay.snapshot) = (cx.job.agreed, cx.job.commit.snapshot_id());
         }
         let stay = *stay;
         let is_new = |snapshot: &Manifest| Some(snapshot.id) != stay.snapshot && snapshot.step >= self.reached;
@@ -122,8 +122,8 @@ impl Worker {
             self.stay = Some(Stay { since: cx.now, ..stay });
             return;
         }
-        let is_over = cx.since(stay.since) >= PATIENCES * patience(&cx.record) && !is_writing;
-        let is_needless = cx.record.agreed > stay.agreed.next() || is_member || cx.record.finished;
+        let is_over = cx.since(stay.since) >= PATIENCES * patience(&cx.job) && !is_writing;
+        let is_needless = cx.job.agreed > stay.agreed.next() || is_member || cx.job.finished;
         if is_needless || is_saved || is_over || self.sent.is_none() {
             self.stay = None;
         }

@@ -25,21 +25,21 @@ pub const TIME_TO_END: Duration = STALL.saturating_add(ms(4_000));
 ///
 /// Any other worker of a deserted job may be one of those that start it again, so it waits for the others.
 pub fn find(cx: &Context, sent: Option<Step>, pace: Pace, has_seen_job_run: bool) -> Option<JobEnd> {
-    let record = &cx.record;
+    let job = &cx.job;
     if let Some(last) = &cx.reported_finish {
         let end = JobEnd { last: last.step, is_over: last.cursor.is_exhausted(pace), is_deserted: last.is_deserted };
         return (last.is_deserted || sent != Some(last.step)).then_some(end);
     }
-    let lacks_state = sent != Some(record.agreed);
-    let has_host_missed_end = cx.seen_running_at.is_some_and(|step| step < record.agreed);
+    let lacks_state = sent != Some(job.agreed);
+    let has_host_missed_end = cx.seen_running_at.is_some_and(|step| step < job.agreed);
     let is_left_behind = match lacks_state {
-        true => record.commit.store.is_none() && (has_seen_job_run || has_host_missed_end),
+        true => job.commit.store.is_none() && (has_seen_job_run || has_host_missed_end),
         false => has_seen_job_run,
     };
-    let is_deserted = record.deserted && !record.can_step() && is_left_behind;
-    let is_over = record.stopped || record.cursor.is_exhausted(pace);
-    let is_missed = is_deserted || (lacks_state && record.has_left_state_on_hosts());
-    is_missed.then_some(JobEnd { last: record.agreed, is_over, is_deserted })
+    let is_deserted = job.deserted && !job.can_step() && is_left_behind;
+    let is_over = job.stopped || job.cursor.is_exhausted(pace);
+    let is_missed = is_deserted || (lacks_state && job.has_left_state_on_hosts());
+    is_missed.then_some(JobEnd { last: job.agreed, is_over, is_deserted })
 }
 
 /// How long one worker has been waiting for a finished job's state.
@@ -98,7 +98,7 @@ mod tests {
 
     fn finished() -> Context {
         let mut cx = Context::default();
-        (cx.record.finished, cx.record.agreed) = (true, Step(300));
+        (cx.job.finished, cx.job.agreed) = (true, Step(300));
         cx
     }
 
@@ -124,8 +124,8 @@ mod tests {
     #[test]
     fn nobody_is_told_who_has_the_state_or_can_expect_it() {
         let (mut running, mut stored) = (finished(), finished());
-        running.record.finished = false;
-        Arc::make_mut(&mut stored.record.commit).store = Some("s3://bucket".into());
+        running.job.finished = false;
+        Arc::make_mut(&mut stored.job.commit).store = Some("s3://bucket".into());
         assert_eq!(told_at(finished(), |_| (300, true)), [0; 0]);
         assert_eq!(told_at(running, |_| (100, true)), [0; 0]);
         assert_eq!(told_at(stored, |_| (100, true)), [0; 0]);

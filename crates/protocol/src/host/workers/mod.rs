@@ -195,7 +195,7 @@ impl Worker {
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
     pub fn will_reach(&self, cx: &Context, step: Step) -> bool {
-        let is_on_its_way = self.sent.map_or(cx.record.commit.snapshot.is_none(), |sent| sent <= step);
+        let is_on_its_way = self.sent.map_or(cx.job.commit.snapshot.is_none(), |sent| sent <= step);
         (is_on_its_way || self.waits_at(cx) == Some(step)) && !self.stops_before(step)
     }
 
@@ -251,7 +251,7 @@ impl Host {
     pub fn handle_attached(&mut self, now: Time, serial: Serial, introduction: Introduction) {
         self.cx.now = self.clock.advance(now);
         let now = self.cx.now;
-        let going = self.leaving || self.cx.record.is_evicted(WorkerId { host: self.cx.id(), serial });
+        let going = self.leaving || self.cx.job.is_evicted(WorkerId { host: self.cx.id(), serial });
         self.workers.insert(serial, Worker { introduction, attached: now, heard: now, going, ..Worker::default() });
         self.tend_workers();
     }
@@ -393,14 +393,14 @@ impl Host {
                 if worker.has_result {
                     worker.reached = applied;
                 }
-                if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.record.agreed {
-                    worker.finished_by = Some(cx.record.last_agreed);
+                if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.job.agreed {
+                    worker.finished_by = Some(cx.job.last_agreed);
                 }
                 if rest == Rest::Left && worker.reached == applied && !self.crew.0.contains(&serial) {
                     worker.begin_stay(cx);
                 }
-                if rest == Rest::Left && applied == cx.record.agreed && self.crew.0.contains(&serial) {
-                    worker.left_by = Some(cx.record.last_agreed);
+                if rest == Rest::Left && applied == cx.job.agreed && self.crew.0.contains(&serial) {
+                    worker.left_by = Some(cx.job.last_agreed);
                 }
                 worker.aborts = Aborts::default();
                 worker.checks.handle_rest();
@@ -432,7 +432,7 @@ impl Host {
 
     /// Has the workers that replayed the newest step without hashing compared with its result.
     pub(super) fn check_learners(&mut self, result: ResultHash) {
-        let (is_newest, step) = (self.cx.record.last_agreed == result.attempt, self.cx.record.agreed);
+        let (is_newest, step) = (self.cx.job.last_agreed == result.attempt, self.cx.job.agreed);
         for (serial, worker) in self.workers.iter_mut().filter(|_| is_newest) {
             let is_there = !worker.is_done() || worker.stay.is_some();
             if worker.sent == Some(step) && !worker.checks.is_checked_at(step) && is_there && !worker.stops_before(step)
@@ -445,15 +445,15 @@ impl Host {
     /// A learner that nothing can check any more loads the state again, since it may have drifted unnoticed.
     pub(super) fn forget_unchecked_states(&mut self) {
         let cx = &mut self.cx;
-        let ends_loop = cx.record.step(cx.record.agreed).is_some_and(|step| step.finishes.ends_loop);
+        let ends_loop = cx.job.step(cx.job.agreed).is_some_and(|step| step.finishes.ends_loop);
         for (serial, worker) in &mut self.workers {
-            if worker.sent == Some(cx.record.agreed) && worker.checks.is_beyond_checking(&cx.record) {
+            if worker.sent == Some(cx.job.agreed) && worker.checks.is_beyond_checking(&cx.job) {
                 worker.forget_state();
                 // One whose loop has ended is sent no snapshot until it returns to that loop. If this step has
                 // ended the members' loops, the worker may end its own before it reads the snapshot.
                 let has_ended = worker.rest == Some(Rest::Ended) && worker.has_result;
                 if (has_ended || (ends_loop && worker.rest.is_none())) && !worker.released && !worker.going {
-                    worker.handle_tie(cx.record.agreed, None);
+                    worker.handle_tie(cx.job.agreed, None);
                     cx.tell(*serial, ToWorker::Unconfirmed);
                     cx.tell(*serial, ToWorker::Drifted);
                 }
@@ -463,7 +463,7 @@ impl Host {
 
     /// An agreed step shows that there are live members, whose way of counting samples is the job's.
     pub(super) fn check_paces(&mut self) {
-        let pace = self.cx.record.pace;
+        let pace = self.cx.job.pace;
         for (serial, worker) in
             self.workers.iter_mut().filter(|(_, worker)| worker.introduction.pace != pace && !worker.ended)
         {

@@ -29,7 +29,7 @@ pub enum Outcome {
 impl Dropped {
     /// `None` while the workers must wait.
     pub fn outcome(&self, cx: &Context, witness: &Witness) -> Option<Outcome> {
-        if cx.record.verdict(cx.id(), self.attempt, self.step) == Verdict::Agreed {
+        if cx.job.verdict(cx.id(), self.attempt, self.step) == Verdict::Agreed {
             return Some(Outcome::Unknown);
         }
         is_fence_saved(cx, witness).then_some(Outcome::Refused)
@@ -38,7 +38,7 @@ impl Dropped {
 
 /// Whether the fence of the leader that the host follows is committed, and on the host's disk unless that has failed.
 pub fn is_fence_saved(cx: &Context, witness: &Witness) -> bool {
-    let ballot = cx.record.commit.ballot();
-    let is_committed = cx.record.commit.store.is_some() || cx.committed.ballot() == ballot;
+    let ballot = cx.job.commit.ballot();
+    let is_committed = cx.job.commit.store.is_some() || cx.committed.ballot() == ballot;
     is_committed && (witness.has_synced(ballot) || cx.disk.is_failing(cx.now))
 }

@@ -33,7 +33,7 @@ impl Host {
     /// of the loop, and would train on without the change, so none is offered for a while. `is_program_wrong`: the
     /// other members may not go on either.
     pub fn handle_changed_state(&mut self, serial: Serial, is_program_wrong: bool) {
-        let (record, worker) = (&self.cx.record, WorkerId { host: self.cx.id(), serial });
+        let (record, worker) = (&self.cx.job, WorkerId { host: self.cx.id(), serial });
         let is_veteran = record.membership.contains(worker) && !record.newcomers.contains(&worker);
         self.changed_state_at = Some(self.cx.now);
         if is_veteran || self.workers.get(&serial).is_some_and(|it| it.computed == Some(record.last_agreed)) {
@@ -49,18 +49,18 @@ impl Host {
 
     /// See `coordinator/integrity/changed_state.rs`.
     fn exempt(&self) -> Option<Exempt> {
-        let record = &self.cx.record;
-        if !record.has_changed_state() {
+        let job = &self.cx.job;
+        if !job.has_changed_state() {
             return None;
         }
-        let after = record.last_agreed;
-        if record.has_failed_first_try() {
+        let after = job.last_agreed;
+        if job.has_failed_first_try() {
             let is_exempt = self.is_exempt_from_first_try()?;
             return Some(Exempt { after, workers: self.workers.keys().copied().filter(|_| is_exempt).collect() });
         }
         let is_exempt = |worker: &Worker| {
-            let has_own_result = worker.has_taken_part_in(after) && !record.is_program_wrong();
-            (has_own_result && worker.rest != Some(Rest::Left)) || self.mended_after == Some(record.agreed)
+            let has_own_result = worker.has_taken_part_in(after) && !job.is_program_wrong();
+            (has_own_result && worker.rest != Some(Rest::Left)) || self.mended_after == Some(job.agreed)
         };
         let workers = self.workers.iter().filter(|(_, worker)| is_exempt(worker));
         Some(Exempt { after, workers: workers.map(|(serial, _)| *serial).collect() })
@@ -75,8 +75,8 @@ impl Host {
         let stalled: Vec<Serial> = stalled.map(|(serial, _)| *serial).collect();
         let is_learner = |serial: &Serial| !crew.contains(serial) && !stalled.contains(serial);
         let learners = || self.workers.iter().filter(|(serial, worker)| is_learner(serial) && active(worker));
-        let pace = learners().next().map_or(cx.record.pace, |(_, worker)| worker.introduction.pace);
-        let finished_at = cx.record.has_ended().then_some(cx.record.agreed);
+        let pace = learners().next().map_or(cx.job.pace, |(_, worker)| worker.introduction.pace);
+        let finished_at = cx.job.has_ended().then_some(cx.job.agreed);
         let is_ready = |worker: &Worker| worker.candidate && finished_at.is_none_or(|last| worker.reached == last);
         let ready = learners().filter(|(_, worker)| is_ready(worker) && worker.introduction.pace == pace);
         let member = |(&serial, worker): (&Serial, &Worker)| Member {
@@ -99,30 +99,29 @@ impl Host {
             candidates.clear();
         }
         let is_near = |worker: &Worker| {
-            worker.sent.is_some()
-                && worker.reached.0.saturating_add(2 * supply::depth(&cx.record)) >= cx.committed.step.0
+            worker.sent.is_some() && worker.reached.0.saturating_add(2 * supply::depth(&cx.job)) >= cx.committed.step.0
         };
-        let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && self.may_found(worker));
+        let founder = learners().find(|(_, worker)| cx.job.commit.snapshot.is_none() && self.may_found(worker));
         let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
         let flushing = Vec::from_iter(flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))));
         let applied = flushing.iter().filter_map(|(serial, _)| self.workers.get(serial)?.applied_step());
-        let old_state = applied.filter(|it| cx.record.commit.has_snapshot_after(it.step)).max_by_key(|it| it.step);
+        let old_state = applied.filter(|it| cx.job.commit.has_snapshot_after(it.step)).max_by_key(|it| it.step);
         let is_stranded = |serial: &Serial| self.workers.get(serial).is_some_and(|it| self.supply.strands(cx, it.sent));
         let replay_limits = self.workers.values().filter_map(|worker| worker.checks.replay_limit());
         // A member that was admitted while it caught up may reach its loop's end, or a flush, before the job's newest
         // step. It can neither save that step nor finish the job, so it only steps aside.
         let rest = |serial: &Serial, worker: &Worker| {
             let has_stopped = worker.rest == Some(Rest::Ended) || worker.waits_for_commit();
-            let is_stuck = has_stopped && crew.contains(serial) && worker.reached < cx.record.agreed;
+            let is_stuck = has_stopped && crew.contains(serial) && worker.reached < cx.job.agreed;
             if is_stuck { Some(Rest::Aside) } else { worker.rest }
         };
         let is_returning = |worker: &Worker| {
-            let has_served = worker.tenure.is_some() && worker.introduction.pace == cx.record.pace;
+            let has_served = worker.tenure.is_some() && worker.introduction.pace == cx.job.pace;
             has_served && !worker.going && (worker.rest == Some(Rest::Aside) || worker.candidate)
         };
         let members = || self.workers.iter().filter(|(serial, _)| crew.contains(serial));
         let leavers = members().filter(|(_, worker)| worker.rest == Some(Rest::Left));
-        let away = members().filter(|(_, worker)| worker.is_away && !cx.record.can_step());
+        let away = members().filter(|(_, worker)| worker.is_away && !cx.job.can_step());
         Roster {
             timeout_of_leavers: leavers.map(|(_, worker)| worker.introduction.timeout).min(),
             away: away.map(|(serial, _)| *serial).collect(),

@@ -10,24 +10,24 @@ use crate::message::{Rest, SecondOpinion};
 impl Worker {
     /// Whether it can be expected to replay the newest step and to answer. One that took part in it would confirm itself.
     fn may_give_opinion(&self, cx: &Context) -> bool {
-        let record = &cx.record;
+        let job = &cx.job;
         let is_in_step = self.opened.is_some() || self.is_in_void_step;
         let is_listening = match self.rest {
             None => !self.going && !self.given_up && !self.waits_for_commit(),
-            Some(Rest::Ended) => self.has_result && !self.released && self.reached == record.agreed,
+            Some(Rest::Ended) => self.has_result && !self.released && self.reached == job.agreed,
             Some(Rest::Aside | Rest::Left) => false,
         };
-        is_listening && !is_in_step && self.computed != Some(record.last_agreed)
+        is_listening && !is_in_step && self.computed != Some(job.last_agreed)
     }
 
     /// Asks a worker that was given the step before its hash was wanted. A member whose replay has been checked is not
     /// asked, since the next step compares it.
     pub(super) fn ask_for_opinion(&mut self, cx: &mut Context, serial: Serial, is_member: bool) {
-        let (attempt, step) = (cx.record.last_agreed, cx.record.agreed);
+        let (attempt, step) = (cx.job.last_agreed, cx.job.agreed);
         let is_due = self.sent == Some(step)
             && self.reported != Some(attempt)
             && !(is_member && self.checks.is_checked_at(step))
-            && cx.record.wants_second_opinion();
+            && cx.job.wants_second_opinion();
         if is_due && self.may_give_opinion(cx) {
             (self.reported, self.has_reported) = (Some(attempt), false);
             cx.tell(serial, ToWorker::HashResult { attempt, step });
@@ -35,7 +35,7 @@ impl Worker {
     }
 
     fn second_opinion(&self, cx: &Context) -> Option<SecondOpinion> {
-        let has_answered = self.has_reported && self.reported == Some(cx.record.last_agreed);
+        let has_answered = self.has_reported && self.reported == Some(cx.job.last_agreed);
         let is_stuck = self.is_stranded || self.silence(cx.now).is_some() || self.catch_up.has_stalled(cx);
         if has_answered || is_stuck || !self.may_give_opinion(cx) {
             return None;
@@ -47,7 +47,7 @@ impl Worker {
 impl Host {
     /// See [`crate::message::Roster::second_opinion`].
     pub(super) fn second_opinion(&self) -> Option<SecondOpinion> {
-        if !self.cx.record.wants_second_opinion() {
+        if !self.cx.job.wants_second_opinion() {
             return None;
         }
         let learners = self.workers.iter().filter(|(serial, _)| !self.crew.0.contains(serial));

@@ -4,7 +4,7 @@ use super::refusals::{Dropped, Outcome};
 use super::{Awaited, Worker, refusals};
 use crate::host::attempt::Attempt;
 use crate::host::{Action, Context, Host};
-use crate::job_state::{Cause, Record, Verdict};
+use crate::job_state::{Cause, JobState, Verdict};
 use crate::lineage::Shared;
 use crate::local::ToWorker;
 use crate::{Serial, WorkerId};
@@ -12,10 +12,10 @@ use crate::{Serial, WorkerId};
 impl Worker {
     /// Has a state whose check was put off compared with a saved hash, or loaded again if there is none. It is kept where
     /// it can be, since it may be the only copy, and `instep recover` counts on it.
-    fn check_newest_state(&mut self, cx: &mut Context, serial: Serial, old: &Record) {
-        let step = cx.record.agreed;
+    fn check_newest_state(&mut self, cx: &mut Context, serial: Serial, old: &JobState) {
+        let step = cx.job.agreed;
         // The first step that is given up has the members' hash of the state before it.
-        let Some(hash) = cx.record.hash_after(step).or(old.hash_after(step)) else { return self.forget_state() };
+        let Some(hash) = cx.job.hash_after(step).or(old.hash_after(step)) else { return self.forget_state() };
         self.checks.verify(cx, serial, step, hash);
     }
 }
@@ -24,12 +24,12 @@ impl Host {
     /// Tells the members of an attempt that is over what became of it.
     pub(in crate::host) fn give_verdicts(&mut self, over: &Attempt) {
         let Self { cx, workers, supply, attempt: next, .. } = self;
-        let verdict = match cx.record.verdict(cx.id(), over.id, over.step) {
+        let verdict = match cx.job.verdict(cx.id(), over.id, over.step) {
             // No step is agreed without this host's vote, whatever the ledger has forgotten.
             Verdict::Forgotten if over.results().is_none() => Verdict::Void,
             verdict => verdict,
         };
-        let mismatch = match &cx.record.cause {
+        let mismatch = match &cx.job.cause {
             Some(Cause::Mismatch(mismatch)) if (mismatch.step, mismatch.epoch) == (over.step, over.epoch) => {
                 Some(mismatch.clone())
             }
@@ -38,10 +38,10 @@ impl Host {
         if let Some(mismatch) = &mismatch {
             cx.out.push_back(Action::LogMismatch(mismatch.clone()));
         }
-        let may_carry = mismatch.is_none() && !matches!(cx.record.cause, Some(Cause::Abort(_)));
+        let may_carry = mismatch.is_none() && !matches!(cx.job.cause, Some(Cause::Abort(_)));
         // The leader's description of the step is the one that replays are checked against.
         let agreed = over.results().filter(|_| verdict == Verdict::Agreed);
-        let agreed = agreed.map(|own| cx.record.step(over.step).unwrap_or(own).clone());
+        let agreed = agreed.map(|own| cx.job.step(over.step).unwrap_or(own).clone());
         agreed.iter().for_each(|step| supply.hold(step.clone()));
         let is_due = |worker: &Worker| worker.opened == Some(over.id) && worker.dropped.is_none();
         for (&serial, worker) in workers.iter_mut().filter(|(_, worker)| is_due(worker)) {
@@ -64,7 +64,7 @@ impl Host {
                 }
             }
             // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.
-            worker.is_in_void_step = !cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+            worker.is_in_void_step = !cx.job.membership.contains(WorkerId { host: cx.id(), serial });
             worker.present &= !worker.is_in_void_step;
             worker.opened = None;
         }
@@ -100,7 +100,7 @@ impl Host {
     }
 
     /// A new leader has kept only the `shared` steps of those that we knew of from the `old` record.
-    pub(in crate::host) fn give_up_steps(&mut self, shared: Shared, old: &Record) {
+    pub(in crate::host) fn give_up_steps(&mut self, shared: Shared, old: &JobState) {
         let is_given_up = |attempt: &&mut Attempt| shared != Shared::Unknown && !shared.includes(Some(attempt.step));
         let given_up = self.attempt.as_mut().filter(is_given_up);
         let voted = given_up.as_ref().and_then(|attempt| attempt.results().cloned());
@@ -128,14 +128,14 @@ impl Host {
             }
             // If not even a snapshot is left, the job needs an initial state again, which only a new process has.
             let changed = worker.sent.is_some() || worker.has_lost_initial_state;
-            if changed && cx.record.commit.snapshot.is_none() && !std::mem::replace(&mut worker.ended, true) {
+            if changed && cx.job.commit.snapshot.is_none() && !std::mem::replace(&mut worker.ended, true) {
                 let why = "the job has gone back to its very beginning, so this worker must be started again";
                 cx.tell(serial, ToWorker::Incompatible(why.into()));
             }
             worker.checks.keep_shared(shared);
             // The step whose hash was to check the replay may be among those given up.
-            let newest = cx.record.agreed;
-            let has_lost_hash = old.hash_after(newest).is_some() && cx.record.hash_after(newest).is_none();
+            let newest = cx.job.agreed;
+            let has_lost_hash = old.hash_after(newest).is_some() && cx.job.hash_after(newest).is_none();
             let is_unchecked = worker.sent == Some(newest)
                 && (worker.checks.is_deferred() || (has_lost_hash && !worker.checks.is_checked_at(newest)));
             if !shared.includes(worker.sent) {

@@ -133,7 +133,7 @@ impl SegmentWriter {
 
     /// The saved segments whose steps are all agreed, and which the leader has found in the store if there is one.
     pub fn ready(&self, cx: &Context) -> Vec<Arc<Segment>> {
-        let is_ready = |segment: &&Arc<Segment>| segment.last <= cx.record.agreed && self.lookup.has_found(segment.id);
+        let is_ready = |segment: &&Arc<Segment>| segment.last <= cx.job.agreed && self.lookup.has_found(segment.id);
         self.saved.iter().take_while(is_ready).cloned().collect()
     }
 
@@ -276,7 +276,7 @@ impl SegmentWriter {
         let (enough, mut steps) = (holders.len().div_ceil(2).max(1), Vec::new());
         while let Some(next) = unsaved.next_if(|next| {
             // A step that is not agreed may be waiting for the commit of those before it, so it is saved alone.
-            let may_join = steps.is_empty() || next.step.step <= cx.record.agreed;
+            let may_join = steps.is_empty() || next.step.step <= cx.job.agreed;
             may_join && next.holders.intersection(&holders).count() >= enough
         }) {
             holders.retain(|host| next.holders.contains(host));
@@ -284,10 +284,10 @@ impl SegmentWriter {
         }
         let last = steps.last()?.step;
         let id = match cx.sink() {
-            Sink::Store => Segment::new_id(last, cx.record.commit.step, cx.random()),
+            Sink::Store => Segment::new_id(last, cx.job.commit.step, cx.random()),
             Sink::Disk => cx.random(),
         };
-        let mut segment = Segment { owner: cx.record.commit.owner(), id, steps, last, replicas: Vec::new() };
+        let mut segment = Segment { owner: cx.job.commit.owner(), id, steps, last, replicas: Vec::new() };
         let bytes = segment.bytes();
         let parts = (bytes / PART_BYTES.start()).min(holders.len() as u64).max(bytes.div_ceil(*PART_BYTES.end()));
         segment.replicas = vec![Replicas::new(); parts.clamp(1, MOST_PARTS.into()) as usize];

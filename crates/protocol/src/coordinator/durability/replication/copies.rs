@@ -50,7 +50,7 @@ const LONGEST_WAIT: Duration = ms(30_000);
 pub fn takes_part(cx: &Context, peer: &Peer) -> bool {
     let has_workers = peer.roster.as_ref().is_some_and(|roster| !roster.alive.is_empty());
     let is_settled = cx.since(peer.connected) >= SETTLED && peer.goodbye.is_none();
-    has_workers || is_settled || cx.record.commit.quorums.witnesses.contains(&peer.info().id.disk)
+    has_workers || is_settled || cx.job.commit.quorums.witnesses.contains(&peer.info().id.disk)
 }
 
 /// The hosts that can keep a copy now. See the table above.
@@ -78,7 +78,7 @@ pub fn is_cut_off(cx: &Context, peer: &Peer) -> bool {
     let has_had_time = |other: &Peer| cx.since(other.in_touch_since) >= PROBED_AGAIN;
     let is_alive = |host: &HostId| cx.fleet.is_heard(cx.now, *host) && cx.fleet.get(*host).is_some_and(has_had_time);
     let has_missed_a_live_host = peer.beat.unreached.iter().any(is_alive);
-    has_missed_a_live_host && cx.record.membership.crew(peer.info().id).is_none()
+    has_missed_a_live_host && cx.job.membership.host(peer.info().id).is_none()
 }
 
 /// Whether the copies on this host's disk count. A disk that fails may be only full, or may have lost its files, so its
@@ -124,14 +124,14 @@ pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Opti
     let stays = |peer: &Peer| peer.goodbye.is_none() || is_cut_off(cx, peer) || is_excused(cx, peer);
     let is_there = |peer: &&Peer| cx.since(peer.heard) < MEMBER_SILENT && !peer.beat.disk_failing && stays(peer);
     let is_among = |hosts: &[HostId], host: HostId| hosts.iter().any(|other| other.disk == host.disk);
-    let older = || needed_replicas(&cx.record.commit);
+    let older = || needed_replicas(&cx.job.commit);
     let hosts = cx.fleet.iter().filter(is_there).map(|peer| peer.info().id);
     let holder = hosts.filter(|host| !is_among(synced, *host)).find(|host| older().any(|it| is_among(it, *host)))?;
     let is_connected = |host: &&HostId| cx.fleet.on_disk_of(**host).next().is_some();
     let is_as_safe = || older().any(|replicas| replicas.iter().filter(is_connected).count() <= synced.len());
     // The copies of a holder that has said goodbye don't count either, but its leaving ends the wait.
     let is_staying = cx.fleet.get(holder).is_some_and(|peer| peer.goodbye.is_none());
-    let do_steps_wait = || is_staying && cx.record.can_step() && Protection::of(cx).copies == 0;
+    let do_steps_wait = || is_staying && cx.job.can_step() && Protection::of(cx).copies == 0;
     (waited < LONGEST_WAIT || !(is_as_safe() || do_steps_wait())).then_some(holder)
 }
 
@@ -155,7 +155,7 @@ pub struct Protection {
 
 impl Protection {
     pub fn of(cx: &Context) -> Self {
-        let commit = &cx.record.commit;
+        let commit = &cx.job.commit;
         let log_description = commit.log_since_snapshot().map(encoded_len).sum();
         let Some(snapshot) = &commit.snapshot else {
             return Self { copies: 0, lacks_copies: false, stored: false, log_description };
@@ -167,7 +167,7 @@ impl Protection {
             return Self { copies: 0, lacks_copies: true, stored, log_description };
         }
         // A silent member's copies count until it is removed, and those of a host that has said goodbye never do.
-        let members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
+        let members = cx.job.membership.hosts.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
         let stays = |peer: &&Peer| peer.goodbye.is_none();
         let reachable = members.chain(cx.fleet.heard(cx.now)).filter(|it| stays(it) && keeps_its_copies(cx, it));
         let reachable: Vec<&Peer> = reachable.collect();
@@ -191,10 +191,10 @@ impl Protection {
     /// A step is committed only on top of what could be rebuilt. The first one also waits for the founder's
     /// snapshot to be copied to the hosts that have come since.
     pub fn allows_commit(&self, cx: &Context) -> bool {
-        let is_safe = match cx.record.commit.store {
+        let is_safe = match cx.job.commit.store {
             // One failed read is no reason to wait.
-            Some(_) => cx.record.commit.snapshot.is_some() && cx.store_health.is_sound(),
-            None => self.copies > 0 && !(self.lacks_copies && cx.record.commit.step == Step(0)),
+            Some(_) => cx.job.commit.snapshot.is_some() && cx.store_health.is_sound(),
+            None => self.copies > 0 && !(self.lacks_copies && cx.job.commit.step == Step(0)),
         };
         is_safe && !self.is_log_too_long()
     }

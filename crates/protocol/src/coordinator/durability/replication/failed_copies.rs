@@ -52,21 +52,21 @@ impl FailedCopies {
 /// Whether nobody waits for this host's copies. A member's links are tested by every step.
 pub fn is_excused(cx: &Context, peer: &Peer) -> bool {
     let FailedCopies { log, snapshots } = peer.failed_copies;
-    log.in_vain.max(snapshots.in_vain) >= EXCUSED_AFTER && cx.record.membership.crew(peer.info().id).is_none()
+    log.in_vain.max(snapshots.in_vain) >= EXCUSED_AFTER && cx.job.membership.host(peer.info().id).is_none()
 }
 
 /// The time `elapsed` has passed. `is_awaited` says whether a host has an unanswered order of this kind.
 pub fn handle_tick(cx: &mut Context, kind: PieceKind, elapsed: Duration, is_awaited: impl Fn(HostId) -> bool) {
-    let (now, membership) = (cx.now, cx.record.membership.clone());
+    let (now, membership) = (cx.now, cx.job.membership.clone());
     let is_in_touch =
         |host| cx.fleet.is_heard(now, host) && cx.fleet.get(host).is_some_and(|it| !it.beat.misses_leader);
-    if cx.config.store.is_some() || !membership.crews.iter().all(|crew| is_in_touch(crew.host.id)) {
+    if cx.config.store.is_some() || !membership.hosts.iter().all(|crew| is_in_touch(crew.host.id)) {
         return;
     }
     let mut excused = Vec::new();
     for peer in cx.fleet.iter_mut() {
         let host = peer.info().id;
-        if membership.crew(host).is_some() {
+        if membership.host(host).is_some() {
             peer.failed_copies = FailedCopies::default();
             continue;
         }

@@ -25,7 +25,7 @@ const AFTER_FAILURE: Duration = ms(1_000);
 pub fn is_handover_due(cx: &Context) -> bool {
     depends_on_disks(cx)
         // What was saved before an operator's decision may have been only a cache, or found by luck.
-        && cx.record.commit.releases_before().is_some()
+        && cx.job.commit.releases_before().is_some()
         && successors(cx).next().is_some()
         && will_lack_a_piece(cx)
         && !lacks_a_piece(cx)
@@ -51,7 +51,7 @@ impl Handover {
     /// Orders the snapshot's missing copies, unless they `must_wait` for those of a newer one or of the reserve.
     pub fn advance_snapshot(&mut self, cx: &mut Context, must_wait: bool) {
         let is_due = !must_wait && cx.now >= self.paused_until && is_handover_due(cx);
-        let snapshot = cx.record.commit.snapshot.clone();
+        let snapshot = cx.job.commit.snapshot.clone();
         let snapshot = snapshot.filter(|it| is_due && it.replicas.iter().any(|hosts| !stays(cx, hosts)));
         if let Some(why) = self.snapshot.spread(cx, snapshot.as_ref()) {
             cx.note(format!("the snapshot will be copied from the leaving hosts again: {why}"));
@@ -63,7 +63,7 @@ impl Handover {
     /// Adds what has got its further copies to the next commit record.
     pub fn add_to(&self, cx: &Context, update: &mut CommitUpdate) {
         update.segments.splice(..0, self.log.ready(cx));
-        let commit = &cx.record.commit;
+        let commit = &cx.job.commit;
         let copied = commit.snapshot.clone().filter(|it| self.snapshot.replicas_of(cx, it).is_some());
         if let Some(manifest) = copied.filter(|_| update.snapshot.is_none()) {
             update.snapshot = self.snapshot.complete(cx, NewSnapshot { manifest, keep_from: commit.keep_from });

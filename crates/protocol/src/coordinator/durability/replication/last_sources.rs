@@ -66,7 +66,7 @@ struct LearnerReport {
 impl LearnerReport {
     /// A learner without a lease may be paused, or between two tries. One that has the state only needs a moment to save it.
     fn keeps_sources(self, cx: &Context) -> bool {
-        let has_state = cx.fleet.get(self.host).is_some_and(|peer| peer.beat.applied >= Some(cx.record.commit.step));
+        let has_state = cx.fleet.get(self.host).is_some_and(|peer| peer.beat.applied >= Some(cx.job.commit.step));
         let patience = if has_state { STALL } else { COPY_STANDSTILL };
         cx.since(self.at) < patience && !cx.fleet.has_departed(self.host.disk)
     }
@@ -77,7 +77,7 @@ impl LastSources {
         let is_missing = |disk: &DiskId| {
             !cx.fleet.has_departed(*disk) && cx.fleet.heard(cx.now).all(|it| it.info().id.disk != *disk)
         };
-        let lacks_witness = cx.record.commit.quorums.all().flat_map(|set| set.iter()).any(is_missing);
+        let lacks_witness = cx.job.commit.quorums.all().flat_map(|set| set.iter()).any(is_missing);
         Self { began_without_witness: lacks_witness.then_some(cx.now), ..Self::default() }
     }
 
@@ -95,15 +95,15 @@ impl LastSources {
     /// Tells the hosts with a notice that they will be needed, if no member stays and another host does. They then wait for
     /// the next leader if this one is lost. Each agreed step voids what they were told before.
     pub fn announce_handover(&mut self, cx: &mut Context) {
-        let is_fresh = |(at, step): (Time, Step)| cx.since(at) < PING_EVERY && step == cx.record.agreed;
-        let do_all_leave = cx.record.membership.crews.iter().all(|crew| is_leaving(cx, crew.host.id));
+        let is_fresh = |(at, step): (Time, Step)| cx.since(at) < PING_EVERY && step == cx.job.agreed;
+        let do_all_leave = cx.job.membership.hosts.iter().all(|crew| is_leaving(cx, crew.host.id));
         if !do_all_leave || self.handover_announced.is_some_and(is_fresh) || !goes_on_from_disks(cx) {
             return;
         }
         let before_goodbye = cx.fleet.iter().filter(|peer| peer.goodbye.is_none()).map(|peer| peer.info().id);
         let leaving = Vec::from_iter(before_goodbye.filter(|host| is_leaving(cx, *host)));
         if !leaving.is_empty() && successors(cx).any(|peer| cx.fleet.is_heard(cx.now, peer.info().id)) {
-            self.handover_announced = Some((cx.now, cx.record.agreed));
+            self.handover_announced = Some((cx.now, cx.job.agreed));
             cx.out.push_back(Action::Send(leaving, ToHost::BeingCopied { is_moving: false }));
         }
     }
@@ -114,8 +114,8 @@ impl LastSources {
         if self.handover_reported.is_some_and(|it| cx.since(it.at) < PING_EVERY) || !is_handover_due(cx) {
             return;
         }
-        let is_member = |peer: &Peer| cx.record.membership.crew(peer.info().id).is_some();
-        let is_ready = |peer: &Peer| is_member(peer) && peer.beat.applied >= Some(cx.record.commit.step);
+        let is_member = |peer: &Peer| cx.job.membership.host(peer.info().id).is_some();
+        let is_ready = |peer: &Peer| is_member(peer) && peer.beat.applied >= Some(cx.job.commit.step);
         if successors(cx).any(|peer| is_ready(peer) && cx.fleet.is_heard(cx.now, peer.info().id)) {
             return;
         }
@@ -156,7 +156,7 @@ impl LastSources {
     pub fn is_copied_from(&self, cx: &Context, host: HostId, copies: &SnapshotCopies) -> bool {
         let has_slices = |it: &Manifest| it.replicas.iter().flatten().any(|other| other.disk == host.disk);
         let has_only_reserve = || {
-            let mut parts = cx.record.reserve.iter().flat_map(|reserve| &reserve.snapshot.replicas);
+            let mut parts = cx.job.reserve.iter().flat_map(|reserve| &reserve.snapshot.replicas);
             parts.any(|hosts| has_last_copy(cx, host, hosts)) && will_lack_a_piece(cx)
         };
         let was_under_way = self.copy_reported.is_some_and(|at| cx.since(at) < COPY_STANDSTILL);
@@ -170,7 +170,7 @@ impl LastSources {
         if learner.is_none() && !self.learner_reported.is_some_and(|it| it.keeps_sources(cx)) {
             return Vec::new();
         }
-        let is_needed = |host: &HostId| cx.record.commit.needed_replicas().any(|hosts| has_last_copy(cx, *host, hosts));
+        let is_needed = |host: &HostId| cx.job.commit.needed_replicas().any(|hosts| has_last_copy(cx, *host, hosts));
         let needed = Vec::from_iter(departing.filter(is_needed));
         let is_due = !needed.is_empty() && self.learner_reported.is_none_or(|it| cx.since(it.at) >= PING_EVERY);
         if let Some(host) = learner.filter(|_| is_due) {

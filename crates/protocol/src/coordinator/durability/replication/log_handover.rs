@@ -28,14 +28,14 @@ impl LogHandover {
         // A segment is forgotten once a record names its copies or releases it, and copied again if those are lost first.
         let lacking = |old: &&Arc<Segment>| will_lack_a_part(cx, old);
         if !self.copied.is_empty() {
-            let wanted = BTreeSet::from_iter(cx.record.commit.log_since_snapshot().filter(lacking).map(|old| old.id));
+            let wanted = BTreeSet::from_iter(cx.job.commit.log_since_snapshot().filter(lacking).map(|old| old.id));
             self.copied.retain(|id, new| wanted.contains(id) && !will_lack_a_part(cx, new));
         }
         if must_wait || !is_handover_due(cx) {
             self.copying = None;
             return;
         }
-        self.copying.take_if(|(segment, _)| !cx.record.commit.log_since_snapshot().any(|it| it == segment));
+        self.copying.take_if(|(segment, _)| !cx.job.commit.log_since_snapshot().any(|it| it == segment));
         while let Some((segment, mut copies)) = self.copying.take().or_else(|| self.begin_next(cx)) {
             order_copies(cx, &segment, &mut copies);
             if !copies.is_complete(cx) {
@@ -51,7 +51,7 @@ impl LogHandover {
     }
 
     fn begin_next(&self, cx: &Context) -> Option<(Arc<Segment>, DiskCopies)> {
-        let mut log = cx.record.commit.log_since_snapshot();
+        let mut log = cx.job.commit.log_since_snapshot();
         let segment = log.find(|it| !self.copied.contains_key(&it.id) && will_lack_a_part(cx, it))?;
         let parts = (0..).zip(segment.replicas.iter().cloned()).filter(|(_, hosts)| !hosts.is_empty());
         Some((segment.clone(), DiskCopies::new(cx.now, parts, segment.id).with_handover(true)))
@@ -60,7 +60,7 @@ impl LogHandover {
     /// The segments for the next commit record, oldest first.
     pub fn ready(&self, cx: &Context) -> Vec<Arc<Segment>> {
         let renamed = |old: &Arc<Segment>| self.copied.get(&old.id).filter(|new| new.replicas != old.replicas).cloned();
-        cx.record.commit.log_since_snapshot().filter_map(renamed).collect()
+        cx.job.commit.log_since_snapshot().filter_map(renamed).collect()
     }
 
     /// The hosts whose copies are waited for.
@@ -87,7 +87,7 @@ fn will_lack_a_part(cx: &Context, segment: &Segment) -> bool {
 
 fn order_copies(cx: &mut Context, segment: &Segment, copies: &mut DiskCopies) {
     let no_holders = BTreeSet::new();
-    let covered = cx.record.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
+    let covered = cx.job.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
     for (host, parts) in copies.assign(cx, &no_holders) {
         for part in parts {
             // The sources may have deleted the steps that the snapshot covers.

@@ -54,17 +54,17 @@ pub fn handle_tick(cx: &mut Context, has_saved: bool) {
     let disk = disk.filter(|disk| cx.config.store.is_none() && lacks_a_piece(cx, *disk) && has_state());
     let earlier = cx.lone_disk.incomplete.filter(|(earlier, _)| Some(*earlier) == disk);
     cx.lone_disk.incomplete = earlier.or(disk.map(|disk| (disk, cx.now)));
-    let commit = &cx.record.commit;
+    let commit = &cx.job.commit;
     cx.fleet.retain_departed(|disk| commit.quorums.all().chain(cx.committed.quorums.all()).any(|it| it.contains(disk)));
 }
 
 fn lacks_a_piece(cx: &Context, disk: DiskId) -> bool {
-    needed_replicas(&cx.record.commit).any(|replicas| replicas.iter().all(|host| host.disk != disk))
+    needed_replicas(&cx.job.commit).any(|replicas| replicas.iter().all(|host| host.disk != disk))
 }
 
 fn has_live_member(cx: &Context) -> bool {
     cx.fleet.awake(cx.now).any(|(peer, roster)| {
-        let mut members = cx.record.membership.crew(peer.info().id).into_iter().flat_map(|crew| crew.workers());
+        let mut members = cx.job.membership.host(peer.info().id).into_iter().flat_map(|crew| crew.workers());
         members.any(|worker| roster.alive.contains(&worker.serial))
     })
 }
@@ -77,29 +77,29 @@ fn is_here(cx: &Context, snapshot: &Manifest) -> bool {
 
 /// The step of the ledger's reserve, unless its disk is away.
 pub fn step_of_reserve_here(cx: &Context) -> Option<Step> {
-    cx.record.reserve.as_ref().filter(|it| is_here(cx, &it.snapshot)).map(|it| it.snapshot.step)
+    cx.job.reserve.as_ref().filter(|it| is_here(cx, &it.snapshot)).map(|it| it.snapshot.step)
 }
 
 /// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it, or if it
 /// is older than the job's own. The workers that it was copied from may be gone by now.
 /// `is_contested`: it has to wait until it is known whether its state is right, and the workers may not live that long.
 pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>, is_contested: bool) -> Option<Body> {
-    let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
-        || cx.record.commit.snapshot_id() == Some(saved.id);
+    let is_named = cx.job.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
+        || cx.job.commit.snapshot_id() == Some(saved.id);
     // A newer reserve gives way only while its disk is away. Its host offers it again when it is back.
-    let newer = cx.record.reserve.as_ref().filter(|reserve| reserve.snapshot.step > saved.step);
+    let newer = cx.job.reserve.as_ref().filter(|reserve| reserve.snapshot.step > saved.step);
     let may_replace = newer.is_none_or(|newer| !is_here(cx, &newer.snapshot) && is_here(cx, saved));
     let lone = || Wait::of(cx).map(|wait| wait.lone.info().id.disk);
-    let is_due = if cx.record.commit.has_snapshot_after(saved.step) {
+    let is_due = if cx.job.commit.has_snapshot_after(saved.step) {
         !is_named && may_replace && step_of_reserve_here(cx) < Some(saved.step)
     } else {
-        let waits_on_disks = is_contested && cx.record.commit.store.is_none();
+        let waits_on_disks = is_contested && cx.job.commit.store.is_none();
         !is_named && may_replace && (waits_on_disks || lone().is_some_and(|disk| lacks_a_piece(cx, disk)))
     };
     is_due.then(|| {
-        let mut reserve = Reserve::new(&cx.record, saved.clone());
+        let mut reserve = Reserve::new(&cx.job, saved.clone());
         // Such a snapshot is ordered only with the members' hash, which perhaps only its host remembers.
-        reserve.is_compared |= cx.record.commit.has_snapshot_after(saved.step);
+        reserve.is_compared |= cx.job.commit.has_snapshot_after(saved.step);
         Body::Reserve(reserve)
     })
 }
@@ -108,22 +108,22 @@ pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>, is_contested: bool) -> O
 ///
 /// If only some called `commit`, it isn't known whether any of those is left. The two steps are then tried in turn.
 pub fn step_of_waiting_members(cx: &Context) -> Option<Step> {
-    let finishes = cx.record.step(cx.record.agreed)?.finishes;
-    let before = Step(cx.record.agreed.0.checked_sub(1)?);
+    let finishes = cx.job.step(cx.job.agreed)?.finishes;
+    let before = Step(cx.job.agreed.0.checked_sub(1)?);
     let is_uncommitted = cx.committed.state().is_some_and(|step| step <= before);
-    let is_unsaved = cx.record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step <= before);
+    let is_unsaved = cx.job.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step <= before);
     let may_wait = !finishes.advance || (finishes.commit && cx.lone_disk.failed_snapshot != Some(before));
     (may_wait && is_uncommitted && is_unsaved && Wait::of(cx).is_some()).then_some(before)
 }
 
 /// A record that was on its way when the other hosts went stays so, and a welcome carries only that one.
 pub fn send_last_committed(cx: &mut Context) {
-    let is_in_flight = ![RecordId::default(), cx.record.commit.id].contains(&cx.committed.id);
+    let is_in_flight = ![RecordId::default(), cx.job.commit.id].contains(&cx.committed.id);
     // New hosts don't end that wait if a piece is lost. A spare that returns must learn that it is behind, to save its state.
     let is_lost = |replicas: &Replicas| !replicas.iter().any(|host| counts(cx, *host));
     let has_lost_state = || {
-        let commit = &cx.record.commit;
-        commit.store.is_none() && cx.record.membership.is_empty() && needed_replicas(commit).any(is_lost)
+        let commit = &cx.job.commit;
+        commit.store.is_none() && cx.job.membership.is_empty() && needed_replicas(commit).any(is_lost)
     };
     if is_in_flight && (Wait::of(cx).is_some() || has_lost_state()) {
         let id = Some(cx.committed.id);
@@ -158,7 +158,7 @@ pub fn has_two_copies(commit: &CommitRecord) -> bool {
 
 /// Until the term's fence is committed, the ledger's record stands in for it.
 fn last_committed(cx: &Context) -> &CommitRecord {
-    if cx.committed.id == RecordId::default() { &cx.record.commit } else { &cx.committed }
+    if cx.committed.id == RecordId::default() { &cx.job.commit } else { &cx.committed }
 }
 
 /// The other witnesses, as far as they may still be able to keep a copy.
@@ -206,7 +206,7 @@ impl<'a> Wait<'a> {
             let is_within_patience = cx.config.patience.is_some_and(|patience| cx.since(peer.heard) < patience);
             is_within_patience && !cx.fleet.is_heard(cx.now, peer.info().id)
         };
-        let members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
+        let members = cx.job.membership.hosts.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
         if let Some(hosts) = some_of(members.filter(is_spared).map(|peer| peer.info().name.as_str())) {
             return format!("a sign of life from {hosts}");
         }

@@ -30,7 +30,7 @@ pub struct ReserveCopies {
 impl ReserveCopies {
     /// Orders the copies that are missing, unless they `must_wait`.
     pub fn advance(&mut self, cx: &mut Context, must_wait: bool) {
-        let reserve = cx.record.reserve.as_ref().map(|reserve| reserve.snapshot.clone());
+        let reserve = cx.job.reserve.as_ref().map(|reserve| reserve.snapshot.clone());
         let reserve = reserve.filter(|it| !must_wait && cx.now >= self.paused_until && is_needed(cx, it));
         if self.copies.spread(cx, reserve.as_ref()).is_some() {
             self.paused_until = cx.now + AFTER_FAILURE;
@@ -60,7 +60,7 @@ impl ReserveCopies {
 
     /// The same for any `copies`. Those of a snapshot that waits for its commit record may be the reserve's too.
     pub fn entry_for(cx: &Context, copies: &SnapshotCopies) -> Option<Body> {
-        let named = cx.record.reserve.as_ref().filter(|_| copies.awaited().is_empty())?;
+        let named = cx.job.reserve.as_ref().filter(|_| copies.awaited().is_empty())?;
         let synced = copies.replicas_of(cx, &named.snapshot)?;
         let parts = || synced.iter().zip(&named.snapshot.replicas);
         let has_new_copy = parts().any(|(synced, known)| synced.iter().any(|host| !known.contains(host)));
@@ -93,12 +93,12 @@ fn is_needed(cx: &Context, reserve: &Manifest) -> bool {
 
 /// Whether some part of the job's snapshot, or of the log after it, is on no host that is heard.
 pub fn lacks_a_piece(cx: &Context) -> bool {
-    !copies::needed_replicas(&cx.record.commit).all(|hosts| is_here(cx, hosts))
+    !copies::needed_replicas(&cx.job.commit).all(|hosts| is_here(cx, hosts))
 }
 
 /// The same once the hosts that have said goodbye are gone.
 pub fn will_lack_a_piece(cx: &Context) -> bool {
-    !copies::needed_replicas(&cx.record.commit).all(|hosts| stays(cx, hosts))
+    !copies::needed_replicas(&cx.job.commit).all(|hosts| stays(cx, hosts))
 }
 
 fn is_here(cx: &Context, hosts: &Replicas) -> bool {

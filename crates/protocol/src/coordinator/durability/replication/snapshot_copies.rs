@@ -104,8 +104,7 @@ impl SnapshotCopies {
 
     /// What the snapshot of the newest step is waiting for, if that is a host which can't copy it.
     pub fn holdup(&self, cx: &Context) -> Option<String> {
-        let spreading =
-            self.0.as_ref().filter(|it| it.snapshot.step == cx.record.agreed && it.copies.is_complete(cx))?;
+        let spreading = self.0.as_ref().filter(|it| it.snapshot.step == cx.job.agreed && it.copies.is_complete(cx))?;
         Some(format!(
             "{}, to copy the new snapshot before its older one is deleted. If it can't reach the other hosts, stop it",
             cx.fleet.name(spreading.awaited_holder(cx)?)
@@ -151,14 +150,14 @@ impl Spreading {
     fn begin(cx: &Context, manifest: &Arc<Manifest>) -> Self {
         let parts = (0..).zip(manifest.replicas.iter().cloned());
         // A repair copies a description without the leaving hosts, and only a handover the commit record's own.
-        let is_handover = cx.record.commit.snapshot.as_ref().is_some_and(|own| Arc::ptr_eq(own, manifest));
+        let is_handover = cx.job.commit.snapshot.as_ref().is_some_and(|own| Arc::ptr_eq(own, manifest));
         let copies = DiskCopies::new(cx.now, parts, manifest.id).with_handover(is_handover);
         Self { snapshot: manifest.clone(), copies, began: cx.now, failures: BTreeMap::new(), damage: None }
     }
 
     fn awaited_holder(&self, cx: &Context) -> Option<HostId> {
         // The job's own snapshot releases nothing when it is given further copies.
-        cx.record.commit.snapshot.as_ref().filter(|older| older.id != self.snapshot.id)?;
+        cx.job.commit.snapshot.as_ref().filter(|older| older.id != self.snapshot.id)?;
         self.copies.replicas(cx).find_map(|(_, synced)| copies::awaited_holder(cx, &synced, cx.since(self.began)))
     }
 

@@ -10,7 +10,7 @@ use crate::{Generation, HostId};
 
 /// The ids of the snapshots that this host may delete. `wanted` has those that are being saved, or are in a record in flight.
 pub fn abandoned_snapshots(cx: &Context, host: HostId, wanted: &[u64]) -> Vec<u64> {
-    let commit = &cx.record.commit;
+    let commit = &cx.job.commit;
     // Until this term's fence is committed, a successor may go on from a record that this leader hasn't seen.
     let is_fenced = cx.committed.id.term == commit.id.term && cx.committed.job == commit.job;
     if !is_fenced {
@@ -21,7 +21,7 @@ pub fn abandoned_snapshots(cx: &Context, host: HostId, wanted: &[u64]) -> Vec<u6
     let keeps_older = !is_founding && cx.committed.releases_before().is_none();
     let is_kept = |id: u64| {
         let mut named = commit.snapshot.iter().chain(&cx.committed.snapshot).chain(cx.holds.replaced());
-        let is_reserve = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == id);
+        let is_reserve = cx.job.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == id);
         let is_fallback = keeps_older && !Manifest::is_id_of(commit.id.generation, id);
         wanted.contains(&id) || is_reserve || is_fallback || named.any(|snapshot| snapshot.id == id)
     };
@@ -56,7 +56,7 @@ mod tests {
         cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
         cx.fleet.get_mut(host.id).unwrap().beat.unrecorded_snapshots = vec![1, 2, 3, 4];
         cx.committed = committed;
-        cx.record.commit = newest;
+        cx.job.commit = newest;
         abandoned_snapshots(&cx, host.id, &[3])
     }
 

@@ -70,7 +70,7 @@ pub struct Deleter {
 impl Deleter {
     /// `adopted` is the sequence number of the record that this term's fence was made from.
     pub fn new(cx: &Context, adopted: u64) -> Self {
-        let fence = &cx.record.commit;
+        let fence = &cx.job.commit;
         let last_fence = fence.lineage.fences().nth_back(1).map_or(adopted, |fence| fence.sequence);
         Self {
             fallback: Fallback::Unknown,
@@ -175,7 +175,7 @@ impl Deleter {
         }
         self.was_short_of_room = is_short;
         if self.listing_records.is_none() && self.records.reading().is_empty() && cx.now >= self.next_record_listing {
-            self.listing_records = Some(cx.record.commit.id.sequence);
+            self.listing_records = Some(cx.job.commit.id.sequence);
             cx.call_store(&url, StoreRequest::ListRecords);
         }
         let follows_exports = cx.now >= self.next_hold_listing && cx.holds.live_exports(cx.now).next().is_some();
@@ -226,7 +226,7 @@ impl Deleter {
     }
 
     fn handle_records(&mut self, cx: &mut Context, url: &str, listed: &[u64]) {
-        let newest = cx.record.commit.id.sequence;
+        let newest = cx.job.commit.id.sequence;
         if listed.last().is_some_and(|highest| *highest > newest.saturating_add(1)) {
             cx.restart = Some(Restart { why: "another leader has written to the store".into(), is_trusted: false });
             return;
@@ -257,7 +257,7 @@ impl Deleter {
 
     fn handle_old_record(&mut self, cx: &mut Context, url: &str, number: u64, answer: &StoreAnswer) {
         match answer {
-            StoreAnswer::Record(record) => self.records.handle_read(number, record.job == cx.record.commit.job),
+            StoreAnswer::Record(record) => self.records.handle_read(number, record.job == cx.job.commit.job),
             StoreAnswer::Failed(_) => self.records.put_off(number),
             _ => self.records.handle_read(number, false),
         }
@@ -361,7 +361,7 @@ pub fn handle_refused(cx: &mut Context, call: u64) {
     cx.room.handle_refused(cx.now);
     let StoreRequest::CreateRecord { record: fence, sequence } = &request else { return };
     // A coordinator whose ledger has no job has yet to show that this one is its own.
-    if fence.lineage.current().sequence != *sequence || cx.record.job != Some(fence.job) {
+    if fence.lineage.current().sequence != *sequence || cx.job.job != Some(fence.job) {
         return;
     }
     if !is_snapshot_synced(cx, fence) {

@@ -32,7 +32,7 @@ pub fn free_bytes(cx: &Context) -> Option<u64> {
     let on_distinct_disks = (0..copies).map(beside_largest).min()?;
     let demand = Demand::of(cx);
     let wanted = demand.snapshot.saturating_add(demand.next_step.saturating_mul(RESERVED_STEPS + FEWEST_STEPS));
-    let logged = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| logged_after(cx, snapshot.step));
+    let logged = cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| logged_after(cx, snapshot.step));
     Some(if on_distinct_disks.saturating_add(logged) >= wanted { on_distinct_disks } else { beside_largest(0) })
 }
 
@@ -51,14 +51,14 @@ pub fn room_for_log(cx: &Context) -> Option<u64> {
 
 /// The bytes of the agreed steps after `step`.
 pub fn logged_after(cx: &Context, step: Step) -> u64 {
-    let recorded = cx.record.commit.log_since_snapshot().flat_map(|segment| &segment.steps);
-    let later = recorded.chain(&cx.record.pending).filter(|logged| logged.step > step);
+    let recorded = cx.job.commit.log_since_snapshot().flat_map(|segment| &segment.steps);
+    let later = recorded.chain(&cx.job.pending).filter(|logged| logged.step > step);
     later.map(|logged| logged.bytes()).fold(0, u64::saturating_add)
 }
 
 /// Whether the log has taken half of the room that there is for it.
 pub fn is_half_used(cx: &Context) -> bool {
-    let Some((snapshot, room)) = cx.record.commit.snapshot.as_ref().zip(room_for_log(cx)) else { return false };
+    let Some((snapshot, room)) = cx.job.commit.snapshot.as_ref().zip(room_for_log(cx)) else { return false };
     logged_after(cx, snapshot.step) >= room
 }
 
@@ -81,10 +81,10 @@ mod tests {
             cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
             cx.fleet.get_mut(host.id).unwrap().beat.disk_room = Some(*room);
         }
-        Arc::make_mut(&mut cx.record.commit).snapshot = Some(Arc::new(Manifest { bytes: 300, ..Manifest::default() }));
+        Arc::make_mut(&mut cx.job.commit).snapshot = Some(Arc::new(Manifest { bytes: 300, ..Manifest::default() }));
         let step = |step| AgreedStep { step: Step(step), rounds: vec![Extent::new(100, 0)], ..AgreedStep::default() };
-        cx.record.pending = [1, 2].map(|number| Arc::new(step(number))).into();
-        cx.record.agreed = Step(2);
+        cx.job.pending = [1, 2].map(|number| Arc::new(step(number))).into();
+        cx.job.agreed = Step(2);
         cx
     }
 

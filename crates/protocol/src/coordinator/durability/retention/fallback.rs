@@ -36,7 +36,7 @@ impl Fallback {
     /// Whether something is still kept that the hosts' disks have made unnecessary.
     pub fn is_ended_by_hosts(&self, cx: &Context) -> bool {
         // The record before a term's fence is blank.
-        let has_begun = cx.committed.id.term == cx.record.term;
+        let has_begun = cx.committed.id.term == cx.job.term;
         !matches!(self, Self::None) && has_begun && is_snapshot_synced(cx, &cx.committed)
     }
 }

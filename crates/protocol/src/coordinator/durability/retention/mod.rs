@@ -38,7 +38,7 @@ use crate::saved::Manifest;
 /// The step from which everything is kept, once `manifest` is the snapshot.
 pub fn keep_from(cx: &Context, manifest: &Manifest) -> Step {
     let held = if shortage(cx).is_some() { BTreeSet::new() } else { Holds::steps(cx) };
-    cx.holds.keep_from(&cx.record.commit, manifest, &held, &Holds::being_read(cx))
+    cx.holds.keep_from(&cx.job.commit, manifest, &held, &Holds::being_read(cx))
 }
 
 /// An export has asked for its hold. Disks are trimmed by step, so without a store the hosts are told what to spare.
@@ -52,7 +52,7 @@ pub fn handle_export(cx: &mut Context, hold: ExportHold) {
 
 /// Whether a snapshot is due because it would free room that is short.
 pub fn needs_snapshot(cx: &Context) -> bool {
-    let frees_log = cx.record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed);
+    let frees_log = cx.job.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.job.agreed);
     frees_log && (shortage(cx).is_some_and(Shortage::may_fit_snapshot) || disk_room::is_half_used(cx))
 }
 
@@ -61,7 +61,7 @@ pub fn has_room_for_step(cx: &Context) -> bool {
     match shortage(cx) {
         None => true,
         // Only a write can show that there is room again. More than one step would add to the room that is needed.
-        Some(Shortage::Full) => cx.record.pending.is_empty(),
+        Some(Shortage::Full) => cx.job.pending.is_empty(),
         Some(Shortage::Reserved { .. }) => false,
     }
 }

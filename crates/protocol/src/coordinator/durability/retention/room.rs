@@ -41,9 +41,9 @@ pub struct Demand {
 impl Demand {
     pub fn of(cx: &Context) -> Self {
         Self {
-            snapshot: cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes).max(cx.room.state_bytes),
-            pending: cx.record.pending.iter().map(|step| step.bytes()).fold(0, u64::saturating_add),
-            next_step: cx.record.step_bytes().unwrap_or(0),
+            snapshot: cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes).max(cx.room.state_bytes),
+            pending: cx.job.pending.iter().map(|step| step.bytes()).fold(0, u64::saturating_add),
+            next_step: cx.job.step_bytes().unwrap_or(0),
         }
     }
 
@@ -176,7 +176,7 @@ mod tests {
     fn the_reserve_is_for_the_state_as_it_is_now() {
         let mut cx = crate::coordinator::Coordinator::new(Default::default()).cx;
         let first = crate::saved::Manifest { bytes: 5 * GB, ..Default::default() };
-        std::sync::Arc::make_mut(&mut cx.record.commit).snapshot = Some(first.into());
+        std::sync::Arc::make_mut(&mut cx.job.commit).snapshot = Some(first.into());
         assert_eq!(Demand::of(&cx).snapshot, 5 * GB);
         cx.room.handle_state_size(15 * GB);
         assert_eq!(Demand::of(&cx).snapshot, 15 * GB);

@@ -103,7 +103,7 @@ pub struct Snapshots {
 impl Snapshots {
     pub fn new(cx: &Context) -> Self {
         Self {
-            state_bytes: cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes),
+            state_bytes: cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes),
             ended: cx.now,
             ..Self::default()
         }
@@ -149,7 +149,7 @@ impl Snapshots {
             }
             None => self.present_room(cx).filter(|_| lacks_newest(cx)),
         };
-        room.is_some_and(|room| cx.record.step_bytes().unwrap_or(0) > room) && !self.is_failing(cx)
+        room.is_some_and(|room| cx.job.step_bytes().unwrap_or(0) > room) && !self.is_failing(cx)
     }
 
     /// The room for further steps. A snapshot that doesn't fit may do so once the hosts have deleted what the last one replaced.
@@ -166,7 +166,7 @@ impl Snapshots {
     }
 
     pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
-        (cx.record.commit.store.is_none() && protection.lacks_copies)
+        (cx.job.commit.store.is_none() && protection.lacks_copies)
             || !cx.store_health.damaged.is_empty()
             || protection.is_log_too_long()
             || retention::needs_snapshot(cx)
@@ -177,7 +177,7 @@ impl Snapshots {
     /// each step, since the fault may be the learner's own, and snapshots of one step don't release each other.
     pub fn handle_missing(&mut self, cx: &Context, failure: &FetchFailure) {
         let is_lost = failure.shows_loss(|host| cx.fleet.is_heard(cx.now, host));
-        if !failure.is_only_slow() && (is_lost || self.saved_for_learner != Some(cx.record.agreed)) {
+        if !failure.is_only_slow() && (is_lost || self.saved_for_learner != Some(cx.job.agreed)) {
             self.missing = Some((failure.what.clone(), cx.now));
         }
     }
@@ -193,14 +193,14 @@ impl Snapshots {
             return;
         }
         let protection = protection.unwrap_or_else(|| Protection::of(cx));
-        let logged = cx.record.commit.log_since_snapshot().map(|segment| segment.bytes());
-        let bytes = logged.chain(cx.record.pending.iter().map(|step| step.bytes())).fold(0, u64::saturating_add);
+        let logged = cx.job.commit.log_since_snapshot().map(|segment| segment.bytes());
+        let bytes = logged.chain(cx.job.pending.iter().map(|step| step.bytes())).fold(0, u64::saturating_add);
         let age = cx.since(self.ended);
-        let is_worth = bytes >= usual_log_bytes(self.state_bytes, cx.record.step_bytes().unwrap_or(0));
+        let is_worth = bytes >= usual_log_bytes(self.state_bytes, cx.job.step_bytes().unwrap_or(0));
         let long = (age >= USUAL_AGE && is_worth)
             || age >= GREATEST_AGE
             || protection.log_description >= USUAL_LOG_DESCRIPTION
-            || cx.record.commit.log_since_snapshot().count() >= USUAL_SEGMENTS;
+            || cx.job.commit.log_since_snapshot().count() >= USUAL_SEGMENTS;
         // One that was given up is still due.
         if long || self.failures > 0 || self.needs_repair(cx, protection) {
             self.order_from_members(cx);
@@ -219,7 +219,7 @@ impl Snapshots {
     /// Called when the membership changes between steps. If every member is new, they save the snapshot that their
     /// predecessors could not, before their own loops get the state. The hosts with the older data may be leaving.
     pub fn order_from_successors(&mut self, cx: &mut Context) {
-        let are_all_new = cx.record.can_step() && cx.record.newcomers.len() == cx.record.membership.len();
+        let are_all_new = cx.job.can_step() && cx.job.newcomers.len() == cx.job.membership.len();
         if are_all_new && self.failures > 0 && !self.is_taking() && lacks_newest(cx) {
             self.order_last(cx);
         }
@@ -252,8 +252,8 @@ impl Snapshots {
     /// Replaces lost copies of a finished job's snapshot from the other disks. The members are not asked for a new one,
     /// since their programs may have changed the state after the loop.
     pub fn repair_after_finish(&mut self, cx: &Context) {
-        let record = &cx.record;
-        let applies = record.finished && record.commit.store.is_none() && !record.membership.is_empty();
+        let job = &cx.job;
+        let applies = job.finished && job.commit.store.is_none() && !job.membership.is_empty();
         let Some(remains) = applies.then(|| recopying::remains_after_finish(cx)).flatten() else {
             if self.lacking_since.take().is_some() {
                 self.recopying = None;
@@ -278,7 +278,7 @@ impl Snapshots {
 
     /// No further step can be committed as things are. With a store that may only be because it isn't listed yet.
     pub fn order_repair(&mut self, cx: &mut Context, protection: Protection) {
-        if cx.record.commit.store.is_none() || self.needs_repair(cx, protection) {
+        if cx.job.commit.store.is_none() || self.needs_repair(cx, protection) {
             self.order_from_members(cx);
         }
     }
@@ -287,7 +287,7 @@ impl Snapshots {
     pub fn found(&mut self, cx: &mut Context) {
         let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
         if self.may_order(cx)
-            && present >= cx.record.min_members()
+            && present >= cx.job.min_members()
             && let Some((sources, bytes)) = Sources::of_founder(cx)
         {
             self.state_bytes = bytes;
@@ -356,9 +356,9 @@ impl Snapshots {
         let Some(taking) = self.taking.as_mut().filter(|_| cx.now >= self.next_review) else { return };
         self.next_review = cx.now + REVIEW_EVERY;
         // A worker shows no progress while it applies or hashes, so the wait is doubled until a slow one gets there.
-        let patience = STALL + ms(cx.record.typical_ms.into()) * 2 + time_to_hash(self.state_bytes);
+        let patience = STALL + ms(cx.job.typical_ms.into()) * 2 + time_to_hash(self.state_bytes);
         let patience = patience * (1 << self.unanswered.min(6));
-        let unconfirmed = if newest_hash.is_none() { reported.unconfirmed(&cx.record) } else { None };
+        let unconfirmed = if newest_hash.is_none() { reported.unconfirmed(&cx.job) } else { None };
         let newest = NewestResult { hash: newest_hash, unconfirmed, comparison: Comparison::of(cx), is_held_back };
         let outcome = taking.advance(cx, newest, reported, patience);
         self.was_unprovable = outcome == Err(Failure::MayBeBorrowed);
@@ -426,8 +426,8 @@ impl Snapshots {
     /// Without this entry, the slices of a step that a takeover gives up would look like a sign that the ledger is behind.
     pub fn due_entry(&self, cx: &Context) -> Option<Body> {
         let Manifest { step, id, .. } = self.taking.as_ref()?.manifest;
-        let is_due = cx.record.commit.store.is_none() && step > cx.record.commit.step.next();
-        (is_due && !cx.record.opened.contains(&(step, id))).then_some(Body::SnapshotBegun(step, id))
+        let is_due = cx.job.commit.store.is_none() && step > cx.job.commit.step.next();
+        (is_due && !cx.job.opened.contains(&(step, id))).then_some(Body::SnapshotBegun(step, id))
     }
 
     /// The snapshot that is being taken, once it is saved and proved.
@@ -447,9 +447,9 @@ impl Snapshots {
 
     pub fn ready(&self, cx: &Context, step: Step) -> Option<NewSnapshot> {
         let manifest =
-            self.saved().filter(|it| self.is_ready(step) && !cx.record.commit.has_snapshot_after(it.step))?.clone();
+            self.saved().filter(|it| self.is_ready(step) && !cx.job.commit.has_snapshot_after(it.step))?.clone();
         // The next step may have been agreed since the snapshot was last looked at.
-        let next = cx.record.step(manifest.step.next());
+        let next = cx.job.step(manifest.step.next());
         if next.is_some_and(|next| next.state_hash != manifest.state_hash) {
             return None;
         }
@@ -458,7 +458,7 @@ impl Snapshots {
 
     /// The ledger names a new reserve. One that is older than the job's snapshot waits for no commit record.
     pub fn handle_reserved(&mut self, cx: &mut Context) {
-        if self.saved().is_some_and(|saved| cx.record.commit.has_snapshot_after(saved.step)) {
+        if self.saved().is_some_and(|saved| cx.job.commit.has_snapshot_after(saved.step)) {
             self.cancel(cx);
         }
     }
@@ -466,10 +466,10 @@ impl Snapshots {
     /// The ledger's newest commit record names a new snapshot.
     pub fn handle_recorded(&mut self, cx: &mut Context) {
         // A handover has only named the same snapshot again, which settles no failure and no learner's report.
-        if self.recopying.is_none() && cx.record.commit.snapshot_id() == cx.committed.snapshot_id() {
+        if self.recopying.is_none() && cx.job.commit.snapshot_id() == cx.committed.snapshot_id() {
             return;
         }
-        let recorded = cx.record.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
+        let recorded = cx.job.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
         // Another may have been ordered while the record was on its way. It is of use only if its step is later.
         if self.step() <= recorded {
             self.cancel(cx);

@@ -9,7 +9,7 @@ use crate::WorkerId;
 use crate::audit::{Audit, Finding, Hashes};
 use crate::coordinator::Context;
 use crate::coordinator::membership::failure_detector;
-use crate::job_state::Record;
+use crate::job_state::JobState;
 
 /// How much of the state each worker hashes for a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,9 +23,9 @@ pub enum Comparison {
 impl Comparison {
     /// The one that the newest step's result needs as things are.
     pub fn of(cx: &Context) -> Self {
-        let membership = &cx.record.membership;
-        let resting: usize = membership.crews.iter().map(|crew| failure_detector::resting(cx, crew).count()).sum();
-        if cx.record.can_step() && resting < membership.len() { Self::Shares } else { Self::Whole }
+        let membership = &cx.job.membership;
+        let resting: usize = membership.hosts.iter().map(|crew| failure_detector::resting(cx, crew).count()).sum();
+        if cx.job.can_step() && resting < membership.len() { Self::Shares } else { Self::Whole }
     }
 }
 
@@ -100,8 +100,8 @@ impl Proof {
     }
 
     /// What the next step would find wrong with these hashes, if they are those of all members.
-    pub fn disagreement(&self, record: &Record) -> Option<Finding> {
-        let finding = self.audit.is_of_members(record).then(|| self.audit.judge(record));
+    pub fn disagreement(&self, job: &JobState) -> Option<Finding> {
+        let finding = self.audit.is_of_members(job).then(|| self.audit.judge(job));
         finding.filter(|finding| !matches!(finding, Finding::Agreed(_)))
     }
 
@@ -116,19 +116,19 @@ impl Proof {
     /// | | agree, but hashed some block only in a `flush` or after a `break` | | their hash (may be borrowed) |
     /// | | agree, two on each block unless there is only one | | their hash |
     /// | | anything else | | (unsettled) |
-    pub fn verdict(&self, record: &Record, known: Option<u64>, copied: Copied) -> Verdict {
+    pub fn verdict(&self, job: &JobState, known: Option<u64>, copied: Copied) -> Verdict {
         let is_whole = self.comparison == Comparison::Whole;
         if !self.awaited.is_empty() && (is_whole || known.is_none()) {
             return Verdict::Pending;
         }
         if is_whole && !self.audit.is_empty() {
-            match self.audit.judge_against(record, known) {
+            match self.audit.judge_against(job, known) {
                 Finding::Agreed(_) => {}
                 Finding::Disputed => return Verdict::Unsettled,
                 finding => return Verdict::Drifted(finding),
             }
         }
-        match (known.or_else(|| self.audit.unanimous(record)), copied) {
+        match (known.or_else(|| self.audit.unanimous(job)), copied) {
             (None, _) => Verdict::Unsettled,
             (Some(_), Copied::Partly) => Verdict::Pending,
             (Some(result), Copied::Wholly(hash)) if hash == result => {
@@ -203,7 +203,7 @@ mod tests {
             (Whole, "w", Some(RIGHT), Wholly(WRONG), drifted(&[0])),
         ];
         for (comparison, workers, known, copied, expected) in rows {
-            let verdict = proof(comparison, workers).verdict(&Record::default(), known, copied);
+            let verdict = proof(comparison, workers).verdict(&JobState::default(), known, copied);
             assert_eq!(verdict, expected, "{comparison:?} {workers} {known:?} {copied:?}");
         }
     }

@@ -26,7 +26,7 @@ pub fn remains(cx: &Context) -> Option<Arc<Manifest>> {
 /// since its disk is part of the result. The new record names only the hosts that stay, so after such an exit it is written
 /// only if `--copies` hosts stay.
 pub fn remains_after_finish(cx: &Context) -> Option<Arc<Manifest>> {
-    let snapshot = cx.record.commit.snapshot.as_ref()?;
+    let snapshot = cx.job.commit.snapshot.as_ref()?;
     let staying = Vec::from_iter(copies::replica_hosts(cx).filter(|peer| peer.goodbye.is_none()));
     let has_left = |host: &HostId| cx.fleet.has_departed(host.disk);
     if staying.len() < cx.config.copies as usize && snapshot.replicas.iter().flatten().any(has_left) {
@@ -41,8 +41,8 @@ pub fn remains_after_finish(cx: &Context) -> Option<Arc<Manifest>> {
 
 /// The job's snapshot without the copies of hosts that are leaving, if it is of the newest step and can be copied.
 fn with_copies_left(cx: &Context) -> Option<Arc<Manifest>> {
-    let commit = &cx.record.commit;
-    let snapshot = commit.snapshot.as_ref().filter(|it| it.step == cx.record.agreed && commit.store.is_none())?;
+    let commit = &cx.job.commit;
+    let snapshot = commit.snapshot.as_ref().filter(|it| it.step == cx.job.agreed && commit.store.is_none())?;
     let stays = |peer: &Peer| peer.goodbye.is_none() && copies::counts(cx, peer.info().id);
     let has_a_disk = |hosts: &Replicas| hosts.iter().any(|host| cx.fleet.on_disk_of(*host).any(stays));
     // One from before an operator's decision may have been only a cache, or found by luck.

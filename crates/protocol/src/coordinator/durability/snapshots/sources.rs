@@ -43,7 +43,7 @@ impl Sources {
         if copiers.is_empty() {
             return Self::of_waiting_workers(cx);
         }
-        let step = lone_disk::step_of_waiting_members(cx).unwrap_or(cx.record.agreed);
+        let step = lone_disk::step_of_waiting_members(cx).unwrap_or(cx.job.agreed);
         Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison, old_state: None })
     }
 
@@ -55,7 +55,7 @@ impl Sources {
         }
         copiers.retain(|(_, serials)| !serials.is_empty());
         let hashers = leavers.iter().map(|worker| (*worker, Duty::Whole)).collect();
-        let sources = Self { step: cx.record.agreed, copiers, hashers, comparison: Comparison::Whole, old_state: None };
+        let sources = Self { step: cx.job.agreed, copiers, hashers, comparison: Comparison::Whole, old_state: None };
         (!sources.copiers.is_empty()).then_some(sources)
     }
 
@@ -65,7 +65,7 @@ impl Sources {
         let founders = able.filter_map(|(peer, roster)| Some((peer, roster.founder?)));
         let (peer, (serial, bytes)) = founders.min_by_key(|(peer, _)| (peer.shunned_until, peer.connected))?;
         let sources = Self {
-            step: cx.record.agreed,
+            step: cx.job.agreed,
             copiers: vec![(peer.info().clone(), vec![serial])],
             hashers: [(WorkerId { host: peer.info().id, serial }, Duty::Whole)].into(),
             comparison: Comparison::Whole,
@@ -77,13 +77,13 @@ impl Sources {
     /// When the last members have left, the commit of their steps may wait for a snapshot that only they can save.
     /// And when a job is run again after its last step, nobody ever becomes a member.
     fn of_waiting_workers(cx: &Context) -> Option<Self> {
-        let record = &cx.record;
-        Self::of_newest_waiting(cx, |step| *step > record.commit.step || (*step == record.agreed && lacks_newest(cx)))
+        let job = &cx.job;
+        Self::of_newest_waiting(cx, |step| *step > job.commit.step || (*step == job.agreed && lacks_newest(cx)))
     }
 
     /// The workers whose state the disks that are here can't rebuild. Even one from before the newest step is better than none.
     pub fn of_last_copies(cx: &Context) -> Option<Self> {
-        let commit = &cx.record.commit;
+        let commit = &cx.job.commit;
         let snapshot = commit.snapshot.as_ref()?;
         let is_lost = |replicas: &Replicas| !replicas.iter().any(|host| copies::counts(cx, *host));
         let is_snapshot_lost = snapshot.replicas.iter().any(is_lost);
@@ -99,7 +99,7 @@ impl Sources {
     fn of_newest_waiting(cx: &Context, is_wanted: impl Fn(&Step) -> bool) -> Option<Self> {
         let able = cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_write(cx.sink()));
         let steps = able.flat_map(|(_, roster)| &roster.flushing).map(|(_, step)| *step);
-        let step = steps.filter(|step| *step <= cx.record.agreed).filter(is_wanted).max()?;
+        let step = steps.filter(|step| *step <= cx.job.agreed).filter(is_wanted).max()?;
 
         let copiers = spares_to_ask(cx, step).filter(|(peer, _)| peer.can_write(cx.sink()));
         let copiers: Copiers = copiers.map(|(peer, serials)| (peer.info().clone(), serials)).collect();
@@ -114,7 +114,7 @@ impl Sources {
 /// What the hosts remember of a step before the job's snapshot. The state may have drifted, so the members' hash must be known.
 fn old_state(cx: &Context, step: Step) -> Option<&AppliedStep> {
     let offered = cx.fleet.awake(cx.now).filter_map(|(_, roster)| roster.old_state.as_ref());
-    let has_hash = |it: &&AppliedStep| it.hash.is_some() || cx.record.hash_of_result(it.step, it.attempt).is_some();
+    let has_hash = |it: &&AppliedStep| it.hash.is_some() || cx.job.hash_of_result(it.step, it.attempt).is_some();
     offered.filter(|it| it.step == step).find(has_hash)
 }
 
@@ -133,8 +133,8 @@ fn spares_to_ask(cx: &Context, step: Step) -> impl Iterator<Item = (&Peer, Vec<S
     let is_paused =
         |peer: &Peer, serial: &Serial| peer.beat.silent.iter().any(|(it, time)| it == serial && *time >= MEMBER_SILENT);
     let running = |(peer, serials): (&Peer, Vec<Serial>)| serials.iter().filter(|it| !is_paused(peer, it)).count();
-    let is_checked = (step == cx.record.agreed && !cx.record.membership.is_empty())
-        || cx.record.hash_after(step).is_some()
+    let is_checked = (step == cx.job.agreed && !cx.job.membership.is_empty())
+        || cx.job.hash_after(step).is_some()
         || waiting_at(cx, step).map(running).sum::<usize>() >= 2;
     waiting_at(cx, step).filter_map(move |(peer, mut serials)| {
         serials.retain(|serial| !(is_checked && is_paused(peer, serial)));
@@ -145,15 +145,15 @@ fn spares_to_ask(cx: &Context, step: Step) -> impl Iterator<Item = (&Peer, Vec<S
 /// Whether the newest step's result is known only from replays, and further workers are about to have replayed it.
 /// The first to get there would otherwise be believed by itself.
 pub fn awaits_replays(cx: &Context) -> bool {
-    let record = &cx.record;
-    let is_vouched_for = record.hash_after(record.agreed).is_some() || record.membership.len() > record.newcomers.len();
+    let job = &cx.job;
+    let is_vouched_for = job.hash_after(job.agreed).is_some() || job.membership.len() > job.newcomers.len();
     !is_vouched_for && cx.fleet.awake(cx.now).any(|(_, roster)| roster.coming > 0 || !roster.candidates.is_empty())
 }
 
 /// Whether a snapshot expects nothing more from this host.
 pub fn is_gone(cx: &Context, host: HostId) -> bool {
     let silence = cx.fleet.get(host).map(|peer| cx.since(peer.heard));
-    match cx.record.membership.crew(host) {
+    match cx.job.membership.host(host) {
         Some(_) => silence.is_some_and(|silence| silence > MEMBER_SILENT),
         None => silence.is_none_or(|silence| silence > SILENT),
     }
@@ -163,7 +163,7 @@ pub fn is_gone(cx: &Context, host: HostId) -> bool {
 ///
 /// One that the store has lost counts only without members. After their loops, their state may no longer be the job's.
 pub fn lacks_newest(cx: &Context) -> bool {
-    let (commit, newest) = (&cx.record.commit, cx.record.agreed);
+    let (commit, newest) = (&cx.job.commit, cx.job.agreed);
     commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < newest)
         || (commit.may_store_lack_snapshot_of(newest) && !cx.store_health.damaged.is_empty())
         || (!cx.store_health.damaged.is_empty() && !hears_a_member(cx))
@@ -171,13 +171,13 @@ pub fn lacks_newest(cx: &Context) -> bool {
 
 /// Whether some member's host is heard. The members of a run that has ended may never have been removed.
 pub fn hears_a_member(cx: &Context) -> bool {
-    cx.record.membership.crews.iter().any(|crew| cx.fleet.is_heard(cx.now, crew.host.id))
+    cx.job.membership.hosts.iter().any(|crew| cx.fleet.is_heard(cx.now, crew.host.id))
 }
 
 fn hashers(cx: &Context, step: Step, comparison: Comparison) -> BTreeMap<WorkerId, Duty> {
-    let members = cx.record.membership.workers().filter(|_| step == cx.record.agreed);
+    let members = cx.job.membership.workers().filter(|_| step == cx.job.agreed);
     if comparison == Comparison::Shares {
-        return members.zip(Duty::of_all(&cx.record)).collect();
+        return members.zip(Duty::of_all(&cx.job)).collect();
     }
     let mut hashers = BTreeMap::from_iter(members.map(|worker| (worker, Duty::Whole)));
     for (peer, serials) in spares_to_ask(cx, step) {
@@ -188,13 +188,13 @@ fn hashers(cx: &Context, step: Step, comparison: Comparison) -> BTreeMap<WorkerI
 
 /// The members that a snapshot is copied from: veterans on hosts that can save, or else the next best.
 pub fn members(cx: &Context) -> Copiers {
-    let record = &cx.record;
+    let job = &cx.job;
     let choose = |veterans_only: bool, even_shunned: bool| -> Vec<_> {
         let is_able = |peer: &Peer| {
             peer.can_write(cx.sink()) && !is_gone(cx, peer.info().id) && (even_shunned || cx.now >= peer.shunned_until)
         };
-        let trusted = |worker: &WorkerId| !veterans_only || !record.newcomers.contains(worker);
-        let able = record.membership.crews.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(is_able));
+        let trusted = |worker: &WorkerId| !veterans_only || !job.newcomers.contains(worker);
+        let able = job.membership.hosts.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(is_able));
         able.map(|crew| (crew.host.clone(), Vec::from_iter(crew.workers().filter(trusted).map(|worker| worker.serial))))
             .filter(|(_, workers)| !workers.is_empty())
             .collect()
@@ -210,6 +210,6 @@ pub fn is_checking_stores(cx: &Context) -> bool {
         StoreAccess::Checking { since, last_failure, .. } => last_failure.is_none() && cx.since(*since) < ms(2_000),
         StoreAccess::Verified | StoreAccess::Failed { .. } => false,
     };
-    let mut members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
+    let mut members = cx.job.membership.hosts.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
     cx.sink() == Sink::Store && members.any(is_checking)
 }

@@ -99,7 +99,7 @@ impl Taking {
     pub fn begin(cx: &mut Context, sources: Sources, state_bytes: u64, hold: bool) -> Self {
         let Sources { step, copiers, hashers, comparison, old_state } = sources;
         let (random, required) = (cx.random(), cx.sink());
-        let id = Manifest::new_id(cx.record.commit.id.generation, random);
+        let id = Manifest::new_id(cx.job.commit.id.generation, random);
         let mut ring = Ring::new(copiers.iter().map(|(host, _)| host), random);
         let count = slice_count(state_bytes, ring.len() as u64);
         // A slice that is bound for a store needs a second holder, or the loss of its writer would cost the snapshot.
@@ -107,7 +107,7 @@ impl Taking {
         let placed: Vec<Replicas> = (0..count.min(MOST_PARTS)).map(|_| ring.place(holders)).collect();
         let slices = Slices::new(count, &placed, required);
 
-        let owner = cx.record.commit.owner();
+        let owner = cx.job.commit.owner();
         let blank = Order { owner, snapshot: id, step, count, hold, required, ..Order::default() };
         let mut orders: BTreeMap<HostId, Order> = BTreeMap::new();
         for (host, from) in copiers {
@@ -118,12 +118,12 @@ impl Taking {
         }
 
         let manifest = match &old_state {
-            Some(old_state) => old_state.begin_manifest(&cx.record, id),
-            None => Manifest::begin(&cx.record, id, step),
+            Some(old_state) => old_state.begin_manifest(&cx.job, id),
+            None => Manifest::begin(&cx.job, id, step),
         };
         let mut taking = Self {
             manifest,
-            remembered_hash: old_state.and_then(|it| it.hash.or(cx.record.hash_of_result(it.step, it.attempt))),
+            remembered_hash: old_state.and_then(|it| it.hash.or(cx.job.hash_of_result(it.step, it.attempt))),
             saved: None,
             is_unconfirmed: false,
             unsent: orders.keys().copied().collect(),
@@ -284,7 +284,7 @@ impl Taking {
         newest: NewestResult,
         reported: &mut ResultHashes,
     ) -> Result<Option<u64>, Failure> {
-        let (record, step) = (&cx.record, self.manifest.step);
+        let (record, step) = (&cx.job, self.manifest.step);
         // A job that has no state yet may still have a hash of one that was given up.
         let saved = record.hash_after(step).filter(|_| record.commit.snapshot.is_some());
         let known = saved.or(self.remembered_hash).or(newest.hash.filter(|_| step == record.agreed));
@@ -346,7 +346,7 @@ impl Taking {
     /// | a further step is coming | waits for that step's hash |
     /// | none is | is given up, unless the missing reports arrive |
     fn judge_borrowed(&mut self, cx: &Context, newest: NewestResult, hash: u64) -> Result<Option<u64>, Failure> {
-        if self.manifest.step == cx.record.agreed && newest.unconfirmed == Some(hash) {
+        if self.manifest.step == cx.job.agreed && newest.unconfirmed == Some(hash) {
             return Ok(Some(hash));
         }
         if !newest.is_held_back && newest.comparison == Comparison::Shares {
@@ -402,8 +402,8 @@ mod tests {
         let mut cx = Coordinator::new(Config::default()).cx;
         let (attempt, cursor) = (AttemptId { index: 4, hash: 4 }, Cursor { next: 40, ..Cursor::default() });
         let first = Manifest { step: Step(4), attempt, cursor: cursor.clone(), ..Manifest::default() };
-        cx.record.commit = Arc::new(CommitRecord { step: Step(4), snapshot: Some(first.into()), ..Default::default() });
-        (cx.record.agreed, cx.record.last_agreed.index, cx.record.cursor.next) = (Step(5), 5, 50);
+        cx.job.commit = Arc::new(CommitRecord { step: Step(4), snapshot: Some(first.into()), ..Default::default() });
+        (cx.job.agreed, cx.job.last_agreed.index, cx.job.cursor.next) = (Step(5), 5, 50);
         let copiers = vec![(HostInfo::default(), vec![1])];
         let sources = Sources {
             step: Step(4),

@@ -57,7 +57,7 @@ impl PendingChange {
         else {
             return None;
         };
-        if url.as_deref().map(store_name) == cx.record.commit.store {
+        if url.as_deref().map(store_name) == cx.job.commit.store {
             return None;
         }
         let stage = match &url {
@@ -150,9 +150,9 @@ impl PendingChange {
         };
         // The next term saves the steps that are left. It would commit one that members wait for without looking at the
         // new place, since the old one was found sound before the step was agreed.
-        let pending = &cx.record.pending;
+        let pending = &cx.job.pending;
         let is_drained = pending.is_empty() || (lag >= DRAINING && !pending.iter().any(|step| step.finishes.commit));
-        let is_settled = is_drained && cx.committed.id == cx.record.commit.id;
+        let is_settled = is_drained && cx.committed.id == cx.job.commit.id;
         let store = StoreChange::Move(self.url.as_deref().map(store_name));
         (has_everything && is_settled).then(|| CommitUpdate { store, ..CommitUpdate::default() })
     }
@@ -167,7 +167,7 @@ fn judge(cx: &Context, scan: &StoreScan) -> Option<Result<(), String>> {
     if let Some(why) = scan.why_unsuitable() {
         return Some(Err(why.into()));
     }
-    let (listing, ours) = (scan.result()?, &cx.record.commit);
+    let (listing, ours) = (scan.result()?, &cx.job.commit);
     let name = store_name(&scan.url);
     Some(match listing.record.as_ref().filter(|record| record.job == ours.job) {
         Some(record) if is_left(record, ours) => Ok(()),

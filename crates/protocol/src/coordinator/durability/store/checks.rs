@@ -34,7 +34,7 @@ pub fn start_due(cx: &mut Context, fence: RecordId) {
     };
     for host in cx.fleet.heard(cx.now).filter(is_due).map(|peer| peer.info().id).collect::<Vec<_>>() {
         let id = Segment::new_probe_id(cx.random());
-        let probe = ObjectName { owner: cx.record.commit.owner(), step: cx.record.agreed, id, index: 0 };
+        let probe = ObjectName { owner: cx.job.commit.owner(), step: cx.job.agreed, id, index: 0 };
         let Some(peer) = cx.fleet.get_mut(host) else { continue };
         let last_failure = peer.store.failure().map(String::from);
         peer.store = StoreAccess::Checking { probe, since: cx.now, last_failure };

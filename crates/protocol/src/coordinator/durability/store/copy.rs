@@ -42,7 +42,7 @@ impl ObjectCopier {
     /// The needed objects that are not copied yet, with their sizes.
     fn lacking(&self, cx: &Context) -> BTreeMap<ObjectName, u64> {
         let mut lacking = BTreeMap::new();
-        for location in cx.record.commit.needed().filter(|location| !self.copied.contains(&location.object)) {
+        for location in cx.job.commit.needed().filter(|location| !self.copied.contains(&location.object)) {
             lacking.insert(location.object, location.offset.saturating_add(location.len));
         }
         lacking
@@ -78,7 +78,7 @@ impl ObjectCopier {
     pub fn handle_store(&mut self, cx: &mut Context, Answered { request, answer, .. }: Answered) {
         let (StoreRequest::CopyObject { object, .. }, StoreAnswer::Pieces(found)) = (request, answer) else { return };
         self.in_flight.remove(&object);
-        if cx.record.commit.needed().all(|location| location.object != object || found.contains(&location.key)) {
+        if cx.job.commit.needed().all(|location| location.object != object || found.contains(&location.key)) {
             self.copied.insert(object);
         } else {
             self.not_before = cx.now + READ_AGAIN_AFTER;
@@ -165,6 +165,6 @@ impl DiskCopier {
 }
 
 fn needed_by_object(cx: &Context) -> Vec<Vec<Location>> {
-    let needed: Vec<Location> = cx.record.commit.needed().collect();
+    let needed: Vec<Location> = cx.job.commit.needed().collect();
     needed.chunk_by(|one, next| one.object == next.object).map(Vec::from).collect()
 }

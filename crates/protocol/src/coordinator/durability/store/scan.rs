@@ -166,7 +166,7 @@ impl StoreScan {
             }
             (Progress::Reading(left), StoreRequest::GetRecord(sequence), answer) => match answer {
                 StoreAnswer::Record(record) if record.id.sequence == sequence => match left.last() {
-                    Some(previous) if record.id != cx.record.commit.id => {
+                    Some(previous) if record.id != cx.job.commit.id => {
                         // No fence may be made from the last listing meanwhile, if the store now has another job.
                         self.result.take_if(|old| old.record.as_ref().is_none_or(|old| old.job != record.job));
                         cx.call_store_once(&self.url, StoreRequest::GetRecord(*previous));
@@ -198,7 +198,7 @@ impl StoreScan {
 
     fn finish(&mut self, cx: &Context, record: Option<Arc<CommitRecord>>, previous: Option<Arc<CommitRecord>>) {
         // A store that has shown another job than the ledger's doesn't become ours when its records are damaged.
-        let is_foreign = |old: &Arc<CommitRecord>| cx.record.job.is_some_and(|job| job != old.job);
+        let is_foreign = |old: &Arc<CommitRecord>| cx.job.job.is_some_and(|job| job != old.job);
         let earlier = self.result.take().and_then(|old| old.record).filter(is_foreign);
         let record = record.or(earlier.filter(|_| self.highest.is_some()));
         let unchanged_for = self.asked.saturating_sub(self.highest_since.unwrap_or(cx.now));

@@ -65,7 +65,7 @@ pub struct Scrub {
 impl Scrub {
     pub fn new(cx: &Context) -> Self {
         Self {
-            fence: cx.record.commit.clone(),
+            fence: cx.job.commit.clone(),
             listing: None,
             listing_during: None,
             next_listing: cx.now,
@@ -92,7 +92,7 @@ impl Scrub {
     pub fn handle_tick(&mut self, cx: &mut Context) {
         let Some(url) = cx.config.store.clone() else { return };
         // Until the fence is committed there is nothing to compare with, and an empty store would pass for sound.
-        if cx.committed.id.term != cx.record.term {
+        if cx.committed.id.term != cx.job.term {
             return;
         }
         let read_fence = StoreRequest::GetRecord(self.fence.id.sequence);

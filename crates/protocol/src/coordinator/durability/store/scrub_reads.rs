@@ -84,7 +84,7 @@ impl ScrubReads {
             Turn::Suspect => return suspect,
             Turn::Snapshot if let Some(slice) = Recheck::next_slice(cx) => return Some(slice),
             // Only members can repair anything, so an idle job is not read over and over.
-            _ if cx.record.membership.is_empty() => return None,
+            _ if cx.job.membership.is_empty() => return None,
             Turn::Snapshot => (PieceKind::Slice, self.last_slice),
             Turn::Log => (PieceKind::Shard, self.last_part),
         };
@@ -104,7 +104,7 @@ impl ScrubReads {
         }
         Recheck::handle_read(cx, object, &answer);
         let needed: Vec<_> = cx.committed.needed().filter(|location| location.object == object).collect();
-        self.next_read = cx.now + if cx.record.membership.is_empty() { IDLE_PAUSE } else { PAUSE.0 };
+        self.next_read = cx.now + if cx.job.membership.is_empty() { IDLE_PAUSE } else { PAUSE.0 };
         match answer {
             StoreAnswer::Pieces(found) => {
                 if cx.store_health.suspect.take_if(|suspect| suspect.object == object).is_some() {
@@ -178,15 +178,16 @@ mod tests {
 
     use super::*;
     use crate::coordinator::{Action, Config, Coordinator};
-    use crate::membership::{Crew, HostInfo, Member, Membership};
+    use crate::membership::{HostInfo, HostMembers, Member, Membership};
     use crate::saved::Manifest;
     use crate::transfer::{Failure, FailureKind};
 
     /// A job with a member, whose store has one object.
     fn job() -> (Context, ScrubReads) {
         let mut cx = Coordinator::new(Config::default()).cx;
-        let crews = vec![Crew { host: HostInfo::default(), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
-        cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
+        let crews =
+            vec![HostMembers { host: HostInfo::default(), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+        cx.job.membership = Arc::new(Membership { hosts: crews, ..Membership::default() });
         Arc::make_mut(&mut cx.committed).snapshot = Some(Arc::new(Manifest { hashes: vec![0], ..Manifest::default() }));
         (cx, ScrubReads::default())
     }

@@ -4,7 +4,7 @@ use super::*;
 use crate::DiskId;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::{Config, Coordinator};
-use crate::membership::{Crew, HostInfo, Member, Membership};
+use crate::membership::{HostInfo, HostMembers, Member, Membership};
 use crate::message::{Hello, Roster};
 use crate::saved::Manifest;
 use crate::transfer::{Flow, Moved};
@@ -23,8 +23,8 @@ fn job(hosts: DiskId) -> Context {
         cx.fleet.get_mut(host(disk)).unwrap().in_touch_since = ms(0);
         cx.fleet.get_mut(host(disk)).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
     }
-    let crews = vec![Crew { host: info(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
-    cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
+    let crews = vec![HostMembers { host: info(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+    cx.job.membership = Arc::new(Membership { hosts: crews, ..Membership::default() });
     cx
 }
 
@@ -67,7 +67,7 @@ fn a_part_needs_all_its_copies_or_one_on_each_replica_host() {
 #[test]
 fn a_lost_copy_calls_for_a_repair_and_holds_no_step_back() {
     let mut cx = job(4);
-    let commit = Arc::make_mut(&mut cx.record.commit);
+    let commit = Arc::make_mut(&mut cx.job.commit);
     let snapshot = Manifest { replicas: vec![[1, 2, 3].map(host).into()], ..Manifest::default() };
     (commit.snapshot, commit.step) = (Some(Arc::new(snapshot)), Step(1));
     assert!(!Protection::of(&cx).lacks_copies);
@@ -92,7 +92,7 @@ fn a_snapshot_with_too_few_copies_waits_for_a_host_that_has_the_older_one() {
     let with_older = |parts: &[&[DiskId]]| {
         let mut cx = job(3);
         let replicas = parts.iter().map(|disks| disks.iter().copied().map(host).collect()).collect();
-        Arc::make_mut(&mut cx.record.commit).snapshot = Some(Arc::new(Manifest { replicas, ..Manifest::default() }));
+        Arc::make_mut(&mut cx.job.commit).snapshot = Some(Arc::new(Manifest { replicas, ..Manifest::default() }));
         cx
     };
     for (what, change, waits) in rows {
@@ -110,7 +110,7 @@ fn a_snapshot_with_too_few_copies_waits_for_a_host_that_has_the_older_one() {
 #[test]
 fn a_silent_member_is_named_while_the_operators_patience_lasts_and_a_second_host_afterwards() {
     let mut cx = job(2);
-    let commit = Arc::make_mut(&mut cx.record.commit);
+    let commit = Arc::make_mut(&mut cx.job.commit);
     commit.snapshot = Some(Arc::new(Manifest { replicas: vec![vec![host(1), host(2)].into()], ..Manifest::default() }));
     commit.quorums.witnesses = [1, 2].into();
     cx.fleet.get_mut(host(1)).unwrap().heard = ms(5_000);
