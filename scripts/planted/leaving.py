@@ -9,7 +9,7 @@ LEAVING = [
         "neighbours-evicted",
         [
             Edit(
-                "protocol/src/coordinator/admission.rs",
+                "protocol/src/coordinator/membership/admission.rs",
                 "ToHost::Evict(vec![worker.serial])",
                 "ToHost::Evict(vec![worker.serial, worker.serial + 1])",
             )
@@ -28,7 +28,7 @@ LEAVING = [
                 "protocol/src/coordinator/recovery/plan.rs",
                 "self.answers.get(&host).and_then(|answer| answer.job));",
                 "self.answers.get(&host).and_then(|answer| answer.job));\n"
-                "if cx.record.job.is_none() { cx.turn_away_strangers(Default::default(), |_| None); }",
+                "if cx.job.job.is_none() { cx.turn_away_strangers(Default::default(), |_| None); }",
             )
         ],
         caught_by=SIMULATOR,

@@ -2,10 +2,10 @@
 
 from .edits import Edit, never, scripted
 
-CHANGE = "protocol/src/coordinator/durability/store_change.rs"
-COPY = "protocol/src/coordinator/durability/store_copy.rs"
-SCRUB = "protocol/src/coordinator/durability/scrub.rs"
-DECISIONS = "protocol/src/coordinator/decisions.rs"
+CHANGE = "protocol/src/coordinator/durability/store/change.rs"
+COPY = "protocol/src/coordinator/durability/store/copy.rs"
+SCRUB = "protocol/src/coordinator/durability/store/scrub.rs"
+DECISIONS = "protocol/src/coordinator/operator/decisions.rs"
 PLAN = "protocol/src/coordinator/recovery/plan.rs"
 LEADER = "protocol/src/coordinator/leader.rs"
 COMMIT = "protocol/src/commit.rs"
@@ -33,7 +33,7 @@ STORE_CHANGE = [
     ),
     scripted(
         "empty-first-store-passes-for-sound",
-        [never(SCRUB, "cx.committed.id.term != cx.record.term")],
+        [never(SCRUB, "cx.committed.id.term != cx.job.term")],
         "a_first_store_commits_no_step_and_the_command_does_not_return_until_it_has_a_snapshot",
     ),
     scripted(
