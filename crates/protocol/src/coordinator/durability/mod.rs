@@ -3,65 +3,47 @@
 //! Hosts write a step's results in a segment, a commit record names the segment, and the job's authority takes the
 //! record. Only then is anybody told.
 
-mod copies;
-mod disk_copies;
-mod failed_copies;
-mod handover;
-mod last_sources;
-mod late_copies;
-mod log_handover;
-pub mod lone_disk;
-mod placement;
-mod proof;
-mod read_back;
-mod recheck;
+mod log;
 mod records;
-mod reserve_copies;
-mod restoring;
+pub mod replication;
 pub mod retention;
-mod scrub;
-mod scrub_reads;
-mod segment_lookup;
-mod segments;
-mod snapshot_copies;
 mod snapshots;
-mod store_change;
-mod store_checks;
-mod store_copy;
-mod window;
+pub mod store;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::copies::{Protection, do_all_disks_fail};
-pub use self::failed_copies::FailedCopies;
-use self::handover::Handover;
-pub use self::handover::is_handover_due;
-pub use self::last_sources::LastSources;
-pub use self::recheck::Recheck;
+pub use self::log::segments::SegmentWriter;
+use self::log::window::Window;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
-pub use self::reserve_copies::{ReserveCopies, lacks_a_piece};
+pub use self::replication::copies::{Protection, do_all_disks_fail};
+pub use self::replication::failed_copies::FailedCopies;
+use self::replication::handover::Handover;
+pub use self::replication::handover::is_handover_due;
+pub use self::replication::last_sources::LastSources;
+pub use self::replication::reserve_copies::{ReserveCopies, lacks_a_piece};
+use self::replication::snapshot_copies::SnapshotCopies;
+use self::replication::{copies, failed_copies, lone_disk};
 use self::retention::Deleter;
-use self::scrub::Scrub;
-pub use self::scrub::StoreHealth;
-pub use self::scrub_reads::handle_failed_download;
-pub use self::segments::SegmentWriter;
-use self::snapshot_copies::SnapshotCopies;
 pub use self::snapshots::Snapshots;
-use self::store_change::PendingChange;
-use self::window::Window;
-use super::explain::{some_of, why_unprotected};
-use super::moving;
+use self::store::change::PendingChange;
+use self::store::checks;
+pub use self::store::recheck::Recheck;
+use self::store::scrub::Scrub;
+pub use self::store::scrub::StoreHealth;
+pub use self::store::scrub_reads::handle_failed_download;
+use super::operator::explain::{some_of, why_unprotected};
+use super::operator::moving;
 use super::recovery::{REDIAL, Start};
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
+use crate::job_state::Body;
 use crate::message::{Answer, Sink, ToHost, ToLeader};
 use crate::piece::PieceKind;
-use crate::record::Body;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, HostId, Step, Time};
 
@@ -104,8 +86,8 @@ pub struct Durability {
 impl Durability {
     pub fn new(cx: &Context, start: &Start) -> Self {
         let (mut segments, mut window) = (SegmentWriter::default(), Window::default());
-        segments.awaited_step = cx.record.agreed;
-        for (step, holders) in cx.record.pending.iter().zip(&start.holders) {
+        segments.awaited_step = cx.job.agreed;
+        for (step, holders) in cx.job.pending.iter().zip(&start.holders) {
             segments.push(step, holders.iter().copied());
             window.push(cx.now, step);
         }
@@ -136,7 +118,7 @@ impl Durability {
         if self.pauses_steps() || !(retention::has_room_for_step(cx) || self.segments.has_saved(step.step)) {
             return false;
         }
-        let is_new = self.segments.push(step, cx.record.membership.crews.iter().map(|crew| crew.host.id));
+        let is_new = self.segments.push(step, cx.job.membership.hosts.iter().map(|crew| crew.host.id));
         if step.finishes.commit {
             self.segments.awaited_step = step.step;
         }
@@ -200,7 +182,7 @@ impl Durability {
         self.handover.handle_reconnected(host);
         self.reserve_copies.handle_reconnected(host);
         self.scrub.restoring.handle_reconnected(host);
-        store_checks::handle_reconnected(cx, host);
+        checks::handle_reconnected(cx, host);
         if let Some(copier) = self.store_change.as_mut().and_then(PendingChange::disk_copier) {
             copier.handle_reconnected(host);
         }
@@ -245,7 +227,7 @@ impl Durability {
             }
             ToLeader::LacksResults(attempt) => self.segments.remove_holder(host, attempt),
             ToLeader::Flush => {
-                self.segments.awaited_step = self.segments.awaited_step.max(cx.record.agreed);
+                self.segments.awaited_step = self.segments.awaited_step.max(cx.job.agreed);
                 self.segments.advance(cx);
             }
             ToLeader::Witnessed(id) => {
@@ -254,7 +236,7 @@ impl Durability {
                     self.handle_committed(cx, &before);
                 }
             }
-            ToLeader::StoreChecked { probe, error } => store_checks::handle_checked(cx, host, probe, error),
+            ToLeader::StoreChecked { probe, error } => checks::handle_checked(cx, host, probe, error),
             _ => {}
         }
     }
@@ -264,7 +246,7 @@ impl Durability {
             return;
         }
         match (&answered.request, &answered.answer, &mut self.store_change) {
-            (StoreRequest::ReadObject(probe), answer, _) if store_checks::handle_read(cx, *probe, answer) => {}
+            (StoreRequest::ReadObject(probe), answer, _) if checks::handle_read(cx, *probe, answer) => {}
             (request, answer, _) if self.segments.has_asked(request) => self.segments.handle_found(cx, answer),
             (.., Some(change)) if Some(&answered.url) != cx.config.store.as_ref() => {
                 change.handle_store(cx, answered);
@@ -300,7 +282,7 @@ impl Durability {
 
     /// The ledger has a new commit record, and the hosts have been sent it.
     pub fn handle_recorded(&mut self, cx: &mut Context) {
-        self.segments.handle_recorded(cx.record.commit.step);
+        self.segments.handle_recorded(cx.job.commit.step);
         let before = cx.committed.clone();
         if self.records.handle_recorded(cx) {
             self.handle_committed(cx, &before);
@@ -314,7 +296,7 @@ impl Durability {
         cx.lone_disk.is_accepted = false;
         self.window.handle_committed(cx.committed.step);
         let snapshot = cx.committed.snapshot.as_ref();
-        if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.record.term) {
+        if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
             self.scrub.handle_snapshot(cx);
         }
         if let Some((id, report)) = self.outcome.take() {
@@ -344,7 +326,7 @@ impl Durability {
         lone_disk::handle_tick(cx, snapshots.saved().is_some());
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
         self.store_change = change.and_then(|it| it.advance(cx));
-        store_checks::start_due(cx, self.scrub.fence().id);
+        checks::start_due(cx, self.scrub.fence().id);
         self.scrub.restoring.advance(cx, snapshots.is_taking());
         self.scrub.handle_tick(cx);
         self.deleter.handle_tick(cx, &self.ids_being_saved(snapshots));
@@ -396,7 +378,7 @@ impl Durability {
         // A silent member is removed only once somebody could take its place, and no learner can without its steps.
         let longest_silence = MEMBER_SILENT.max(cx.config.patience.unwrap_or_default());
         let is_there = |host: &HostId| {
-            let is_member = cx.record.membership.crew(*host).is_some();
+            let is_member = cx.job.membership.host(*host).is_some();
             let may_return = cx.fleet.get(*host).is_none_or(|peer| cx.since(peer.heard) < longest_silence);
             cx.fleet.is_heard(cx.now, *host) || (is_member && may_return)
         };
@@ -425,11 +407,11 @@ impl Durability {
         }
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
         let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
-        let may_have_news = self.segments.has_saved(cx.record.commit.step.next())
-            || snapshots.is_ready(cx.record.commit.step)
-            || self.new_result_hash(cx, cx.record.commit.step).is_some()
+        let may_have_news = self.segments.has_saved(cx.job.commit.step.next())
+            || snapshots.is_ready(cx.job.commit.step)
+            || self.new_result_hash(cx, cx.job.commit.step).is_some()
             || unsaved_change(cx).is_some()
-            || cx.record.unsaved_end(&cx.record.commit).is_some();
+            || cx.job.unsaved_end(&cx.job.commit).is_some();
         let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
             let change = self.store_change.as_ref().filter(|_| self.records.is_idle());
@@ -459,44 +441,44 @@ impl Durability {
     /// Everything that is ready to be committed.
     fn next_update(&mut self, cx: &Context, snapshots: &Snapshots) -> CommitUpdate {
         let mut update = CommitUpdate::default();
-        if self.records.may_have_data(cx) && !cx.record.commit.is_closing {
+        if self.records.may_have_data(cx) && !cx.job.commit.is_closing {
             update.segments = self.segments.ready(cx);
-            let snapshot = snapshots.ready(cx, update.last_step(&cx.record.commit));
+            let snapshot = snapshots.ready(cx, update.last_step(&cx.job.commit));
             update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
-            let was_checked = |step: &Arc<AgreedStep>| !cx.record.commit.inherits_unchecked(step);
-            let is_checked = cx.record.pending.iter().any(|step| step.finishes.commit && was_checked(step));
+            let was_checked = |step: &Arc<AgreedStep>| !cx.job.commit.inherits_unchecked(step);
+            let is_checked = cx.job.pending.iter().any(|step| step.finishes.commit && was_checked(step));
             // A snapshot that took long is older than part of the committed log, and that part may be what is lost.
-            let replaces_log = update.snapshot.as_ref().is_some_and(|new| new.manifest.step >= cx.record.commit.step);
+            let replaces_log = update.snapshot.as_ref().is_some_and(|new| new.manifest.step >= cx.job.commit.step);
             let is_safe = || replaces_log || is_checked || Protection::of(cx).allows_commit(cx);
             self.is_held_back = !update.segments.is_empty() && !is_safe();
             if self.is_held_back {
                 update.segments.clear();
             }
             self.handover.add_to(cx, &mut update);
-            update.result_hash = self.new_result_hash(cx, update.last_step(&cx.record.commit));
+            update.result_hash = self.new_result_hash(cx, update.last_step(&cx.job.commit));
             update.changed_after = unsaved_change(cx);
-            update.ended_after = cx.record.unsaved_end(&cx.record.commit);
+            update.ended_after = cx.job.unsaved_end(&cx.job.commit);
         }
         update
     }
 
     /// The hash of a step's result goes in the record that commits the step, or in a later one.
     fn new_result_hash(&self, cx: &Context, step: Step) -> Option<ResultHash> {
-        let hash = if step == cx.record.agreed {
-            self.result_hash.filter(|hash| hash.attempt == cx.record.last_agreed)
+        let hash = if step == cx.job.agreed {
+            self.result_hash.filter(|hash| hash.attempt == cx.job.last_agreed)
         } else {
             // The next step has it, but is given up if every host dies before its commit.
-            let (this, next) = (cx.record.step(step)?, cx.record.step(step.next())?);
-            (step > cx.record.commit.step).then_some(ResultHash { attempt: this.attempt, hash: next.state_hash })
+            let (this, next) = (cx.job.step(step)?, cx.job.step(step.next())?);
+            (step > cx.job.commit.step).then_some(ResultHash { attempt: this.attempt, hash: next.state_hash })
         };
-        hash.filter(|hash| Some(*hash) != cx.record.commit.result_hash)
+        hash.filter(|hash| Some(*hash) != cx.job.commit.result_hash)
     }
 
     /// Whether anything is on its way to a commit.
     fn has_work(&self, cx: &Context) -> bool {
         !self.records.is_idle()
-            || !cx.record.pending.is_empty()
+            || !cx.job.pending.is_empty()
             || self.segments.first_unsaved().is_some()
             || self.snapshot_copies.is_under_way()
             || self.store_change.is_some()
@@ -552,8 +534,8 @@ impl Durability {
 /// those steps were given up. Only a worker that is here and has the committed state shows that what is saved can be read, and
 /// nothing is gained by giving steps up before there is one.
 fn may_be_last_copy(cx: &Context) -> bool {
-    cx.record.pending.iter().any(|step| step.finishes.advance)
-        && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(cx.record.commit.step))
+    cx.job.pending.iter().any(|step| step.finishes.advance)
+        && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(cx.job.commit.step))
 }
 
 /// Whether the job has a saved state and further steps to take, and would need a host's disk for that.
@@ -563,7 +545,7 @@ pub fn depends_on_disks(cx: &Context) -> bool {
 
 /// Whether that would be so if no member had the state.
 fn goes_on_from_disks(cx: &Context) -> bool {
-    let is_running = cx.record.commit.snapshot.is_some() && !cx.record.is_over() && !cx.record.has_ended();
+    let is_running = cx.job.commit.snapshot.is_some() && !cx.job.is_over() && !cx.job.has_ended();
     cx.sink() == Sink::Disk && is_running
 }
 
@@ -577,6 +559,6 @@ mod tests;
 
 /// The attempt after which a loop has changed the state, if the ledger has that and no commit record does.
 fn unsaved_change(cx: &Context) -> Option<AttemptId> {
-    let record = &cx.record;
-    record.changed_after.filter(|it| *it == record.last_agreed && Some(*it) != record.commit.changed_after)
+    let job = &cx.job;
+    job.changed_after.filter(|it| *it == job.last_agreed && Some(*it) != job.commit.changed_after)
 }

@@ -1,0 +1,75 @@
+//! What the other tasks and threads tell the control loop, and where they hand it in.
+
+use std::sync::Arc;
+
+use instep_net::{Frame, Outbox};
+use instep_protocol::commit::RecordId;
+use instep_protocol::host::{Link, Wanted, WriteId};
+use instep_protocol::lineage::Ballot;
+use instep_protocol::local::{Introduction, ToAgent};
+use instep_protocol::message::{CopyId, Sink, ToHost};
+use instep_protocol::piece::ObjectName;
+use instep_protocol::tensor::Signature;
+use instep_protocol::transfer::{Failure, FetchFailure};
+use instep_protocol::{AttemptId, HostId, Serial};
+use tokio::sync::mpsc;
+
+use crate::locals::Local;
+use crate::saver::Piece;
+
+pub enum Event {
+    Linked(Link, Outbox),
+    Unlinked(Link),
+    Heard(Link, ToHost),
+    Say(Link, Frame),
+    /// The addresses of the coordinators are of no use: all reject the host's token or version, or they lead to two jobs.
+    Rejected(String),
+    Attached(Serial, Introduction, Local),
+    Worker(Serial, ToAgent),
+    Gone(Serial),
+    /// The process of a worker that is gone has ended too.
+    Exited(Serial),
+    Shard {
+        attempt: AttemptId,
+        round: u32,
+        shard: u32,
+        hash: u64,
+    },
+    PeerTrouble(AttemptId, HostId),
+    Overflow(AttemptId, Arc<Signature>),
+    PeerReached(HostId),
+    Written(WriteId, Sink, Result<(), Failure>),
+    WriteDropped(WriteId),
+    RecordSaved(RecordId, bool),
+    PromiseSaved(Ballot, bool),
+    ReserveKept,
+    StoreChecked(ObjectName, Result<(), String>),
+    DiskProbed(bool),
+    Fetched(tokio::task::Id, Wanted, Result<(), FetchFailure>),
+    CopyFetched(CopyId, Result<Vec<Piece>, String>),
+    Starting(u32),
+    FirstSlot(u32),
+    /// A worker that had joined the job has ended, and not for a preemption.
+    WorkerEnded,
+    /// The host has had SIGINT. [`crate::launcher::Tiding::Exit`] follows once the leader knows what it must of that.
+    Interrupted,
+    Notice,
+    Departing,
+    /// The host's run is over, and the control loop ends.
+    Shutdown,
+}
+
+#[derive(Clone)]
+pub struct EventSender(mpsc::UnboundedSender<Event>);
+
+impl EventSender {
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (sender, events) = mpsc::unbounded_channel();
+        (Self(sender), events)
+    }
+
+    pub fn post(&self, event: Event) {
+        // If the loop has ended, so is the process about to.
+        self.0.send(event).ok();
+    }
+}
