@@ -1,0 +1,67 @@
+"""What a state records about itself beside its values, in the outermost node of its tree."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from ._format4 import Format4Ties
+from ._origins import Origins
+from ._places import places
+from ._ties import Targets, Ties
+
+_LAYOUT = 5
+"""A tree without this number is of format 4."""
+
+
+class Structure:
+    def __init__(self, state: Any, current: Callable[[], Any], *, is_loaded_in_place: bool, follows_arrays: bool) -> None:
+        """`current` returns the parts of the state in which the program can make ties."""
+        self._current = current
+        self._is_loaded_in_place = is_loaded_in_place
+        self.origins = Origins(places(state), follows_apply=follows_arrays)
+        self._ties: Ties | Format4Ties = Ties.at_join(places(current()), is_loaded_in_place=is_loaded_in_place)
+
+    @property
+    def is_format_4(self) -> bool:
+        return isinstance(self._ties, Format4Ties)
+
+    def json(self, state: Any) -> str:
+        """The further keys of the outermost node, each after a comma."""
+        if not isinstance(state, dict if self.is_format_4 else (dict, list, tuple)):
+            return ""
+        keys = {"kept": self.origins.kept_json, "ties": self._ties.json, "layout": None if self.is_format_4 else _LAYOUT}
+        return "".join(f',"{key}":{value}' for key, value in keys.items() if value)
+
+    def load(self, tree: Any) -> None:
+        """Takes over what the job's state records."""
+        root = tree if isinstance(tree, dict) else {}
+        self.origins.load(root.get("kept", []))
+        self._ties = (Ties.parse if "layout" in root else Format4Ties.parse)(root.get("ties", {}))
+
+    def targets(self, old: Any) -> Targets:
+        """Which of the containers in `old` a load may refill."""
+        return Targets(self._present_ties(), places(old))
+
+    def leave_format_4(self) -> None:
+        self._ties = self._present_ties()
+
+    def _present_ties(self) -> Ties:
+        ties = self._ties
+        return ties.converted(is_loaded_in_place=self._is_loaded_in_place) if isinstance(ties, Format4Ties) else ties
+
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[None]:
+        """Notes what `apply` replaces and ties."""
+        if isinstance(self._ties, Format4Ties):
+            replaced_arrays = self.origins.begin_step(places(self._current(), text=str))
+            next_old_ties = self._ties.begin_step(self._current, is_loaded_in_place=self._is_loaded_in_place)
+            yield
+            self._ties = next_old_ties(replaced_arrays(places(self._current(), text=str)))
+        else:
+            found = places(self._current())
+            replaced_arrays, next_ties = self.origins.begin_step(found), self._ties.begin_step(found)
+            # An array that `apply` replaces must be freed at once.
+            del found
+            yield
+            found = places(self._current())
+            self._ties = next_ties(found, replaced_arrays(found))
