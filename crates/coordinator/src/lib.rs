@@ -1,7 +1,7 @@
 //! The shell that runs the coordinator's machine: sockets, the ledger, the store and a clock. It decides nothing.
 
 mod client;
-mod desk;
+mod event_sender;
 mod figures;
 mod links;
 mod monitor;
@@ -9,7 +9,7 @@ mod shell;
 pub mod timeline;
 
 pub use client::Client;
-pub use desk::Desk;
+pub use event_sender::EventSender;
 pub use figures::Figures;
 pub use monitor::Monitor;
 pub use shell::Shell;

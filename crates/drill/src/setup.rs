@@ -8,17 +8,16 @@ use instep_workload::events::{EVENTS_FILE, Event, now_us};
 use instep_workload::{Do, Target, Workload};
 
 use crate::args::{Args, StandIn};
-use crate::conductor::{Clock, Conductor, Ending, State};
-use crate::folders;
 use crate::init::NewJob;
 use crate::layout::Layout;
 use crate::plan::{Agenda, Node, note_starting_hosts};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::{Commands, Janitor, Needs, Rig};
+use crate::runner::{Clock, Ending, Runner, State};
 use crate::store::Store;
-use crate::unused_store::{self, Share};
-use crate::watch;
+use crate::unused_store::Share;
+use crate::{folders, unused_store, watch};
 
 /// Runs this machine's share of the drill. When it returns, nothing of the cluster is left.
 pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
@@ -93,20 +92,9 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     progress.tell(None, &introduce(&workload));
 
     let (workload, state) = (&workload, State::new(args.caps_workers()));
-    let conductor = Conductor {
-        workload,
-        layout: layout.clone(),
-        agenda,
-        rig,
-        store,
-        recorder,
-        news,
-        wish,
-        progress,
-        clock,
-        state,
-    };
-    let ending = conductor.run();
+    let runner =
+        Runner { workload, layout: layout.clone(), agenda, rig, store, recorder, news, wish, progress, clock, state };
+    let ending = runner.run();
     writer.join().map_err(|_| "the recorder panicked")?.map_err(in_out)?;
     if start_at.is_some() {
         folders::trim_logs(&layout).map_err(in_out)?;

@@ -18,9 +18,9 @@ use instep_storage::{Disk, Error, Store};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Fetcher;
+use crate::collective::peers::DIAL;
 use crate::lock;
 use crate::message::Purpose;
-use crate::peers::DIAL;
 
 /// How often a request that is under way is looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -137,7 +137,7 @@ impl Request<'_> {
         match self.source {
             Source::Disk(disk) => {
                 let read = async {
-                    let bytes = self.fetcher.gate.clone().read(disk.clone(), self.location.key).await;
+                    let bytes = self.fetcher.scheduler.clone().read(disk.clone(), self.location.key).await;
                     bytes.inspect(|bytes| self.moved(bytes.len())).map_or(Reply::Absent, Reply::Found)
                 };
                 self.unless_stalled(read).await

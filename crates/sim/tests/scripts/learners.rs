@@ -1,9 +1,9 @@
 //! Learners that hold the only copy of a step, or that need what nobody has.
 
 use instep_protocol::Step;
+use instep_protocol::job_state::Item;
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToLeader;
-use instep_protocol::record::Item;
 use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
 
 /// Leaves a learner alone with an old snapshot. The newest snapshot is lost, and so is one step in the middle of the log.
@@ -166,7 +166,7 @@ fn a_learner_that_has_notice_and_waits_for_a_commit_is_not_admitted() {
         job.run_for(ms(10));
         job.kill_host(0);
         job.expect_throughout(secs(1), "it is no member", |job| {
-            job.ledger().membership.crews.iter().all(|crew| crew.host.id.disk != job.disk_id(1))
+            job.ledger().membership.hosts.iter().all(|crew| crew.host.id.disk != job.disk_id(1))
         });
     });
 }

@@ -1,8 +1,8 @@
 //! Takeovers during which the store or the ledger loses something.
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Answer, DecisionKind, ToLeader};
-use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 /// A pause of a second or two is far shorter than a leader on another ledger would wait.
@@ -183,7 +183,7 @@ fn a_spare_with_the_state_replaces_a_newcomer_that_cannot_get_it() {
         job.run_until("only the second spare has the next step", |job| has_step(job, 2, last));
         job.lose_disk(0);
         job.run_until("the first spare is admitted", |job| {
-            job.ledger().membership.crews.iter().any(|crew| crew.host.id.disk == job.disk_id(1))
+            job.ledger().membership.hosts.iter().any(|crew| crew.host.id.disk == job.disk_id(1))
         });
         job.expect_within(secs(30), "the job goes on", |job| job.committed() > last);
         job.settle();
