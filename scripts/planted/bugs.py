@@ -211,7 +211,7 @@ SLICE_UNSEEN = [Edit(TAKING, "let is_found = found.get(object)", "let is_found =
 LOST_WRITER_AWAITED = [Edit(TAKING, "self.slices.assign(lost,", "self.slices.assign(&Lost::new(),")]
 ORDER_NOT_REPEATED = [Edit(TAKING, "self.unsent.insert(host);", "self.unsent.remove(&host);")]
 SNAPSHOT_DEADLINE = [Edit(TAKING, "_ if is_writing ||", "_ if false ||")]
-FINISH_UNSAVED = [Edit("protocol/src/coordinator/leader.rs", "!(has_notice &&", "!((true || has_notice) &&")]
+FINISH_UNSAVED = [Edit("protocol/src/coordinator/ending/wind_down.rs", "!(has_notice &&", "!((true || has_notice) &&")]
 RERUN_SAVES_NOTHING = [Edit(ENDING, "&& is_unsaved", "&& false && is_unsaved")]
 LAST_STEP_IN_SHARES = [
     Edit(SNAPSHOTS, "Sources::choose(cx, Comparison::Whole)", "Sources::choose(cx, Comparison::Shares)")
@@ -220,7 +220,7 @@ SECOND_FOUNDER = [Edit(SNAPSHOTS, "<= recorded {", "<= recorded && self.saved().
 FIRST_REPLAY_BELIEVED = [Edit(SNAPSHOTS, "cx.since(since) >= GATHERING", "cx.since(since) >= GATHERING * 0")]
 STRANGER_REMOVED = [
     Edit(
-        "protocol/src/coordinator/leader.rs",
+        "protocol/src/coordinator/leader/decide.rs",
         "retain(|worker| cx.job.membership",
         "retain(|worker| true || cx.job.membership",
     )
@@ -303,7 +303,7 @@ BUGS = [
     scripted("first-replay-believed", FIRST_REPLAY_BELIEVED, OUTSIDE_THE_MEMBERSHIP),
     scripted(
         "silent-hasher-kept",
-        [Edit("protocol/src/coordinator/leader.rs", "awaits_snapshot && Self::has_state(cx)", "false")],
+        [Edit("protocol/src/coordinator/leader/mod.rs", "awaits_snapshot && members::has_state(cx)", "false")],
         "a_repair_does_not_wait_for_silent_members_that_have_not_reported_the_last_result",
     ),
     scripted("stranger-removed", STRANGER_REMOVED, OUTSIDE_THE_MEMBERSHIP),

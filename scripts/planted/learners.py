@@ -5,9 +5,9 @@ from .edits import Edit, scripted
 ADMISSION = "protocol/src/coordinator/membership/admission.rs"
 AGREED = "protocol/src/coordinator/recovery/agreed.rs"
 COPIES = "protocol/src/coordinator/durability/replication/copies.rs"
-LEADER = "protocol/src/coordinator/leader.rs"
+DISMISSAL = "protocol/src/coordinator/ending/dismissal.rs"
 LIVENESS = "protocol/src/coordinator/membership/failure_detector.rs"
-MOVING = "protocol/src/coordinator/operator/moving.rs"
+MOVING = "protocol/src/coordinator/shared/moving.rs"
 SUPPLY = "protocol/src/host/learning/supply.rs"
 TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
 WORKER = "protocol/src/worker/mod.rs"
@@ -47,7 +47,7 @@ LEARNERS = [
     ),
     scripted(
         "host-lingers-in-vain",
-        [Edit(LEADER, "&& !is_in_vain", "&& (true || !is_in_vain)")],
+        [Edit(DISMISSAL, "&& !is_in_vain", "&& (true || !is_in_vain)")],
         "a_host_does_not_linger_for_a_learner_that_needs_what_no_host_has",
     ),
     scripted(

@@ -2,7 +2,7 @@
 
 from .edits import Bug, Edit, scripted
 
-HOLDS = "protocol/src/coordinator/durability/retention/holds.rs"
+HOLDS = "protocol/src/coordinator/shared/holds.rs"
 OBJECTS = "protocol/src/coordinator/durability/retention/objects.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 FALLBACK = "protocol/src/coordinator/durability/retention/fallback.rs"

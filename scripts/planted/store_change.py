@@ -7,7 +7,7 @@ COPY = "protocol/src/coordinator/durability/store/copy.rs"
 SCRUB = "protocol/src/coordinator/durability/store/scrub.rs"
 DECISIONS = "protocol/src/coordinator/operator/decisions.rs"
 PLAN = "protocol/src/coordinator/recovery/plan.rs"
-LEADER = "protocol/src/coordinator/leader.rs"
+LEADER = "protocol/src/coordinator/leader/mod.rs"
 COMMIT = "protocol/src/commit.rs"
 
 STORE_CHANGE = [
@@ -48,7 +48,7 @@ STORE_CHANGE = [
     ),
     scripted(
         "finished-job-is-not-repaired-for-a-move",
-        [Edit(LEADER, "|| finish::has_member_in_a_loop(cx))", ")")],
+        [Edit(LEADER, "|| members::has_member_in_a_loop(cx))", ")")],
         "a_job_that_is_between_two_loops_replaces_a_lost_object_and_moves",
     ),
     scripted(

@@ -2,8 +2,8 @@
 
 from .edits import Bug, Edit, scripted
 
-MOVING = "protocol/src/coordinator/operator/moving.rs"
-STORE_CALLS = "protocol/src/coordinator/store_calls.rs"
+MOVING = "protocol/src/coordinator/shared/moving.rs"
+STORE_CALLS = "protocol/src/coordinator/shared/store_calls.rs"
 
 # A request gets a fixed time from its start, which assumes a speed.
 FIXED_DEADLINE = [

@@ -3,45 +3,43 @@
 //! Events go in by `handle_*`, actions come out of [`Coordinator::poll`], and [`Coordinator::handle_tick`] is called
 //! every [`TICK`]. At most one append is in flight, and nobody is told of it until the ledger has taken it.
 
-mod action;
-mod context;
+mod commands;
 mod durability;
 mod election;
 mod ending;
-mod fleet;
 mod integrity;
 mod leader;
 mod membership;
 mod operator;
 mod recovery;
+mod shared;
 mod step;
-mod store_calls;
 
 use std::time::Duration;
 
-pub use self::action::{Action, Config, FILLERS, Page, StoreAnswer, StoreRequest, Uptime};
-use self::context::{Context, Restart};
 use self::durability::replication::lone_disk;
 use self::durability::retention;
 use self::election::leader_change::Handover;
 use self::election::{new_job, reading};
 use self::ending::finish;
-use self::fleet::Peer;
 use self::leader::Leader;
 use self::operator::{advancing, explain};
-use self::recovery::{Recovery, Start};
+use self::recovery::Recovery;
+pub use self::shared::action::{Action, Config, FILLERS, Page, StoreAnswer, StoreRequest, Uptime};
+use self::shared::context::{Context, Restart};
+use self::shared::fleet::PING_EVERY;
+use self::shared::fleet::Peer;
+use self::shared::start::Start;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
 use crate::job_state::{Body, Entry, Item, JobState};
-use crate::message::{Answer, Command, Hello, ToHost, ToLeader};
+use crate::message::{Hello, ToHost, ToLeader};
 use crate::transfer::FailureKind;
 use crate::{HostId, Time};
 
 pub const TICK: Duration = ms(5);
 /// How often the ledger is read: by a standby to follow it, and by a leader to learn if it was deposed.
 const READ_EVERY: Duration = ms(80);
-/// How often hosts are told that the link is alive, and why the job isn't moving.
-const PING_EVERY: Duration = ms(500);
 /// Entries between checkpoints, which bounds the ledger's size and the time to read it.
 const CHECKPOINT_EVERY: u64 = 512;
 
@@ -222,42 +220,6 @@ impl Coordinator {
         self.last_contact = Some(self.outside);
     }
 
-    pub fn handle_command(&mut self, now: Time, command: Command) -> Answer {
-        self.advance_clock(now);
-        let Context { job: record, committed, fleet, config, .. } = &self.cx;
-        let proposing = matches!(&self.appending, Some((Item::Entry(entry), _)) if entry.body.proposal().is_some());
-        match (&mut self.role, command) {
-            (_, Command::Status) => Answer::Status(Box::new(self.status())),
-            (_, Command::Decide(decision)) => self.handle_decision(decision),
-            (_, Command::FinalSnapshot) => self.final_snapshot(),
-            (Role::Leading(_), Command::Snapshot) if finish::lacks_last_snapshot(&self.cx) => Answer::Refused(format!(
-                "the job has ended at step {} without a snapshot of that step. To save one, run the job again",
-                record.agreed
-            )),
-            (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => {
-                Answer::Snapshot { record: committed.clone(), hosts: fleet.directory(), store: config.store.clone() }
-            }
-            (Role::Leading(_), Command::Snapshot) if record.commit.snapshot.is_some() => {
-                Answer::Waiting("its first commit record, to be saved".into())
-            }
-            (Role::Leading(_), Command::Snapshot) => Answer::Refused("the job has no committed state yet".into()),
-            (Role::Recovering(recovery), Command::Snapshot) if let Some(record) = recovery.exportable.clone() => {
-                Answer::Snapshot { record, hosts: fleet.directory(), store: config.store.clone() }
-            }
-            (Role::Leading(_) | Role::Recovering(_), Command::Hold(hold)) => {
-                durability::retention::handle_export(&mut self.cx, hold);
-                Answer::Done(String::new())
-            }
-            (Role::Leading(leader), Command::Timeline(from)) => Answer::Timeline(leader.traces.page(from)),
-            (Role::Leading(_), Command::Insist(demand)) if demand.is_met(record) => Answer::Met(demand),
-            // It may be in the entry that is on its way, and must not make a second epoch.
-            (Role::Leading(_), Command::Insist(demand)) if proposing => Answer::Pending(demand),
-            (Role::Leading(leader), command) => leader.admission.handle_command(&mut self.cx, command),
-            (Role::Recovering(recovery), command) => recovery.handle_command(self.cx.now, command),
-            (Role::Standby(_) | Role::Claiming, _) => Answer::NotLeader(self.leader_address()),
-        }
-    }
-
     pub fn handle_tick(&mut self, now: Time) {
         self.advance_clock(now);
         let watching = self.cx.config.shared_ledger || matches!(self.role, Role::Standby(_));
@@ -271,7 +233,7 @@ impl Coordinator {
         if self.cx.since(self.last_ping) >= PING_EVERY {
             self.last_ping = self.cx.now;
             self.cx.fleet.drop_silent(self.cx.now, &self.cx.job, &mut self.cx.out);
-            let holdup = self.holdup().filter(|_| self.is_leader());
+            let holdup = explain::holdup(&self.cx, &self.view()).filter(|_| self.is_leader());
             let ping = ToHost::Ping { leading: matches!(self.role, Role::Leading(_)) };
             let is_advancing = |leader: &Leader| {
                 let reader = leader.result_hashes.awaited_reader(&self.cx.job).map(|worker| worker.host);
@@ -287,7 +249,7 @@ impl Coordinator {
             }
             self.cx.send_to_all(holdup.map_or(ping, ToHost::Holdup));
             if let Role::Leading(leader) = &self.role {
-                explain::tell_unreachable_hosts(&mut self.cx, leader);
+                explain::tell_unreachable_hosts(&mut self.cx, &leader.view());
             }
             lone_disk::send_last_committed(&mut self.cx);
         }
@@ -428,11 +390,5 @@ impl Coordinator {
         } else if let Some(item) = item {
             self.append(item);
         }
-    }
-
-    fn leader_address(&self) -> Option<String> {
-        let Context { job, config, .. } = &self.cx;
-        let named = !job.leader.is_empty() && (self.is_leader() || job.leader != config.address);
-        named.then(|| job.leader.clone())
     }
 }

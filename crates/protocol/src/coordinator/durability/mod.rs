@@ -18,26 +18,27 @@ pub use self::log::segments::SegmentWriter;
 use self::log::window::Window;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
-pub use self::replication::copies::{Protection, do_all_disks_fail};
-pub use self::replication::failed_copies::FailedCopies;
+pub use self::replication::copies::{Protection, do_all_disks_fail, why_unprotected};
 use self::replication::handover::Handover;
 pub use self::replication::handover::is_handover_due;
 pub use self::replication::last_sources::LastSources;
 pub use self::replication::reserve_copies::{ReserveCopies, lacks_a_piece};
 use self::replication::snapshot_copies::SnapshotCopies;
-use self::replication::{copies, failed_copies, lone_disk};
+use self::replication::{copies, lone_disk};
 use self::retention::Deleter;
-pub use self::snapshots::Snapshots;
+pub use self::snapshots::{ReportedHashes, Snapshots};
 use self::store::change::PendingChange;
 use self::store::checks;
 pub use self::store::recheck::Recheck;
 use self::store::scrub::Scrub;
 pub use self::store::scrub::StoreHealth;
 pub use self::store::scrub_reads::handle_failed_download;
-use super::operator::explain::{some_of, why_unprotected};
-use super::operator::moving;
-use super::recovery::{REDIAL, Start};
-use super::store_calls::Answered;
+use super::shared::fleet::REDIAL;
+use super::shared::members;
+use super::shared::names::some_of;
+use super::shared::start::Start;
+use super::shared::store_calls::Answered;
+use super::shared::{failed_copies, moving};
 use super::{Context, Restart, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
@@ -335,7 +336,7 @@ impl Durability {
         self.snapshot_copies.advance(cx, snapshots);
         // A host copies one snapshot at a time, and a member with the state can save one that the job goes on from.
         let is_copying_another = !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some();
-        self.reserve_copies.advance(cx, is_copying_another || super::Leader::has_state(cx));
+        self.reserve_copies.advance(cx, is_copying_another || members::has_state(cx));
         self.handover.advance_snapshot(cx, is_copying_another || self.reserve_copies.is_under_way());
         let copies = copies_of_last_state(cx, &self.snapshot_copies, &self.reserve_copies);
         self.last_sources.report_copies(cx, copies);
@@ -528,6 +529,11 @@ impl Durability {
         };
         Some(reason)
     }
+
+    /// Forgets the results of steps that the new attempt does not follow.
+    pub fn next_attempt(&mut self, cx: &Context) {
+        self.segments.forget_after(cx.job.agreed);
+    }
 }
 
 /// Whether absent workers that have applied agreed steps may have the only copy of the committed ones. They would drop it if
@@ -540,7 +546,7 @@ fn may_be_last_copy(cx: &Context) -> bool {
 
 /// Whether the job has a saved state and further steps to take, and would need a host's disk for that.
 pub fn depends_on_disks(cx: &Context) -> bool {
-    goes_on_from_disks(cx) && !super::Leader::has_state(cx)
+    goes_on_from_disks(cx) && !members::has_state(cx)
 }
 
 /// Whether that would be so if no member had the state.

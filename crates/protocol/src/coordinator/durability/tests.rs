@@ -1,8 +1,9 @@
 //! Saving steps that workers have applied already, when their hosts or their members fail.
 
 use super::*;
-use crate::coordinator::fleet::StoreAccess;
 use crate::coordinator::leader::Leader;
+use crate::coordinator::shared::fleet::StoreAccess;
+use crate::coordinator::shared::start::Start;
 use crate::coordinator::{Action, Config, Coordinator, Role};
 use crate::membership::{HostInfo, HostMembers, Member, Membership};
 use crate::message::{Decision, DecisionKind, Hello, Roster, ToHost};

@@ -13,8 +13,8 @@ use std::time::Duration;
 use crate::clock::ms;
 use crate::coordinator::durability::Protection;
 use crate::coordinator::leader::Leader;
-use crate::coordinator::recovery::quorum;
-use crate::coordinator::recovery::quorum::Heard;
+use crate::coordinator::shared::quorum;
+use crate::coordinator::shared::quorum::Heard;
 use crate::coordinator::{Context, Coordinator, Role, StoreRequest};
 use crate::message::Reachable;
 use crate::{DiskId, Step, Time};
@@ -143,5 +143,7 @@ impl Coordinator {
 fn are_commits_held(cx: &Context, leader: &Leader) -> bool {
     let is_due = cx.committed.step < cx.job.agreed || !Protection::of(cx).allows_commit(cx);
     let is_own_store = |url: &str| Some(url) == cx.config.store.as_deref();
-    is_due && cx.since(leader.last_commit) > SUSPICIOUS && cx.store_calls.trouble_with(cx.now, is_own_store).is_some()
+    is_due
+        && cx.since(leader.timing.last_agreed) > SUSPICIOUS
+        && cx.store_calls.trouble_with(cx.now, is_own_store).is_some()
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use super::reading::TAKEOVER;
 use crate::Time;
 use crate::clock::ms;
-use crate::coordinator::recovery::Start;
+use crate::coordinator::shared::start::Start;
 use crate::coordinator::{Action, Context, Coordinator, Uptime};
 use crate::job_state::Item;
 

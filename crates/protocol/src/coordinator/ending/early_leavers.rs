@@ -4,7 +4,7 @@
 //!
 //! | after | what happens |
 //! | --- | --- |
-//! | [`FailureDetector::wait_at_end`] | those who have left try once to save a snapshot, and are then let go. The others stay members |
+//! | [`wait_at_end`] | those who have left try once to save a snapshot, and are then let go. The others stay members |
 //! | half of a `timeout`, if at least half have left and no other has come back | the job is deserted. Others that hold a step open are removed first |
 //!
 //! A fleet without a store does neither. The hosts that would exit have copies that only the others' loops can replace, so
@@ -17,8 +17,9 @@ use super::finish;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Snapshots;
-use crate::coordinator::membership::failure_detector;
-use crate::coordinator::membership::failure_detector::{Census, FailureDetector};
+use crate::coordinator::shared::lateness::wait_at_end;
+use crate::coordinator::shared::members;
+use crate::coordinator::shared::members::Census;
 use crate::job_state::{Body, Dispute};
 use crate::membership::{HostMembers, Proposal};
 use crate::message::{Rest, ToHost};
@@ -64,7 +65,7 @@ impl EarlyLeavers {
         }
         let since = *self.waiting_since.get_or_insert(cx.now);
         let is_saving = snapshots.is_taking() || cx.job.commit.snapshot_id() != cx.committed.snapshot_id();
-        if cx.since(since) < FailureDetector::wait_at_end(cx) || is_saving {
+        if cx.since(since) < wait_at_end(cx) || is_saving {
             return None;
         }
         let is_saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.job.agreed);
@@ -136,8 +137,7 @@ impl EarlyLeavers {
 /// Whether a member is in its own code, by its host's last reports.
 fn is_away(cx: &Context, crew: &HostMembers, worker: WorkerId) -> bool {
     let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
-    failure_detector::busy(cx, crew).any(|busy| busy == worker)
-        || roster.is_some_and(|it| it.away.contains(&worker.serial))
+    members::busy(cx, crew).any(|busy| busy == worker) || roster.is_some_and(|it| it.away.contains(&worker.serial))
 }
 
 /// Lets the other members begin the step that they were offered, if this proposal takes the job below `--min-workers` by
@@ -161,7 +161,7 @@ pub fn keep_offer(cx: &mut Context, proposal: &Proposal) {
 /// The members that have left early, if only members that are in their own code keep them from being let go.
 fn waiting_leavers(cx: &Context, census: Census) -> BTreeSet<WorkerId> {
     let job = &cx.job;
-    let resting = || job.membership.hosts.iter().flat_map(|crew| failure_detector::resting(cx, crew));
+    let resting = || job.membership.hosts.iter().flat_map(|crew| members::resting(cx, crew));
     let are_waiting = (1..job.membership.len()).contains(&census.resting)
         && (job.commit.store.is_some() || cx.config.embedded)
         && !job.finished

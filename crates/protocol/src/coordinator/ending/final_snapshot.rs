@@ -3,36 +3,29 @@
 use std::time::Duration;
 
 use crate::clock::ms;
-use crate::coordinator::{Coordinator, Role};
+use crate::coordinator::Context;
+use crate::coordinator::durability::Snapshots;
 use crate::message::Answer;
 
 /// Hosts that are running have connected to a new process by then.
 const HOSTS_CONNECT: Duration = ms(2_000);
 
-impl Coordinator {
-    /// The answer to [`crate::message::Command::FinalSnapshot`].
-    pub fn final_snapshot(&self) -> Answer {
-        let cx = &self.cx;
-        let leader = match &self.role {
-            Role::Leading(leader) => Some(leader),
-            Role::Recovering(_) => None,
-            Role::Standby(_) | Role::Claiming => return Answer::NotLeader(self.leader_address()),
-        };
-        let last = cx.job.agreed;
-        if leader.is_some() {
-            let saved = cx.committed.snapshot.as_ref().map(|snapshot| snapshot.step);
-            if !cx.job.stopped {
-                return Answer::Refused("the job was stopped, and has been started again".into());
-            } else if saved == Some(last) || cx.job.commit.snapshot.is_none() {
-                return Answer::Done(String::new());
-            }
+/// The answer to [`crate::message::Command::FinalSnapshot`]. A leader that is still starting has no `snapshots`.
+pub fn answer(cx: &Context, snapshots: Option<&Snapshots>) -> Answer {
+    let last = cx.job.agreed;
+    if snapshots.is_some() {
+        let saved = cx.committed.snapshot.as_ref().map(|snapshot| snapshot.step);
+        if !cx.job.stopped {
+            return Answer::Refused("the job was stopped, and has been started again".into());
+        } else if saved == Some(last) || cx.job.commit.snapshot.is_none() {
+            return Answer::Done(String::new());
         }
-        let is_saving = leader.is_some_and(|leader| leader.snapshots.is_taking());
-        let has_workers = cx.fleet.iter().any(|peer| peer.roster.as_ref().is_none_or(|it| !it.alive.is_empty()));
-        let is_recorded = leader.is_some() && cx.job.commit.snapshot.as_ref().is_some_and(|it| it.step == last);
-        if has_workers || is_saving || is_recorded || cx.now < HOSTS_CONNECT {
-            return Answer::Waiting(format!("the snapshot of step {last}"));
-        }
-        Answer::Done("no worker is left to save a final snapshot, so an export may lack the last steps".into())
     }
+    let is_saving = snapshots.is_some_and(Snapshots::is_taking);
+    let has_workers = cx.fleet.iter().any(|peer| peer.roster.as_ref().is_none_or(|it| !it.alive.is_empty()));
+    let is_recorded = snapshots.is_some() && cx.job.commit.snapshot.as_ref().is_some_and(|it| it.step == last);
+    if has_workers || is_saving || is_recorded || cx.now < HOSTS_CONNECT {
+        return Answer::Waiting(format!("the snapshot of step {last}"));
+    }
+    Answer::Done("no worker is left to save a final snapshot, so an export may lack the last steps".into())
 }

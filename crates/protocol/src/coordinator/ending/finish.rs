@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
-use crate::coordinator::fleet::GONE;
+use crate::coordinator::shared::fleet::GONE;
+use crate::coordinator::shared::members;
 use crate::job_state::JobState;
 use crate::membership::HostMembers;
 use crate::message::{Rest, Roster};
@@ -75,17 +76,8 @@ pub fn may_join(job: &JobState, roster: &Roster) -> bool {
 /// Whether the members have reached the end of a loop, and no worker is ready to go further.
 pub fn is_at_an_end(cx: &Context) -> bool {
     cx.job.finished
-        && !has_member_in_a_loop(cx)
+        && !members::has_member_in_a_loop(cx)
         && cx.fleet.awake(cx.now).all(|(_, roster)| roster.candidates.is_empty())
-}
-
-/// Whether some member is in a loop. After a finish, that is a further one, which may be waiting for joiners.
-pub fn has_member_in_a_loop(cx: &Context) -> bool {
-    cx.job.membership.workers().any(|worker| {
-        cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref()).is_some_and(|roster| {
-            roster.alive.contains(&worker.serial) && roster.resting.iter().all(|(serial, _)| *serial != worker.serial)
-        })
-    })
 }
 
 /// Whether `status` calls the job finished. While samples are left, another loop may follow, until a worker has closed

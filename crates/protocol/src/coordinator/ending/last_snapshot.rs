@@ -9,7 +9,7 @@ use crate::Time;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::{Recheck, Snapshots};
-use crate::coordinator::leader::awaits_last_snapshot;
+use crate::coordinator::shared::members::awaits_last_snapshot;
 use crate::message::ToHost;
 
 /// It outlasts a pause of half a minute, and a snapshot's own wait for a host that has the older one.

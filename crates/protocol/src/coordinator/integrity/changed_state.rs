@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::fleet::Peer;
+use crate::coordinator::shared::fleet::Peer;
 use crate::job_state::Body;
 use crate::membership::Proposal;
 use crate::message::ToHost;

@@ -2,6 +2,8 @@
 
 pub mod archive_copies;
 pub mod changed_state;
+pub mod healing;
+pub mod newest_hash;
 pub mod replays;
 pub mod result_hash;
 pub mod returning_members;

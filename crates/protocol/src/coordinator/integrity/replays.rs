@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use crate::coordinator::Context;
-use crate::coordinator::leader::Leader;
+use crate::coordinator::shared::members;
 use crate::job_state::Body;
 use crate::loss::ReplayLimit;
 use crate::message::{Holdup, Roster};
@@ -60,7 +60,7 @@ impl Replays {
         if self.failed.is_empty() && cx.job.replay_limit.is_none() {
             return None;
         }
-        let has_caught_up = Leader::has_state(cx) || cx.fleet.awake(cx.now).any(|(_, it)| !it.candidates.is_empty());
+        let has_caught_up = members::has_state(cx) || cx.fleet.awake(cx.now).any(|(_, it)| !it.candidates.is_empty());
         let holds = |limit: &ReplayLimit| !has_caught_up && limit.applies_to(&cx.job.commit);
         self.failed.retain(|_, limit| holds(limit));
         let furthest = self.failed.values().copied().max_by_key(|limit| limit.step);

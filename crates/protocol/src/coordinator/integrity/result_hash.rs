@@ -23,10 +23,10 @@ use crate::audit::{Audit, Coverage, Finding, Hashes};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
-use crate::coordinator::durability::Protection;
-use crate::coordinator::membership::failure_detector::FailureDetector;
-use crate::coordinator::operator::explain::some_of;
-use crate::coordinator::operator::moving::FailedDownloads;
+use crate::coordinator::durability::{Protection, ReportedHashes};
+use crate::coordinator::shared::lateness::usual_lateness;
+use crate::coordinator::shared::moving::FailedDownloads;
+use crate::coordinator::shared::names::some_of;
 use crate::job_state::{Cause, Contest, Dispute, JobState};
 use crate::message::ToHost;
 use crate::{AttemptId, HostId, Time, WorkerId};
@@ -257,49 +257,10 @@ impl ResultHashes {
         self.audit.sum().into_iter().chain(self.sole_hash).find(|hash| self.replays.contains(hash))
     }
 
-    /// The worker on whose word alone `audit` would settle the newest result, if that is not enough.
-    pub fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {
-        let job = &cx.job;
-        if audit.len() >= 2 && job.veteran_count() >= 2 {
-            return None;
-        }
-        self.follow(job);
-        self.note_later_hashes(job, audit);
-        if self.known(cx).is_some() || !self.needs_second_hash(job) {
-            return None;
-        }
-        let worker = audit.sole_voter(job)?;
-        let hashes = *audit.get(worker)?;
-        // A worker that has only replayed the step is believed, unless a member's hash is known to differ from its own.
-        let is_contradicted = |own| self.audit.sum().is_some_and(|of_members| of_members != own);
-        let is_in_doubt = self.has_computed(job, worker) || hashes.whole().is_some_and(is_contradicted);
-        let mut all = self.audit.clone();
-        all.add(worker, hashes);
-        (is_in_doubt && all.confirmed_without(&[]).is_none()).then_some(worker)
-    }
-
     /// Whether the worker took part in the newest step.
     fn has_computed(&self, job: &JobState, worker: WorkerId) -> bool {
         let is_veteran = job.membership.contains(worker) && !job.newcomers.contains(&worker);
         is_veteran || self.audit.get(worker).is_some()
-    }
-
-    /// Whether nothing may rest on `audit` yet, since it has a [sole voter](Self::sole_voter). If so, this begins the trial read.
-    pub fn poll_unconfirmed(&mut self, cx: &Context, audit: &Audit) -> bool {
-        let Some(worker) = self.sole_voter(cx, audit) else { return false };
-        if self.trial_read.as_ref().is_none_or(|read| read.worker != worker) {
-            self.trial_read = Some(TrialRead::new(cx.now, worker));
-        }
-        self.second_opinion.get_or_insert_with(|| second_opinion::Wait::new(cx.now, self.since));
-        let mut hash = audit.get(worker).and_then(Hashes::whole);
-        if !self.has_computed(&cx.job, worker) {
-            // A replay must not confirm itself. It was not reported if the members had gone by then.
-            self.replays.extend(hash.take());
-        }
-        if std::mem::replace(&mut self.sole_hash, hash) != hash {
-            self.added_in = None;
-        }
-        true
     }
 
     /// The same for the members' own reports, when no step and no snapshot will compare them.
@@ -457,7 +418,7 @@ impl ResultHashes {
     pub fn awaits_spare(&self, cx: &Context) -> bool {
         let is_alone = self.is_wanted(&cx.job) && cx.job.is_checked_by_spares() && self.replays.is_empty();
         is_alone
-            && cx.since(self.since) < FailureDetector::usual_lateness(cx)
+            && cx.since(self.since) < usual_lateness(cx)
             && cx.fleet.awake(cx.now).any(|(_, roster)| !roster.candidates.is_empty())
     }
 
@@ -492,13 +453,6 @@ impl ResultHashes {
         }
     }
 
-    /// The sum of the reports, even if some block has only one. It can prove a snapshot, but not that anybody has drifted.
-    pub fn unconfirmed(&self, job: &JobState) -> Option<u64> {
-        let is_usable = self.is_wanted(job) && !job.must_replay();
-        let first_sum = || self.first_sum.filter(|_| job.dispute == Dispute::None && !self.audit.is_contradictory());
-        is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(job).sum()).or_else(first_sum))?
-    }
-
     /// The hash to save, if that is due. `is_in_snapshot`: a snapshot of the newest step is being taken.
     pub fn decide(&self, cx: &Context, is_in_snapshot: bool) -> Option<ResultHash> {
         let job = &cx.job;
@@ -525,4 +479,49 @@ fn veterans(job: &JobState) -> impl Iterator<Item = WorkerId> {
 /// Whether the disks that are here lack a piece, so that only a new snapshot lets the job go on.
 fn awaits_snapshot(cx: &Context) -> bool {
     cx.job.commit.store.is_none() && Protection::of(cx).copies == 0
+}
+
+impl ReportedHashes for ResultHashes {
+    fn unconfirmed(&self, job: &JobState) -> Option<u64> {
+        let is_usable = self.is_wanted(job) && !job.must_replay();
+        let first_sum = || self.first_sum.filter(|_| job.dispute == Dispute::None && !self.audit.is_contradictory());
+        is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(job).sum()).or_else(first_sum))?
+    }
+
+    fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {
+        let job = &cx.job;
+        if audit.len() >= 2 && job.veteran_count() >= 2 {
+            return None;
+        }
+        self.follow(job);
+        self.note_later_hashes(job, audit);
+        if self.known(cx).is_some() || !self.needs_second_hash(job) {
+            return None;
+        }
+        let worker = audit.sole_voter(job)?;
+        let hashes = *audit.get(worker)?;
+        // A worker that has only replayed the step is believed, unless a member's hash is known to differ from its own.
+        let is_contradicted = |own| self.audit.sum().is_some_and(|of_members| of_members != own);
+        let is_in_doubt = self.has_computed(job, worker) || hashes.whole().is_some_and(is_contradicted);
+        let mut all = self.audit.clone();
+        all.add(worker, hashes);
+        (is_in_doubt && all.confirmed_without(&[]).is_none()).then_some(worker)
+    }
+
+    fn poll_unconfirmed(&mut self, cx: &Context, audit: &Audit) -> bool {
+        let Some(worker) = self.sole_voter(cx, audit) else { return false };
+        if self.trial_read.as_ref().is_none_or(|read| read.worker != worker) {
+            self.trial_read = Some(TrialRead::new(cx.now, worker));
+        }
+        self.second_opinion.get_or_insert_with(|| second_opinion::Wait::new(cx.now, self.since));
+        let mut hash = audit.get(worker).and_then(Hashes::whole);
+        if !self.has_computed(&cx.job, worker) {
+            // A replay must not confirm itself. It was not reported if the members had gone by then.
+            self.replays.extend(hash.take());
+        }
+        if std::mem::replace(&mut self.sole_hash, hash) != hash {
+            self.added_in = None;
+        }
+        true
+    }
 }

@@ -23,8 +23,7 @@ use std::time::Duration;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Protection;
-use crate::coordinator::fleet::Peer;
-use crate::coordinator::operator::moving::FailedDownloads;
+use crate::coordinator::shared::moving::FailedDownloads;
 use crate::message::ToHost;
 use crate::{HostId, Time, WorkerId};
 
@@ -47,12 +46,6 @@ pub fn lacks_saved_data(cx: &Context) -> bool {
         None => Protection::of(cx).copies == 0,
     };
     is_outdated || lacks_a_piece
-}
-
-/// Whether a member on this host has had its notice, or the host has said goodbye.
-pub fn is_leaving(cx: &Context, host: HostId) -> bool {
-    let has_notice = |peer: &Peer| peer.roster.as_ref().is_some_and(|roster| !roster.going.is_empty());
-    cx.fleet.get(host).is_some_and(|peer| peer.goodbye.is_some() || has_notice(peer))
 }
 
 /// Whether this host of a job without a store is away or has said goodbye. The pieces that go with it are no reason to believe

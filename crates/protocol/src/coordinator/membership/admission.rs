@@ -9,6 +9,7 @@ use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::changed_state;
+use crate::coordinator::shared::lateness::lateness;
 use crate::cursor::Pace;
 use crate::demand::{Change, Demand, NewLimits};
 use crate::membership::{HostInfo, HostMembers, Limits, Proposal};
@@ -197,7 +198,7 @@ impl Admission {
         let membership = &cx.job.membership;
         let is_full = membership.len() >= cx.job.max_members();
         let wait = if is_full { SWAP_AFTER } else { ADMIT_AFTER };
-        if stall.lasted < wait.max(FailureDetector::lateness(cx)) * (1 << self.swaps.min(8)) {
+        if stall.lasted < wait.max(lateness(cx)) * (1 << self.swaps.min(8)) {
             return None;
         }
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
@@ -383,7 +384,7 @@ fn find(cx: &Context, whom: &str) -> BTreeSet<WorkerId> {
 mod tests {
     use super::*;
     use crate::Serial;
-    use crate::coordinator::membership::failure_detector::Census;
+    use crate::coordinator::shared::members::Census;
     use crate::coordinator::{Config, Coordinator};
     use crate::job_state::{Body, JobState};
     use crate::membership::Member;

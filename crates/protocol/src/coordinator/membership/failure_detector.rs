@@ -10,7 +10,11 @@ use crate::audit::{Duty, time_to_hash};
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::ending::finish;
-use crate::coordinator::fleet::Peer;
+use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::lateness::lateness;
+use crate::coordinator::shared::lateness::wait_at_end;
+use crate::coordinator::shared::members;
+use crate::coordinator::shared::members::Census;
 use crate::cursor::Samples;
 use crate::membership::{HostMembers, Proposal};
 use crate::message::{Heartbeat, Rest, Roster};
@@ -23,8 +27,6 @@ const HICCUP: Duration = ms(800);
 const ARRIVAL: Duration = ms(500);
 /// The extra wait of a leader that finds most of the fleet silent.
 const SELF_DOUBT: Duration = ms(700);
-/// A member is late when most have waited this many typical steps, and at least this long.
-const LATE: (u32, Duration) = (3, ms(1_000));
 /// Losses are proposed once no more have come for a moment: a longer one amid a wave of deaths, and never beyond the last.
 const LULL: Duration = ms(5);
 const LULL_IN_WAVE: Duration = ms(100);
@@ -34,8 +36,6 @@ const DOUBLINGS_FOR_SAMPLES: u32 = 2;
 const MOST_DOUBLINGS_FOR_SAMPLES: u32 = 16;
 /// The longest that the job waits for its last veteran to replay a disputed step.
 const LONGEST_REPLAY: Duration = ms(300_000);
-/// The least time that members whose loops have ended wait for the others.
-const LEAST_WAIT_AFTER_STOP: Duration = ms(10_000);
 /// How long removals are held against anyone.
 const MEMORY: Duration = ms(30_000);
 
@@ -90,20 +90,6 @@ impl Reputation {
 /// The name under which a whole host has its reputation.
 pub fn whole(host: HostId) -> WorkerId {
     WorkerId { host, serial: 0 }
-}
-
-/// What the members were doing at the last tick.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Census {
-    /// Members on hosts that are heard, waiting for someone.
-    pub waiting: usize,
-    pub resting: usize,
-    /// A spare has ended its loop at the newest step, and stays until that has a snapshot.
-    pub has_ended_spare: bool,
-    /// The attempt must be run again, which waits until every member's host is heard.
-    pub is_broken: bool,
-    /// Learners that could take over have been ready for a while, or have waited as long for silent members' steps.
-    pub relief: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -180,7 +166,7 @@ impl FailureDetector {
     /// A step is about to be agreed. A member that was late is forgiven once its work has made up for the others' wait.
     pub fn forgive_lateness(&mut self, cx: &Context) {
         let membership = &cx.job.membership;
-        let cost = Self::lateness(cx) * membership.len() as u32;
+        let cost = lateness(cx) * membership.len() as u32;
         self.reputations.retain(|worker, reputation| {
             if reputation.slow && membership.contains(*worker) {
                 reputation.served += ms(cx.job.typical_ms.into());
@@ -215,21 +201,6 @@ impl FailureDetector {
     pub fn is_barred(&self, now: Time, worker: WorkerId) -> bool {
         let barred = |id| self.reputations.get(&id).is_some_and(|reputation| now < reputation.barred_until());
         barred(worker) || barred(whole(worker.host))
-    }
-
-    /// How long most members may wait for one that is awake.
-    pub fn lateness(cx: &Context) -> Duration {
-        Self::usual_lateness(cx).max(cx.config.patience.unwrap_or_default())
-    }
-
-    /// The same without `--patience`.
-    pub fn usual_lateness(cx: &Context) -> Duration {
-        (ms(cx.job.typical_ms.into()) * LATE.0).max(LATE.1)
-    }
-
-    /// How long members whose loops have ended wait for the others to end theirs.
-    pub fn wait_at_end(cx: &Context) -> Duration {
-        Self::lateness(cx).max(LEAST_WAIT_AFTER_STOP)
     }
 
     /// The time that a member may need beyond a typical step's, to hash its whole state before the step and at its end.
@@ -431,12 +402,12 @@ impl FailureDetector {
         }
         for crew in cx.job.membership.hosts.iter().filter(|_| waited >= LEAST_LAG) {
             let said = cx.fleet.get(crew.host.id).map_or(self.opened, |peer| peer.beaten).saturating_sub(self.opened);
-            let at_work = busy(cx, crew).filter(|worker| !self.held_by_flush.contains_key(worker));
+            let at_work = members::busy(cx, crew).filter(|worker| !self.held_by_flush.contains_key(worker));
             for worker in at_work {
                 self.stragglers.handle_at_work(worker, said.saturating_sub(Self::hashing_time(cx, worker)));
             }
         }
-        let limit = Self::lateness(cx);
+        let limit = lateness(cx);
         // A member that has waited for a late one may have more to compute afterwards, and is not to blame for that wait.
         for crew in cx.job.membership.hosts.iter().filter(|_| 2 * waited >= limit) {
             let waiting = activities(cx, crew).filter(|(_, activity)| *activity == Activity::Waiting);
@@ -446,7 +417,7 @@ impl FailureDetector {
             return;
         }
         let mut late = Vec::new();
-        for worker in cx.job.membership.hosts.iter().flat_map(|crew| busy(cx, crew)) {
+        for worker in cx.job.membership.hosts.iter().flat_map(|crew| members::busy(cx, crew)) {
             let excused_until = self.held_by_flush.get(&worker).max(self.last_waiting.get(&worker));
             let waited = excused_until.map_or(waited, |at| waited.min(cx.since(*at)));
             if waited < limit {
@@ -494,7 +465,7 @@ impl FailureDetector {
         stuck.retain(|straggler| {
             let strikes = self.reputations.get(&straggler.worker).map_or(0, |reputation| reputation.strikes);
             let doublings = strikes.min(8).max(self.doublings_for_samples(cx, straggler.worker));
-            let grace = straggler.grace.max(Self::lateness(cx)) * (1 << doublings);
+            let grace = straggler.grace.max(lateness(cx)) * (1 << doublings);
             let grace = grace + Self::hashing_time(cx, straggler.worker);
             let is_first_step = !pace_is_known || job.newcomers.contains(&straggler.worker);
             (is_first_step || is_overdue) && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
@@ -524,13 +495,14 @@ impl FailureDetector {
         let do_others_wait = (do_members_wait || do_spares_wait) && cx.committed.step >= job.agreed;
         self.ended_since = do_others_wait.then(|| self.ended_since.unwrap_or(cx.now));
         let Some(waited) = self.ended_since.map(|since| cx.since(since)) else { return };
-        let limit = Self::wait_at_end(cx);
+        let limit = wait_at_end(cx);
         if waited < limit || self.awaits_replay(cx) {
             return;
         }
         let end = if job.stopped { "the stop" } else { "the others had ended theirs" };
         for crew in &job.membership.hosts {
-            for worker in crew.workers().filter(|worker| resting(cx, crew).all(|(other, _)| other != *worker)) {
+            for worker in crew.workers().filter(|worker| members::resting(cx, crew).all(|(other, _)| other != *worker))
+            {
                 if waited >= limit + Self::hashing_time(cx, worker) && proposal.leave.insert(worker) {
                     let whereabouts = job.membership.whereabouts(worker);
                     proposal.because(format!("{whereabouts} was still in its loop {} s after {end}", waited.as_secs()));
@@ -540,7 +512,7 @@ impl FailureDetector {
     }
 
     fn is_overdue(&self, cx: &Context) -> bool {
-        let limit = (ms(cx.job.typical_ms.into()) * OVERDUE.0).max(OVERDUE.1).max(Self::lateness(cx));
+        let limit = (ms(cx.job.typical_ms.into()) * OVERDUE.0).max(OVERDUE.1).max(lateness(cx));
         self.step_began.0 == cx.job.agreed && cx.since(self.step_began.1) >= limit && !self.awaits_replay(cx)
     }
 
@@ -581,7 +553,7 @@ fn activities<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item 
 /// Those who have left early are usually let go before any of these waits is over: see [`crate::coordinator::ending::early_leavers`].
 fn is_ending(cx: &Context, census: Census) -> bool {
     let membership = &cx.job.membership;
-    let rests = || membership.hosts.iter().flat_map(|crew| resting(cx, crew)).map(|(_, rest)| rest);
+    let rests = || membership.hosts.iter().flat_map(|crew| members::resting(cx, crew)).map(|(_, rest)| rest);
     let is_overdue = cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_end_overdue);
     if 2 * census.resting >= membership.len() {
         is_overdue || !finish::is_deserted_by(cx, rests())
@@ -598,23 +570,10 @@ fn is_any_waiting_to_leave(cx: &Context) -> bool {
     })
 }
 
-/// The members of a crew that were at their own work, by the last heartbeat.
-pub fn busy<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = WorkerId> + 'a {
-    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.job.attempt);
-    crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.busy.contains(&worker.serial)))
-}
-
 /// The members of a crew that waited in a `flush` or a `commit`, by the last heartbeat.
 fn flushing<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = WorkerId> + 'a {
     let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat);
     crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.flushing.contains(&worker.serial)))
-}
-
-pub fn resting<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = (WorkerId, Rest)> + 'a {
-    let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
-    let all = roster.into_iter().flat_map(|roster| &roster.resting);
-    let members = all.filter(|(serial, _)| crew.members.iter().any(|member| member.serial == *serial));
-    members.map(|&(serial, rest)| (WorkerId { host: crew.host.id, serial }, rest))
 }
 
 /// Members whose loops have ended stay while the others may be ending too, for the last snapshot.
@@ -626,7 +585,7 @@ fn add_resting(cx: &Context, census: Census, proposal: &mut Proposal) {
     let job = &cx.job;
     let below_minimum = !job.can_step() && !job.is_over() && census.resting < job.membership.len();
     let in_the_way = (census.waiting > 0 || below_minimum) && !job.finished;
-    for (worker, rest) in cx.job.membership.hosts.iter().flat_map(|crew| resting(cx, crew)) {
+    for (worker, rest) in cx.job.membership.hosts.iter().flat_map(|crew| members::resting(cx, crew)) {
         if (rest == Rest::Aside || in_the_way) && proposal.leave.insert(worker) {
             let what = if rest == Rest::Aside { "stepped aside" } else { "left" };
             proposal.because(format!("{} {what}", cx.job.membership.whereabouts(worker)));
@@ -640,7 +599,7 @@ mod tests {
 
     use super::*;
     use crate::coordinator::leader::Leader;
-    use crate::coordinator::recovery::Start;
+    use crate::coordinator::shared::start::Start;
     use crate::coordinator::{Config, Coordinator};
     use crate::membership::{HostInfo, Member, Membership};
     use crate::message::{Hello, ToLeader};

@@ -1,72 +1,21 @@
-//! An operator's decision about the job's data, for as long as the operator's command is running.
-//!
-//! A decision is never a standing order. It is carried out once, or it lapses.
+//! The answers to `instep init`, `instep recover` and `instep store`.
 
-use std::time::Duration;
-
-use crate::clock::ms;
-use crate::commit::{CommitRecord, store_name};
+use super::explain::holdup;
+use super::view::{LeaderView, RoleView, View};
+use crate::commit::store_name;
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::{Protection, retention};
-use crate::coordinator::ending::finish;
-use crate::coordinator::{Context, Coordinator, Leader, Restart, Role};
+use crate::coordinator::shared::decisions::describe_earlier_loss;
+use crate::coordinator::shared::members;
+use crate::coordinator::{Context, Restart};
 use crate::loss::{Forecast, Loss};
 use crate::message::{Answer, Decision, DecisionKind};
-use crate::{Generation, Time};
 
-/// The client repeats its command several times a second.
-const LAPSE: Duration = ms(3_000);
 const NEW_SNAPSHOT: &str = "running members, to save a snapshot in the new place";
 const SECOND_COPY: &str = "a second copy of the snapshot, which is on only one disk. Keep the old store meanwhile";
 
-#[derive(Clone, Debug, Default)]
-pub struct Decisions {
-    /// With when it was last repeated.
-    current: Option<(Decision, Time)>,
-    /// The id of the last one that ended, and its answer.
-    concluded: Option<(u64, Answer)>,
-    /// The id of the last one during which the job's store was found to be of no use.
-    store_failed_during: Option<u64>,
-    /// That store took no writes, and could still be read.
-    pub was_store_readable: bool,
-    /// The id of the one that waits for its bound, and what it is told.
-    announcement: Option<(u64, Answer)>,
-}
-
-impl Decisions {
-    pub fn current(&self) -> Option<&Decision> {
-        self.current.as_ref().map(|(decision, _)| decision)
-    }
-
-    /// The job's store is of no use, so the present decision may give it up.
-    pub fn allow_giving_up_store(&mut self, is_readable: bool) {
-        let id = self.current().map(|decision| decision.id);
-        if std::mem::replace(&mut self.store_failed_during, id) != id {
-            self.was_store_readable = is_readable;
-        }
-    }
-
-    pub fn gives_up_store(&self) -> bool {
-        self.current().is_some_and(|it| it.may_give_up_store() && self.store_failed_during == Some(it.id))
-    }
-
-    /// Tells the command what it would give up, the next time that it asks.
-    pub fn announce(&mut self, id: u64, text: String, forecast: Forecast) {
-        self.announcement = Some((id, Answer::Announced(text, forecast)));
-    }
-
-    pub fn conclude(&mut self, id: u64, answer: Answer) {
-        self.current.take_if(|(decision, _)| decision.id == id);
-        self.concluded = Some((id, answer));
-    }
-
-    pub fn handle_tick(&mut self, now: Time) {
-        self.current.take_if(|(_, repeated)| now.saturating_sub(*repeated) > LAPSE);
-    }
-}
-
 /// A dry run binds the next command even if a running leader finds that nothing is lost, so the ledger is told first.
-pub fn due_forecast(cx: &Context, leader: &Leader) -> Option<Forecast> {
+pub fn due_forecast(cx: &Context, leader: &LeaderView) -> Option<Forecast> {
     let dry_run = cx.decisions.current().filter(|it| it.is_dry_run)?;
     // A store that works is copied, and never given up.
     let is_safe = if dry_run.may_give_up_store() {
@@ -99,7 +48,7 @@ fn is_new_place_filled(cx: &Context) -> bool {
 ///
 /// That happens if the first host to return saves the last snapshot by itself.
 fn stays_on_one_disk(cx: &Context) -> bool {
-    let is_running = Leader::has_state(cx) && finish::has_member_in_a_loop(cx);
+    let is_running = members::has_state(cx) && members::has_member_in_a_loop(cx);
     let wants_two = cx.committed.store.is_none() && cx.config.copies >= 2 && !cx.config.embedded;
     wants_two && !is_running && cx.committed.snapshot.is_some() && !lone_disk::has_two_copies(&cx.committed)
 }
@@ -111,7 +60,7 @@ fn is_store_checked_for(cx: &Context, decision: &Decision) -> bool {
 
 /// Whether the store has lost objects that the committed steps need, and no member is there to save a new snapshot.
 fn is_store_beyond_repair(cx: &Context) -> bool {
-    !cx.store_health.damaged.is_empty() && !Leader::has_state(cx)
+    !cx.store_health.damaged.is_empty() && !members::has_state(cx)
 }
 
 fn options_of(url: &str) -> Option<&str> {
@@ -129,130 +78,126 @@ fn report_of_whole_job(cx: &Context, decision: &Decision) -> String {
     format!("The job is at step {step}, and its members have the state.{deleted}{earlier}")
 }
 
-/// A line for the report of a leader that finds nothing to give up, if the leader before it may have carried the command out.
-/// No record names a command, but the command knows that a loss was announced, and the record that one was accepted.
-pub fn describe_earlier_loss(decision: &Decision, commit: &CommitRecord) -> Option<String> {
-    let loss = &decision.bound.as_ref().filter(|bound| bound.job == commit.job && !bound.loss.is_nothing())?.loss;
-    // Creating the job begins the first generation.
-    if commit.last_loss <= Generation::default().next() {
-        return None;
-    }
-    let steps = loss.kept.map_or("Any committed steps".into(), |kept| format!("Committed steps after {kept}"));
-    Some(format!(
-        "\nAn earlier leader has accepted a loss, perhaps for this command. {steps} may have been given up then."
-    ))
+/// What becomes of a decision, each time that the operator's command sends it.
+pub enum Outcome {
+    Answer(Answer),
+    /// It is under way, and [`awaited`] says what it waits for, or else this.
+    Pending(&'static str),
+    /// The same, but only recovery can carry it out, so the leader must step down first.
+    NeedsRecovery(&'static str),
 }
 
-impl Coordinator {
-    pub(in crate::coordinator) fn handle_decision(&mut self, decision: Decision) -> Answer {
-        let cx = &mut self.cx;
-        if let Some((_, answer)) = cx.decisions.concluded.as_ref().filter(|(id, _)| *id == decision.id) {
-            // Recovery concludes a change of the store with its fence, when the new place may have nothing else yet.
-            let is_moved = matches!((&decision.kind, answer), (DecisionKind::Store(_), Answer::Done(_)));
-            return match &self.role {
-                Role::Standby(_) | Role::Claiming if is_moved => Answer::NotLeader(self.leader_address()),
-                Role::Recovering(_) if is_moved => Answer::Waiting("the leader".into()),
-                Role::Leading(_) if is_moved && !is_new_place_filled(cx) => Answer::Waiting(NEW_SNAPSHOT.into()),
-                _ => answer.clone(),
-            };
-        }
-        let leader = match &self.role {
-            Role::Standby(_) | Role::Claiming => return Answer::NotLeader(self.leader_address()),
-            Role::Recovering(_) => None,
-            Role::Leading(leader) => Some(leader),
-        };
-        if cx.decisions.current().is_some_and(|other| other.id != decision.id) {
-            return Answer::Waiting("another operator's command, which is under way".into());
-        }
-        if leader.is_some_and(|it| it.has_all_it_needs(cx))
-            && decision.kind == DecisionKind::Recover
-            && decision.accept_data_loss
+pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Outcome {
+    if let Some(answer) = cx.decisions.conclusion(decision.id) {
+        // Recovery concludes a change of the store with its fence, when the new place may have nothing else yet.
+        let is_moved = matches!((&decision.kind, answer), (DecisionKind::Store(_), Answer::Done(_)));
+        return Outcome::Answer(match &view.role {
+            RoleView::Standby if is_moved => Answer::NotLeader(view.leader_address(cx)),
+            RoleView::Recovering(_) if is_moved => Answer::Waiting("the leader".into()),
+            RoleView::Leading(_) if is_moved && !is_new_place_filled(cx) => Answer::Waiting(NEW_SNAPSHOT.into()),
+            _ => answer.clone(),
+        });
+    }
+    let leader = match &view.role {
+        RoleView::Standby => return Outcome::Answer(Answer::NotLeader(view.leader_address(cx))),
+        RoleView::Recovering(_) => None,
+        RoleView::Leading(leader) => Some(leader),
+    };
+    if cx.decisions.current().is_some_and(|other| other.id != decision.id) {
+        return Outcome::Answer(Answer::Waiting("another operator's command, which is under way".into()));
+    }
+    if leader.is_some_and(|it| it.has_all_it_needs(cx))
+        && decision.kind == DecisionKind::Recover
+        && decision.accept_data_loss
+    {
+        retention::handle_loss_accepted(cx);
+    }
+    let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.job.commit.id);
+    let is_changing = leader.is_some_and(|leader| leader.durability.is_changing_store());
+    let is_whole = leader.is_some_and(|leader| leader.has_all_it_needs(cx));
+    let is_store_failing = cx.own_store_trouble().is_some();
+    let is_store_lost = cx.config.store.as_ref().is_some_and(|url| cx.store_calls.is_lost(cx.now, url));
+    let mut awaited = "the leader";
+    let is_ours = |url: &str| Some(store_name(url)) == cx.job.commit.store;
+    // The options may name the server, so a URL that lacks them is another place too.
+    let our_options = cx.config.store.as_deref().and_then(options_of);
+    let answer = match (&decision.kind, cx.job.job, committed) {
+        (DecisionKind::Store(_), _, Some(_))
+            if decision.is_dry_run && !is_store_failing && is_store_beyond_repair(cx) =>
         {
-            retention::handle_loss_accepted(cx);
-        }
-        let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.job.commit.id);
-        let is_changing = leader.is_some_and(|leader| leader.durability.is_changing_store());
-        let is_whole = leader.is_some_and(|leader| leader.has_all_it_needs(cx));
-        let is_store_failing = cx.own_store_trouble().is_some();
-        let is_store_lost = cx.config.store.as_ref().is_some_and(|url| cx.store_calls.is_lost(cx.now, url));
-        let mut awaited = "the leader";
-        let is_ours = |url: &str| Some(store_name(url)) == cx.job.commit.store;
-        // The options may name the server, so a URL that lacks them is another place too.
-        let our_options = cx.config.store.as_deref().and_then(options_of);
-        let answer = match (&decision.kind, cx.job.job, committed) {
-            (DecisionKind::Store(_), _, Some(_))
-                if decision.is_dry_run && !is_store_failing && is_store_beyond_repair(cx) =>
-            {
-                Some(Answer::Refused(
-                    "the job's store has lost data that the committed steps need. It still answers, so this command \
+            Some(Answer::Refused(
+                "the job's store has lost data that the committed steps need. It still answers, so this command \
                      would not give it up\nhint: `instep recover` prints what would be lost"
-                        .into(),
-                ))
-            }
-            _ if decision.is_dry_run => None,
-            (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
-                Some(Answer::Refused(format!("there is a job already, {job}")))
-            }
-            (DecisionKind::Init, Some(job), Some(_)) => Some(Answer::Done(format!("created job {job}"))),
-            (DecisionKind::Store(Some(url)), _, Some(_))
-                if is_ours(url) && options_of(url) != our_options && !is_store_failing =>
-            {
-                Some(Answer::Refused(
-                    "this URL differs from the job's only in its options, so nothing was moved. If it is another \
+                    .into(),
+            ))
+        }
+        _ if decision.is_dry_run => None,
+        (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
+            Some(Answer::Refused(format!("there is a job already, {job}")))
+        }
+        (DecisionKind::Init, Some(job), Some(_)) => Some(Answer::Done(format!("created job {job}"))),
+        (DecisionKind::Store(Some(url)), _, Some(_))
+            if is_ours(url) && options_of(url) != our_options && !is_store_failing =>
+        {
+            Some(Answer::Refused(
+                "this URL differs from the job's only in its options, so nothing was moved. If it is another \
                      server, use another bucket or prefix there. If not, restart the coordinators with it"
-                        .into(),
-                ))
+                    .into(),
+            ))
+        }
+        (DecisionKind::Store(url), _, Some(committed)) if url.as_deref().map(store_name) == committed.store => {
+            let flag = match &committed.store {
+                Some(name) if our_options.is_some() => format!("with --store {name} and its options"),
+                Some(name) => format!("with --store {name}"),
+                None => "without --store".into(),
+            };
+            let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
+            let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
+            let done = done + &describe_earlier_loss(decision, committed).unwrap_or_default();
+            let is_checked = is_store_checked_for(cx, decision);
+            awaited = if is_checked { NEW_SNAPSHOT } else { "a listing of the store" };
+            let lacks_a_copy = is_new_place_filled(cx) && stays_on_one_disk(cx);
+            if lacks_a_copy {
+                awaited = SECOND_COPY;
             }
-            (DecisionKind::Store(url), _, Some(committed)) if url.as_deref().map(store_name) == committed.store => {
-                let flag = match &committed.store {
-                    Some(name) if our_options.is_some() => format!("with --store {name} and its options"),
-                    Some(name) => format!("with --store {name}"),
-                    None => "without --store".into(),
-                };
-                let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
-                let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
-                let done = done + &describe_earlier_loss(&decision, committed).unwrap_or_default();
-                let is_checked = is_store_checked_for(cx, &decision);
-                awaited = if is_checked { NEW_SNAPSHOT } else { "a listing of the store" };
-                let lacks_a_copy = is_new_place_filled(cx) && stays_on_one_disk(cx);
-                if lacks_a_copy {
-                    awaited = SECOND_COPY;
-                }
-                (is_new_place_filled(cx) && !lacks_a_copy && is_checked && !is_changing && !is_store_failing)
-                    .then_some(Answer::Done(done))
-            }
-            (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(report_of_whole_job(cx, &decision))),
-            _ => None,
-        };
-        // The report of a decision that recovery has carried out is better than any of those.
-        let is_carried_out = leader.is_some_and(|leader| leader.durability.concludes(decision.id));
-        if let Some(answer) = answer.filter(|_| !is_carried_out) {
-            cx.decisions.conclude(decision.id, answer.clone());
-            return answer;
+            (is_new_place_filled(cx) && !lacks_a_copy && is_checked && !is_changing && !is_store_failing)
+                .then_some(Answer::Done(done))
         }
-        cx.decisions.current = Some((decision.clone(), cx.now));
-        if let Some((_, announced)) = cx.decisions.announcement.take().filter(|(id, _)| *id == decision.id) {
-            return announced;
+        (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(report_of_whole_job(cx, decision))),
+        _ => None,
+    };
+    // The report of a decision that recovery has carried out is better than any of those.
+    let is_carried_out = leader.is_some_and(|leader| leader.durability.concludes(decision.id));
+    if let Some(answer) = answer.filter(|_| !is_carried_out) {
+        cx.decisions.conclude(decision.id, answer.clone());
+        return Outcome::Answer(answer);
+    }
+    cx.decisions.handle_repeated(cx.now, decision.clone());
+    if let Some(announced) = cx.decisions.take_announcement(decision.id) {
+        return Outcome::Answer(announced);
+    }
+    if leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out && !is_whole {
+        // After a mere question the job must need no more hosts than before it.
+        let why = "an operator has asked what can be recovered".into();
+        cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });
+    } else if leader.is_some() && decision.may_give_up_store() && is_store_lost && !is_carried_out {
+        // Only recovery can go on without a closing record, in another place or in the same one.
+        cx.decisions.allow_giving_up_store(cx.store_health.is_sound() && cx.store_calls.do_only_writes_fail(cx.now));
+        return Outcome::NeedsRecovery(awaited);
+    }
+    Outcome::Pending(awaited)
+}
+
+/// The answer to a decision that is under way. `otherwise` is said if nothing holds the job up.
+pub fn awaited(cx: &Context, view: &View, decision: &Decision, otherwise: &str) -> Answer {
+    let reason = holdup(cx, view).map(|holdup| holdup.reason).or_else(|| cx.store_calls.trouble(cx.now));
+    let has_wrong_store =
+        matches!(&view.role, RoleView::Recovering(recovery) if recovery.wrong_store_holdup(cx).is_some());
+    match cx.own_store_trouble().filter(|_| !has_wrong_store) {
+        // This operator has asked to leave the store, and is told what that takes.
+        Some(trouble) if matches!(decision.kind, DecisionKind::Store(_)) && !decision.may_give_up_store() => {
+            Answer::Waiting(format!("{trouble}. {}", crate::coordinator::shared::moving::IF_STORE_IS_GONE))
         }
-        if leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out && !is_whole {
-            // After a mere question the job must need no more hosts than before it.
-            let why = "an operator has asked what can be recovered".into();
-            cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });
-        } else if leader.is_some() && decision.may_give_up_store() && is_store_lost && !is_carried_out {
-            // Only recovery can go on without a closing record, in another place or in the same one.
-            cx.decisions
-                .allow_giving_up_store(cx.store_health.is_sound() && cx.store_calls.do_only_writes_fail(cx.now));
-            self.step_down("an operator has asked to go on without the store".into());
-        }
-        let reason = self.holdup().map(|holdup| holdup.reason).or_else(|| self.cx.store_calls.trouble(self.cx.now));
-        let has_wrong_store =
-            matches!(&self.role, Role::Recovering(recovery) if recovery.wrong_store_holdup(&self.cx).is_some());
-        match self.cx.own_store_trouble().filter(|_| !has_wrong_store) {
-            // This operator has asked to leave the store, and is told what that takes.
-            Some(trouble) if matches!(decision.kind, DecisionKind::Store(_)) && !decision.may_give_up_store() => {
-                Answer::Waiting(format!("{trouble}. {}", super::moving::IF_STORE_IS_GONE))
-            }
-            _ => Answer::Waiting(reason.unwrap_or_else(|| awaited.into())),
-        }
+        _ => Answer::Waiting(reason.unwrap_or_else(|| otherwise.into())),
     }
 }

@@ -2,152 +2,135 @@
 
 use std::collections::BTreeSet;
 
-use super::moving;
+use super::view::{LeaderView, RoleView, View};
 use crate::clock::ms;
 use crate::commit::Witnesses;
+use crate::coordinator::Context;
 use crate::coordinator::durability::replication::lone_disk;
-use crate::coordinator::durability::{Protection, do_all_disks_fail, retention};
+use crate::coordinator::durability::{Protection, do_all_disks_fail, retention, why_unprotected};
 use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::changed_state;
-use crate::coordinator::leader::Leader;
-use crate::coordinator::membership::{admission, failure_detector};
-use crate::coordinator::{Context, Coordinator, Role};
+use crate::coordinator::membership::admission;
+use crate::coordinator::shared::members;
+use crate::coordinator::shared::moving;
+use crate::coordinator::shared::names::some_of;
 use crate::message::{Holdup, Stage, ToHost};
 use crate::mismatch::spans;
 use crate::status::{HostStatus, Phase, Status, WorkerState};
 use crate::{HostId, Rank, WorkerId};
 
-impl Coordinator {
-    pub fn status(&self) -> Status {
-        let Context { job: record, .. } = &self.cx;
-        let leader = if let Role::Leading(leader) = &self.role { Some(leader) } else { None };
-        let holdup = self.holdup();
-        let protection = Protection::of(&self.cx);
-        let hosts = leader.map(|leader| hosts(&self.cx, leader)).unwrap_or_default();
-        let workers = hosts.iter().flat_map(|host| &host.workers);
-        let learners = workers.filter(|(_, state)| matches!(state, WorkerState::Learning | WorkerState::Spare));
-        let committed = record.commit.confirmed.max(leader.and(self.cx.committed.state())).unwrap_or_default();
-        let samples = record.commit.samples_after(committed).or_else(|| self.cx.committed.samples_after(committed));
-        // The ledger names a snapshot a moment before it is committed and `instep export` can have it.
-        let snapshot = leader.and(self.cx.committed.snapshot.as_ref()).or(record.commit.snapshot.as_ref());
-        let is_exchanging = self.cx.fleet.iter().any(|peer| peer.beat.stage == Stage::Network);
-        Status {
-            job: record.job.map(|job| job.to_string()),
-            generation: record.commit.id.generation,
-            store: record.commit.store.clone(),
-            committed,
-            agreed: record.agreed,
-            recovering: record.recovering,
-            epoch: record.epoch(),
-            term: record.term,
-            members: record.membership.workers().map(|worker| worker.to_string()).collect(),
-            learners: learners.map(|(worker, _)| worker.clone()).collect(),
-            leader: self.leader_address(),
-            leading: self.is_leader(),
-            page: None,
-            since_commit_ms: leader.map_or(0, |leader| self.cx.since(leader.last_commit).as_millis() as u64),
-            data_lost: holdup.as_ref().is_some_and(|holdup| holdup.data_lost),
-            waiting_for: holdup.map(|holdup| holdup.reason),
-            survives: survives(&self.cx, protection),
-            copies: protection.copies,
-            stored: protection.stored,
-            finished: finish::has_finished(&self.cx),
-            phase: match leader.and_then(|leader| leader.negotiation.as_ref()) {
-                None => Phase::Idle,
-                Some(_)
-                    if committed < record.agreed && record.step(record.agreed).is_some_and(|it| it.finishes.commit) =>
-                {
-                    Phase::Commit
-                }
-                Some(negotiation) if negotiation.is_sealed() => Phase::Commit,
-                Some(negotiation) if negotiation.has_rounds(is_exchanging) => Phase::Round,
-                Some(_) => Phase::Compute,
-            },
-            snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
-            snapshot: snapshot.map(|snapshot| snapshot.step),
-            failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
-            snapshot_failure: leader.and_then(|leader| {
-                let room = leader.durability.room_holdup(&self.cx).map(|room| format!("; it waits for {room}"));
-                Some(leader.snapshots.last_failure.clone()? + &room.unwrap_or_default())
-            }),
-            samples: samples.unwrap_or_default(),
-            mismatches: leader.map_or(0, |leader| leader.culprits.total()),
-            last_mismatch: leader.and_then(|leader| leader.culprits.last(self.cx.now)),
-            min_workers: record.limits.min_workers,
-            max_workers: Some(record.limits.max_workers).filter(|most| *most != u32::MAX),
-            hosts,
-            epochs: record.history.iter().cloned().collect(),
-            steps: leader.iter().flat_map(|leader| leader.steps.iter().cloned()).collect(),
-        }
-    }
-
-    /// What the job is waiting for, unless it has only just committed a step.
-    pub(in crate::coordinator) fn holdup(&self) -> Option<Holdup> {
-        let cx = &self.cx;
-        let appending = self.appending.as_ref().is_some_and(|(_, since)| cx.since(*since) > ms(500));
-        if appending || (self.reading.is_some() && cx.since(self.last_read) > ms(1_000)) {
-            let hint = if cx.config.shared_ledger { "; is a majority of etcd up?" } else { "; is its disk full?" };
-            return Some(Holdup { reason: format!("the ledger, which doesn't answer{hint}"), data_lost: false });
-        }
-        match &self.role {
-            Role::Recovering(recovery) if let Some(reason) = recovery.wrong_store_holdup(cx) => {
-                Some(Holdup { reason, data_lost: false })
+pub fn status(cx: &Context, view: &View) -> Status {
+    let job = &cx.job;
+    let leader = view.leader();
+    let holdup = holdup(cx, view);
+    let protection = Protection::of(cx);
+    let hosts = leader.map(|leader| hosts(cx, leader)).unwrap_or_default();
+    let workers = hosts.iter().flat_map(|host| &host.workers);
+    let learners = workers.filter(|(_, state)| matches!(state, WorkerState::Learning | WorkerState::Spare));
+    let committed = job.commit.confirmed.max(leader.and(cx.committed.state())).unwrap_or_default();
+    let samples = job.commit.samples_after(committed).or_else(|| cx.committed.samples_after(committed));
+    // The ledger names a snapshot a moment before it is committed and `instep export` can have it.
+    let snapshot = leader.and(cx.committed.snapshot.as_ref()).or(job.commit.snapshot.as_ref());
+    let is_exchanging = cx.fleet.iter().any(|peer| peer.beat.stage == Stage::Network);
+    Status {
+        job: job.job.map(|job| job.to_string()),
+        generation: job.commit.id.generation,
+        store: job.commit.store.clone(),
+        committed,
+        agreed: job.agreed,
+        recovering: job.recovering,
+        epoch: job.epoch(),
+        term: job.term,
+        members: job.membership.workers().map(|worker| worker.to_string()).collect(),
+        learners: learners.map(|(worker, _)| worker.clone()).collect(),
+        leader: view.leader_address(cx),
+        leading: view.has_office(),
+        page: None,
+        since_commit_ms: leader.map_or(0, |leader| cx.since(leader.timing.last_agreed).as_millis() as u64),
+        data_lost: holdup.as_ref().is_some_and(|holdup| holdup.data_lost),
+        waiting_for: holdup.map(|holdup| holdup.reason),
+        survives: survives(cx, protection),
+        copies: protection.copies,
+        stored: protection.stored,
+        finished: finish::has_finished(cx),
+        phase: match leader.and_then(|leader| leader.negotiation) {
+            None => Phase::Idle,
+            Some(_) if committed < job.agreed && job.step(job.agreed).is_some_and(|it| it.finishes.commit) => {
+                Phase::Commit
             }
-            Role::Recovering(recovery) => match retention::holdup(cx).or_else(|| moving::store_holdup(cx, |_| true)) {
-                Some(reason) => Some(Holdup { reason, data_lost: false }),
-                None => Some(recovery.holdup.clone()),
-            },
-            Role::Leading(_) if !finish::needs_its_hosts(cx) => None,
-            // Another worker may be downloading what it is about to replay.
-            Role::Leading(leader)
-                if let Some(holdup) = leader.replays.holdup(cx)
-                    && !moving::is_any_learner_downloading(cx) =>
-            {
-                Some(holdup)
-            }
-            Role::Leading(leader) => match leader.failed_downloads.holdup(cx).filter(|_| !Leader::has_state(cx)) {
-                Some(holdup) => Some(holdup),
-                None if are_all_lost(cx, leader) => Some(Holdup {
-                    reason: format!(
-                        "a host or a store that holds step {}: none of the hosts that committed it is here. If they \
-                             are gone, run `instep recover`",
-                        cx.committed.step
-                    ),
-                    data_lost: true,
-                }),
-                None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
-            },
-            Role::Standby(_) | Role::Claiming => None,
-        }
+            Some(negotiation) if negotiation.is_sealed() => Phase::Commit,
+            Some(negotiation) if negotiation.has_rounds(is_exchanging) => Phase::Round,
+            Some(_) => Phase::Compute,
+        },
+        snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
+        snapshot: snapshot.map(|snapshot| snapshot.step),
+        failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
+        snapshot_failure: leader.and_then(|leader| {
+            let room = leader.durability.room_holdup(cx).map(|room| format!("; it waits for {room}"));
+            Some(leader.snapshots.last_failure.clone()? + &room.unwrap_or_default())
+        }),
+        samples: samples.unwrap_or_default(),
+        mismatches: leader.map_or(0, |leader| leader.culprits.total()),
+        last_mismatch: leader.and_then(|leader| leader.culprits.last(cx.now)),
+        min_workers: job.limits.min_workers,
+        max_workers: Some(job.limits.max_workers).filter(|most| *most != u32::MAX),
+        hosts,
+        epochs: job.history.iter().cloned().collect(),
+        steps: leader.iter().flat_map(|leader| leader.timing.steps.iter().cloned()).collect(),
     }
 }
 
-/// Why no further step may be committed on top of the last.
-pub fn why_unprotected(cx: &Context) -> &'static str {
-    if Protection::of(cx).is_log_too_long() {
-        "a snapshot, since the log has grown too long"
-    } else if cx.job.commit.store.is_none() {
-        "a snapshot, since part of the log has no reachable copy"
-    } else if cx.store_health.is_listed {
-        "a snapshot, since the store has lost part of what is committed"
-    } else {
-        "the store, to list what it holds"
+/// What the job is waiting for, unless it has only just committed a step.
+pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
+    if view.is_ledger_silent {
+        let hint = if cx.config.shared_ledger { "; is a majority of etcd up?" } else { "; is its disk full?" };
+        return Some(Holdup { reason: format!("the ledger, which doesn't answer{hint}"), data_lost: false });
+    }
+    match &view.role {
+        RoleView::Recovering(recovery) if let Some(reason) = recovery.wrong_store_holdup(cx) => {
+            Some(Holdup { reason, data_lost: false })
+        }
+        RoleView::Recovering(recovery) => match retention::holdup(cx).or_else(|| moving::store_holdup(cx, |_| true)) {
+            Some(reason) => Some(Holdup { reason, data_lost: false }),
+            None => Some(recovery.holdup.clone()),
+        },
+        RoleView::Leading(_) if !finish::needs_its_hosts(cx) => None,
+        // Another worker may be downloading what it is about to replay.
+        RoleView::Leading(leader)
+            if let Some(holdup) = leader.replays.holdup(cx)
+                && !moving::is_any_learner_downloading(cx) =>
+        {
+            Some(holdup)
+        }
+        RoleView::Leading(leader) => match leader.failed_downloads.holdup(cx).filter(|_| !members::has_state(cx)) {
+            Some(holdup) => Some(holdup),
+            None if are_all_lost(cx, leader) => Some(Holdup {
+                reason: format!(
+                    "a host or a store that holds step {}: none of the hosts that committed it is here. If they \
+                             are gone, run `instep recover`",
+                    cx.committed.step
+                ),
+                data_lost: true,
+            }),
+            None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
+        },
+        RoleView::Standby => None,
     }
 }
 
 /// Hosts are here, but none has the state, and none is among the last that committed a step.
-fn are_all_lost(cx: &Context, leader: &Leader) -> bool {
+fn are_all_lost(cx: &Context, leader: &LeaderView) -> bool {
     let has_hosts = cx.fleet.heard(cx.now).next().is_some();
     let is_present = |set: &Witnesses| cx.fleet.heard(cx.now).any(|peer| set.contains(&peer.info().id.disk));
     let is_away = leader.durability.missing_witnesses().is_some_and(|set| !is_present(set));
     let is_restoring = || leader.failed_downloads.is_any_moving(cx);
-    is_away && has_hosts && !is_restoring() && cx.job.commit.snapshot.is_some() && !Leader::has_state(cx)
+    is_away && has_hosts && !is_restoring() && cx.job.commit.snapshot.is_some() && !members::has_state(cx)
 }
 
-fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
+fn awaited(cx: &Context, leader: &LeaderView) -> Option<String> {
     let job = &cx.job;
     let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000);
-    let is_stalled = is_behind || cx.since(leader.last_commit) >= ms(500) || leader.durability.pauses_steps();
+    let is_stalled = is_behind || cx.since(leader.timing.last_agreed) >= ms(500) || leader.durability.pauses_steps();
     let saving = is_stalled.then(|| leader.durability.holdup(cx)).flatten();
     if job.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
         let place = if cx.config.store.is_some() { "the store" } else { "a host's disk" };
@@ -208,10 +191,10 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         }
         return Some(awaited_workers(cx, leader));
     };
-    if cx.since(leader.last_commit) < ms(500) {
+    if cx.since(leader.timing.last_agreed) < ms(500) {
         return None;
     }
-    if negotiation.is_voted() && !Leader::is_short_of_hosts(cx) {
+    if negotiation.is_voted() && !members::is_short_of_hosts(cx) {
         let is_safe = Protection::of(cx).allows_commit(cx);
         let unprotected = || format!("{}{}", why_unprotected(cx), moving::writes(cx));
         return Some(if is_safe { "the ledger, to take the step".into() } else { unprotected() });
@@ -225,8 +208,7 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     if let Some(why) = leader.retry_policy.why_broken() {
         return Some(format!("another attempt, since {why}"));
     }
-    let busy: BTreeSet<WorkerId> =
-        job.membership.hosts.iter().flat_map(|crew| failure_detector::busy(cx, crew)).collect();
+    let busy: BTreeSet<WorkerId> = job.membership.hosts.iter().flat_map(|crew| members::busy(cx, crew)).collect();
     if let Some(first) = busy.first().filter(|_| !negotiation.is_sealed()) {
         let ranks = job.membership.workers().zip(0..).filter(|(worker, _)| busy.contains(worker));
         let ranks = spans(&ranks.map(|(_, rank)| Rank(rank)).collect::<Vec<_>>());
@@ -249,7 +231,7 @@ fn present_workers(cx: &Context) -> usize {
     cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum()
 }
 
-fn awaited_workers(cx: &Context, leader: &Leader) -> String {
+fn awaited_workers(cx: &Context, leader: &LeaderView) -> String {
     let (members, least) = (cx.job.membership.len(), cx.job.min_members());
     let kept_out = cx.fleet.heard(cx.now).find_map(|peer| {
         let hosts = some_of(cannot_reach(cx, leader, peer.info().id).iter().map(String::as_str))?;
@@ -275,15 +257,15 @@ fn awaited_workers(cx: &Context, leader: &Leader) -> String {
 }
 
 /// The names of the live hosts that this one can't exchange with or download from.
-fn cannot_reach(cx: &Context, leader: &Leader, host: HostId) -> Vec<String> {
-    let mut others = BTreeSet::from_iter(leader.retry_policy.links.obstacles(cx, &leader.detector, host));
+fn cannot_reach(cx: &Context, leader: &LeaderView, host: HostId) -> Vec<String> {
+    let mut others = BTreeSet::from_iter(leader.retry_policy.links.obstacles(cx, leader.detector, host));
     others.extend(leader.failed_downloads.silent_sources(cx, host));
     others.into_iter().filter(|other| cx.fleet.is_heard(cx.now, *other)).map(|other| cx.fleet.name(other)).collect()
 }
 
 /// While the job goes on without a host that can't reach others, no holdup of the job tells its workers why they wait.
-pub fn tell_unreachable_hosts(cx: &mut Context, leader: &Leader) {
-    if !cx.job.can_step() || !Leader::has_state(cx) {
+pub fn tell_unreachable_hosts(cx: &mut Context, leader: &LeaderView) {
+    if !cx.job.can_step() || !members::has_state(cx) {
         return;
     }
     for host in cx.fleet.ids().collect::<Vec<_>>() {
@@ -296,15 +278,6 @@ pub fn tell_unreachable_hosts(cx: &mut Context, leader: &Leader) {
             );
             cx.send(host, ToHost::Holdup(Holdup { reason, data_lost: false }));
         }
-    }
-}
-
-pub fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
-    let names: Vec<&str> = names.collect();
-    match names.len() {
-        0 => None,
-        1..=3 => Some(names.join(", ")),
-        all => Some(format!("{} and {} more", names[..3].join(", "), all - 3)),
     }
 }
 
@@ -330,8 +303,8 @@ fn survives(cx: &Context, protection: Protection) -> String {
     }
 }
 
-fn hosts(cx: &Context, leader: &Leader) -> Vec<HostStatus> {
-    let host = |peer: &crate::coordinator::fleet::Peer| {
+fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
+    let host = |peer: &crate::coordinator::shared::fleet::Peer| {
         let (info, roster) = (peer.info(), peer.roster.clone().unwrap_or_default());
         let crew = cx.job.membership.host(info.id);
         let state = |serial| match crew.is_some_and(|crew| crew.members.iter().any(|member| member.serial == serial)) {

@@ -3,4 +3,4 @@
 pub mod advancing;
 pub mod decisions;
 pub mod explain;
-pub mod moving;
+pub mod view;

@@ -17,7 +17,7 @@ use super::search::Search;
 use crate::Step;
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
-use crate::coordinator::operator::decisions::describe_earlier_loss;
+use crate::coordinator::shared::decisions::describe_earlier_loss;
 use crate::job_state::{Contest, JobState};
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Decision, Holdup};

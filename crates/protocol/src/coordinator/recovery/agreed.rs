@@ -13,6 +13,7 @@ use super::{Recovery, resume};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
+use crate::coordinator::shared::fleet::REDIAL;
 use crate::job_state::JobState;
 use crate::message::{DecisionKind, Holdup};
 use crate::saved::AgreedStep;
@@ -26,8 +27,6 @@ pub const ALIVE: Duration = ms(600);
 const ANSWER: Duration = ms(250);
 /// How long hosts get to answer, or to dial again, before agreed steps that none of the others holds are given up.
 const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
-/// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
-pub const REDIAL: Duration = ms(3_500);
 /// A command that waits is repeated within this time.
 const COMMAND_REPEATS: Duration = ms(3_000);
 

@@ -1,13 +1,14 @@
 //! The checks that no other leader is committing steps, and that none has committed any beyond the chosen record.
 
+use super::Recovery;
 use super::agreed::ALIVE;
 use super::plan::{IF_GONE, IF_NEW, wait};
-use super::quorum::Heard;
-use super::{Recovery, quorum};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::store::scan::Listing;
-use crate::coordinator::fleet::{GONE, VANISHED};
+use crate::coordinator::shared::fleet::{GONE, VANISHED};
+use crate::coordinator::shared::quorum;
+use crate::coordinator::shared::quorum::Heard;
 use crate::message::{Holdup, Inventory, Promise};
 use crate::piece::Owner;
 use crate::{HostId, JobId, Step, Term};

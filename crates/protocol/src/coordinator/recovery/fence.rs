@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use super::{Recovery, Start, lacks_steps, resume};
+use super::{Recovery, lacks_steps, resume};
 use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::epoch_limit;
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::store::scan::Listing;
+use crate::coordinator::shared::start::Start;
 use crate::job_state::JobState;
 use crate::lineage::{Ballot, Fence, Lineage};
 use crate::membership::HostMembers;

@@ -12,7 +12,6 @@ mod finished;
 mod history;
 mod job;
 mod plan;
-pub mod quorum;
 mod reserve;
 mod resume;
 mod salvage;
@@ -24,14 +23,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::agreed::REDIAL;
 use self::history::Sightings;
 use self::plan::Plan;
 use self::search::Search;
 use self::snapshot_choice::ObjectListing;
 use super::durability::store::scan::StoreScan;
 use super::durability::{LastSources, ReserveCopies};
-use super::store_calls::Answered;
+use super::shared::start::Start;
+use super::shared::store_calls::Answered;
 use super::{Context, StoreAnswer, StoreRequest};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
@@ -47,23 +46,6 @@ const JUDGE_EVERY: Duration = ms(10);
 const ASK_EVERY: Duration = ms(500);
 /// A host that has promised may since have followed a later term, on another ledger or on one that was rolled back.
 const ASK_ALL_EVERY: Duration = ms(2_000);
-
-/// How a term begins.
-#[derive(Clone, Debug, Default)]
-pub struct Start {
-    /// Its commit record is the fence.
-    pub state: JobState,
-    /// The URL of the job's store, with its options.
-    pub store: Option<String>,
-    /// The sequence number of the record that the fence was made from.
-    pub adopted: u64,
-    /// The highest sequence number that the store had when the fence was made.
-    pub listed: Option<u64>,
-    /// The hosts that hold the results of each pending step.
-    pub holders: Vec<Vec<HostId>>,
-    /// The id of the operator's decision that this carries out, and what to tell the operator.
-    pub outcome: Option<(u64, String)>,
-}
 
 #[derive(Clone, Debug)]
 enum Phase {

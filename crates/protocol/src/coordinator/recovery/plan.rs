@@ -19,9 +19,10 @@ use super::checks::{
     is_rolled_back,
 };
 use super::history::{Fork, Sighting};
-use super::{Recovery, Start, resume};
+use super::{Recovery, resume};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
+use crate::coordinator::shared::start::Start;
 use crate::job_state::JobState;
 use crate::loss::Doubt;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};

@@ -9,10 +9,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::{ASK_EVERY, REDIAL, Recovery};
+use super::{ASK_EVERY, Recovery};
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
-use crate::coordinator::fleet::GONE;
+use crate::coordinator::shared::fleet::GONE;
+use crate::coordinator::shared::fleet::REDIAL;
 use crate::hash_archive::Descent;
 use crate::job_state::JobState;
 use crate::message::{CopyError, CopyId, Inventory, ReserveStatus, ToHost};

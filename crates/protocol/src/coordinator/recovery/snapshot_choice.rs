@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::Recovery;
 use super::plan::wait;
 use crate::commit::CommitRecord;
-use crate::coordinator::store_calls::Answered;
+use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::Holdup;
 use crate::piece::ObjectName;

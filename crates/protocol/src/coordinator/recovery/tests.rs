@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::*;
 use crate::Step;
 use crate::commit::CommitRecord;
+use crate::coordinator::shared::members;
 use crate::coordinator::{Config, Coordinator};
 use crate::lineage::Fence;
 use crate::local::Finish;
@@ -134,6 +135,6 @@ fn a_member_that_cannot_get_the_state_does_not_keep_the_operator_from_recovering
     for (stranded, has_state) in [(vec![], true), (vec![1], false)] {
         let roster = crate::message::Roster { alive: [1].into(), stranded, ..Default::default() };
         cx.fleet.get_mut(host(1).id).unwrap().take_roster(cx.now, roster);
-        assert_eq!(crate::coordinator::leader::Leader::has_state(&cx), has_state);
+        assert_eq!(members::has_state(&cx), has_state);
     }
 }

@@ -11,6 +11,7 @@ use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::message::{Cadence, ToHost};
 use crate::mismatch::{Case, Kind, Mismatch, Submissions, WorkerPhase};
+use crate::tensor::Signature;
 use crate::{HostId, Time};
 
 /// How long members may wait before they are asked. Ordinary stragglers arrive sooner.
@@ -27,7 +28,7 @@ pub struct MismatchCheck {
     /// `Some` while a question is out.
     reported: Option<BTreeMap<HostId, Vec<Submissions>>>,
     proved: Option<Time>,
-    pub mismatch: Option<Mismatch>,
+    mismatch: Option<Mismatch>,
 }
 
 impl MismatchCheck {
@@ -102,5 +103,14 @@ impl MismatchCheck {
             self.ask_at = Some(cx.now + ms(50));
         }
         self.reported = None;
+    }
+
+    /// A host has found that the sum of this tensor is too large for its type.
+    pub fn handle_overflow(&mut self, cx: &Context, tensor: &Signature) {
+        self.mismatch.get_or_insert_with(|| Mismatch::overflow(&cx.job, tensor));
+    }
+
+    pub fn take_mismatch(&mut self) -> Option<Mismatch> {
+        self.mismatch.take()
     }
 }

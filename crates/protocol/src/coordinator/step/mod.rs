@@ -8,3 +8,4 @@ pub mod mismatch_check;
 pub mod negotiation;
 pub mod planner;
 pub mod retry_policy;
+pub mod timing;

@@ -10,6 +10,7 @@ use super::planner::Observation;
 use crate::audit::{Audit, Finding};
 use crate::catalogue::Catalogue;
 use crate::coordinator::Context;
+use crate::coordinator::integrity::newest_hash::AgreedHash;
 use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::membership::Membership;
 use crate::message::{Cadence, Progress, ToHost};
@@ -59,7 +60,7 @@ pub struct Negotiation {
     last_bytes: u64,
     expected: u64,
     schedule: Schedule,
-    pub observation: Observation,
+    observation: Observation,
     rounds: Vec<Extent>,
     closed: usize,
     votes: usize,
@@ -70,7 +71,7 @@ pub struct Negotiation {
     /// The audit's outcome, once every host has closed.
     pub finding: Option<Finding>,
     pub leaving: BTreeSet<WorkerId>,
-    pub trace: Trace,
+    trace: Trace,
     pub membership: Arc<Membership>,
     pub samples: u64,
 }
@@ -312,6 +313,32 @@ impl Negotiation {
     /// A tensor that some hosts have ready and others don't.
     pub fn awaited_tensor(&self) -> Option<Key> {
         self.partial.keys().min_by_key(|key| (!self.wanted.contains(key), **key)).copied()
+    }
+
+    pub fn agreed_hash(&self) -> Option<AgreedHash<'_>> {
+        match self.finding {
+            Some(Finding::Agreed(hash)) => Some(AgreedHash { hash, audit: &self.audit }),
+            _ => None,
+        }
+    }
+
+    /// Members that have returned since the attempt was judged may have outvoted its only veteran.
+    pub fn judge_again(&mut self, cx: &Context, result_hashes: &mut ResultHashes) {
+        if result_hashes.has_believed(&cx.job) && self.finding.is_some() {
+            self.finding = Some(result_hashes.judge(cx, &self.audit));
+        }
+    }
+
+    pub fn take_leaving(&mut self) -> BTreeSet<WorkerId> {
+        std::mem::take(&mut self.leaving)
+    }
+
+    pub fn take_observation(&mut self) -> Observation {
+        std::mem::take(&mut self.observation)
+    }
+
+    pub fn take_trace(&mut self) -> Trace {
+        std::mem::take(&mut self.trace)
     }
 }
 

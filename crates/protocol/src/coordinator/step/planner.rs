@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::negotiation::{EARLY_ROUNDS, SMALLEST_ROUND};
+use crate::Epoch;
 use crate::catalogue::Catalogue;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::message::Cadence;
+use crate::message::{Cadence, ToHost};
 use crate::piece::SHARD_BYTES;
 use crate::plan::{Plan, PlannedRound, StepProfile};
 use crate::saved::Extent;
@@ -31,6 +32,8 @@ pub struct Planner {
     plan: Option<Arc<Plan>>,
     /// The steps since it was made.
     age: u32,
+    /// The plan that the hosts were last sent in full, and the epoch whose hosts those were.
+    published: Option<(u64, Epoch)>,
 }
 
 /// What an agreed step showed.
@@ -53,13 +56,23 @@ struct Tensor {
 }
 
 impl Planner {
-    pub fn plan(&self) -> Option<&Arc<Plan>> {
-        self.plan.as_ref()
+    /// Tells the hosts of the open attempt which plan it follows, if any. They hear that before the entry that opens it.
+    pub fn publish(&mut self, cx: &mut Context) -> Option<Arc<Plan>> {
+        let plan = self.plan.as_ref().filter(|_| cx.job.can_step())?.clone();
+        let is_known = self.published.replace((plan.id, cx.job.epoch())) == Some((plan.id, cx.job.epoch()));
+        let (attempt, id) = (cx.job.attempt, plan.id);
+        cx.send_to_members(ToHost::Plan { attempt, id, plan: (!is_known).then(|| plan.clone()) });
+        Some(plan)
+    }
+
+    /// A host may have missed the plan, so the next one is sent in full.
+    pub fn handle_reconnected(&mut self) {
+        self.published = None;
     }
 
     pub fn learn(&mut self, cx: &mut Context, catalogue: &mut Catalogue, observation: Observation) {
         let Some(mut profile) = observation.profile.filter(|_| !observation.waited) else {
-            *self = Self::default();
+            *self = Self { published: self.published, ..Self::default() };
             return;
         };
         profile.0.sort_unstable();
@@ -67,7 +80,7 @@ impl Planner {
         let is_known = profile.0.iter().all(|(key, _)| catalogue.touch(*key).is_some());
         let has_same_keys = |last: &StepProfile| last.0.iter().map(|it| it.0).eq(profile.0.iter().map(|it| it.0));
         if !is_known || !self.profiles.front().is_none_or(has_same_keys) {
-            *self = Self::default();
+            *self = Self { published: self.published, ..Self::default() };
         }
         if observation.is_first_attempt {
             self.profiles.push_front(profile);

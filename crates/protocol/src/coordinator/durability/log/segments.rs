@@ -12,7 +12,7 @@ use crate::clock::ms;
 use crate::coordinator::durability::replication::copies;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::durability::replication::placement::Ring;
-use crate::coordinator::fleet::{Peer, StoreAccess};
+use crate::coordinator::shared::fleet::{Peer, StoreAccess};
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, SaveOrder, Sink, ToHost};
 use crate::piece::{PieceKind, Replicas};

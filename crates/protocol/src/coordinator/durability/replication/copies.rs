@@ -11,7 +11,7 @@
 //! | says that its disk fails or hangs | no, until it says otherwise |
 //! | is silent | no |
 //! | is no member, and can reach no host that has the pieces, although the leader can | no, until it reaches one |
-//! | is no member, and has completed no copy for 10 s | no, until it completes one. See [`super::failed_copies`] |
+//! | is no member, and has completed no copy for 10 s | no, until it completes one. See [`crate::coordinator::shared::failed_copies`] |
 //! | is leaving a job that goes on | no |
 //! | has only just connected, and has no worker yet | no, so that a host in a crash loop holds nothing up |
 //!
@@ -26,13 +26,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::failed_copies::is_excused;
 use super::lone_disk;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::durability::MEMBER_SILENT;
-use crate::coordinator::fleet::Peer;
+use crate::coordinator::shared::failed_copies::is_excused;
+use crate::coordinator::shared::fleet::Peer;
 use crate::piece::Replicas;
 use crate::{DiskId, HostId, Step, encoded_len};
 
@@ -201,6 +201,19 @@ impl Protection {
 
     pub fn is_log_too_long(&self) -> bool {
         self.log_description > MOST_LOG_DESCRIPTION
+    }
+}
+
+/// Why no further step may be committed on top of the last.
+pub fn why_unprotected(cx: &Context) -> &'static str {
+    if Protection::of(cx).is_log_too_long() {
+        "a snapshot, since the log has grown too long"
+    } else if cx.job.commit.store.is_none() {
+        "a snapshot, since part of the log has no reachable copy"
+    } else if cx.store_health.is_listed {
+        "a snapshot, since the store has lost part of what is committed"
+    } else {
+        "the store, to list what it holds"
     }
 }
 

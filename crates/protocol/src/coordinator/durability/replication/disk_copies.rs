@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::copies;
-use super::failed_copies::is_excused;
 use super::late_copies::{CopyTimes, Source};
 use super::placement::Ring;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::fleet::Peer;
+use crate::coordinator::shared::failed_copies::is_excused;
+use crate::coordinator::shared::fleet::Peer;
 use crate::membership::HostInfo;
 use crate::message::CopyError;
 use crate::piece::Replicas;

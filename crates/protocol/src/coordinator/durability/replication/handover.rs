@@ -14,8 +14,8 @@ use crate::clock::ms;
 use crate::commit::{CommitUpdate, NewSnapshot};
 use crate::coordinator::Context;
 use crate::coordinator::durability::depends_on_disks;
-use crate::coordinator::fleet::Peer;
-use crate::coordinator::integrity::unconfirmed_result::is_leaving;
+use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::members::is_leaving;
 use crate::{HostId, Time};
 
 /// The pause after a slice could not be fetched.

@@ -22,9 +22,10 @@ use std::time::Duration;
 use super::copies::{counts, needed_replicas, replica_hosts};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
-use crate::coordinator::fleet::{GONE, Peer};
-use crate::coordinator::operator::explain::some_of;
-use crate::coordinator::{Context, Leader};
+use crate::coordinator::Context;
+use crate::coordinator::shared::fleet::{GONE, Peer};
+use crate::coordinator::shared::members;
+use crate::coordinator::shared::names::some_of;
 use crate::job_state::Body;
 use crate::message::ToHost;
 use crate::piece::Replicas;
@@ -35,21 +36,10 @@ use crate::{DiskId, HostId, Step, Time};
 /// Half of a worker's default `timeout`, after which it ends and its state is gone.
 const LONGEST_IN_MEMORY: Duration = ms(300_000);
 
-/// What this term's leader knows about the exceptions that no record shows.
-#[derive(Clone, Debug, Default)]
-pub struct LoneDisk {
-    /// The only disk that can keep a copy, and since when it has lacked a piece while a member has had the state.
-    incomplete: Option<(DiskId, Time)>,
-    /// The term began with `instep recover`, and has not committed its first record.
-    pub is_accepted: bool,
-    /// The step of the last snapshot that was given up.
-    pub failed_snapshot: Option<Step>,
-}
-
 /// `has_saved` says that a snapshot is saved and proved, and waits for a commit record.
 pub fn handle_tick(cx: &mut Context, has_saved: bool) {
     // A spare that is left alone stays a newcomer, since it can't complete a step. Its snapshot shows that it has the state.
-    let has_state = || Leader::has_state(cx) || (has_saved && has_live_member(cx));
+    let has_state = || members::has_state(cx) || (has_saved && has_live_member(cx));
     let disk = only_replica_host(cx).map(|peer| peer.info().id.disk);
     let disk = disk.filter(|disk| cx.config.store.is_none() && lacks_a_piece(cx, *disk) && has_state());
     let earlier = cx.lone_disk.incomplete.filter(|(earlier, _)| Some(*earlier) == disk);

@@ -2,7 +2,6 @@
 
 pub mod copies;
 pub mod disk_copies;
-pub mod failed_copies;
 pub mod handover;
 pub mod last_sources;
 pub mod late_copies;

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use super::copies;
 use super::disk_copies::{DiskCopies, with_absent};
-use super::failed_copies::is_excused;
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
 use crate::coordinator::Context;
 use crate::coordinator::durability::snapshots::Snapshots;
+use crate::coordinator::shared::failed_copies::is_excused;
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, StoredAt, ToHost};
 use crate::piece::{Location, PieceKind, Replicas};
 use crate::saved::Manifest;

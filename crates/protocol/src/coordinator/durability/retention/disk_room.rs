@@ -4,10 +4,10 @@
 //! the log has taken half of the room that is left for it, and steps wait for that snapshot when they have taken the rest.
 //! Steps wait only for a snapshot that fits, or for the deletions after the last one, so a disk that is too small is no worse off for this.
 
-use super::room::Demand;
 use crate::Step;
 use crate::coordinator::Context;
-use crate::coordinator::fleet::Peer;
+use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::room::Demand;
 
 /// Files are larger than their pieces, so the room for this many steps is kept beside what is known to be needed.
 const RESERVED_STEPS: u64 = 2;

@@ -16,21 +16,18 @@ mod abandoned;
 mod deleter;
 pub mod disk_room;
 mod fallback;
-mod holds;
 mod objects;
 mod old_records;
 mod reserve;
-mod room;
 
 use std::collections::BTreeSet;
 
 pub use self::abandoned::abandoned_snapshots;
 pub use self::deleter::{Deleter, handle_refused};
-pub use self::holds::Holds;
-pub use self::room::Room;
-use self::room::{Demand, Shortage};
 use crate::Step;
 use crate::coordinator::Context;
+pub use crate::coordinator::shared::holds::Holds;
+use crate::coordinator::shared::room::{Demand, Shortage};
 use crate::message::ToHost;
 use crate::piece::ExportHold;
 use crate::saved::Manifest;

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::proof::Comparison;
+pub use self::proof::ReportedHashes;
 pub(super) use self::sources::hears_a_member;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
@@ -23,8 +24,7 @@ use super::retention::disk_room;
 use crate::audit::{Finding, time_to_hash};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
-use crate::coordinator::integrity::result_hash::ResultHashes;
-use crate::coordinator::store_calls::Answered;
+use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::job_state::Body;
 use crate::message::{SnapshotReport, ToHost};
@@ -93,7 +93,7 @@ pub struct Snapshots {
     /// Another worker has a different hash of the newest step's result, and nothing says who is right.
     pub is_contested: bool,
     /// Workers that a snapshot has shown to have drifted, until the leader has dealt with them.
-    pub finding: Option<Finding>,
+    finding: Option<Finding>,
     /// What a learner could get from nobody, and when it last said so.
     pub missing: Option<(String, Time)>,
     /// The step of the last snapshot that was saved after such a report.
@@ -350,7 +350,7 @@ impl Snapshots {
         &mut self,
         cx: &mut Context,
         newest_hash: Option<u64>,
-        reported: &mut ResultHashes,
+        reported: &mut dyn ReportedHashes,
         is_held_back: bool,
     ) {
         let Some(taking) = self.taking.as_mut().filter(|_| cx.now >= self.next_review) else { return };
@@ -480,6 +480,20 @@ impl Snapshots {
         (self.ended, self.failures, self.unanswered) = (cx.now, 0, 0);
         (self.last_failure, self.missing, self.gathering) = (None, None, None);
         self.has_ended_flushes = false;
+    }
+
+    /// What the last snapshot's hashes have shown about the workers.
+    pub fn take_finding(&mut self) -> Option<Finding> {
+        self.finding.take()
+    }
+
+    pub fn handle_state_size(&mut self, bytes: u64) {
+        self.state_bytes = bytes;
+    }
+
+    /// Takes the latest judgement of the hash that has proved the saved snapshot.
+    pub fn handle_doubt(&mut self, is_withheld: bool, is_contested: bool) {
+        (self.is_withheld, self.is_contested) = (is_withheld, is_contested);
     }
 }
 

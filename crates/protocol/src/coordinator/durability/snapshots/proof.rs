@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use crate::WorkerId;
 use crate::audit::{Audit, Finding, Hashes};
 use crate::coordinator::Context;
-use crate::coordinator::membership::failure_detector;
+use crate::coordinator::shared::members;
 use crate::job_state::JobState;
 
 /// How much of the state each worker hashes for a snapshot.
@@ -24,7 +24,7 @@ impl Comparison {
     /// The one that the newest step's result needs as things are.
     pub fn of(cx: &Context) -> Self {
         let membership = &cx.job.membership;
-        let resting: usize = membership.hosts.iter().map(|crew| failure_detector::resting(cx, crew).count()).sum();
+        let resting: usize = membership.hosts.iter().map(|crew| members::resting(cx, crew).count()).sum();
         if cx.job.can_step() && resting < membership.len() { Self::Shares } else { Self::Whole }
     }
 }
@@ -141,6 +141,18 @@ impl Proof {
             (Some(_), Copied::Wholly(_) | Copied::Differently) => Verdict::Refuted,
         }
     }
+}
+
+/// What a proof must know of the hashes that the members have reported of the newest result.
+pub trait ReportedHashes {
+    /// The sum of the reports, even if some block has only one. It can prove a snapshot, but not that anybody has drifted.
+    fn unconfirmed(&self, job: &JobState) -> Option<u64>;
+
+    /// The worker on whose word alone `audit` would settle the newest result, if that is not enough.
+    fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId>;
+
+    /// Whether nothing may rest on `audit` yet, since it has a [sole voter](Self::sole_voter). If so, this begins the trial read.
+    fn poll_unconfirmed(&mut self, cx: &Context, audit: &Audit) -> bool;
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use crate::HostId;
 use crate::coordinator::Context;
 use crate::coordinator::durability::replication::copies;
 use crate::coordinator::durability::replication::copies::Protection;
-use crate::coordinator::fleet::Peer;
+use crate::coordinator::shared::fleet::Peer;
 use crate::piece::Replicas;
 use crate::saved::Manifest;
 

@@ -10,7 +10,7 @@ use crate::audit::Duty;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::replication::{copies, lone_disk};
-use crate::coordinator::fleet::{Peer, StoreAccess};
+use crate::coordinator::shared::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
 use crate::message::Sink;
 use crate::piece::Replicas;

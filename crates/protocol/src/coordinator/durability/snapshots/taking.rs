@@ -6,15 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::proof::ReportedHashes;
 use super::proof::{Comparison, Copied, Proof, Verdict};
 use super::slices::{Lost, Saved, Slices};
 use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
 use crate::coordinator::durability::replication::placement::Ring;
-use crate::coordinator::fleet::StoreAccess;
-use crate::coordinator::integrity::result_hash::ResultHashes;
-use crate::coordinator::integrity::unconfirmed_result::is_leaving;
+use crate::coordinator::shared::fleet::StoreAccess;
+use crate::coordinator::shared::members::is_leaving;
 use crate::coordinator::{Context, StoreRequest};
 use crate::message::{Order, Sink, SnapshotReport, ToHost};
 use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
@@ -229,7 +229,7 @@ impl Taking {
         &mut self,
         cx: &mut Context,
         newest: NewestResult,
-        reported: &mut ResultHashes,
+        reported: &mut dyn ReportedHashes,
         patience: Duration,
     ) -> Result<(), Failure> {
         self.send_orders(cx);
@@ -282,7 +282,7 @@ impl Taking {
         &mut self,
         cx: &mut Context,
         newest: NewestResult,
-        reported: &mut ResultHashes,
+        reported: &mut dyn ReportedHashes,
     ) -> Result<Option<u64>, Failure> {
         let (record, step) = (&cx.job, self.manifest.step);
         // A job that has no state yet may still have a hash of one that was given up.

@@ -19,7 +19,7 @@ use super::copy::{DiskCopier, ObjectCopier};
 use super::scan::StoreScan;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, StoreChange, store_name};
-use crate::coordinator::store_calls::Answered;
+use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreRequest};
 use crate::message::{Answer, Decision, DecisionKind};
 

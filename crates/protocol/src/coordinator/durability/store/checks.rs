@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::HostId;
 use crate::clock::ms;
 use crate::commit::RecordId;
-use crate::coordinator::fleet::{Peer, StoreAccess};
+use crate::coordinator::shared::fleet::{Peer, StoreAccess};
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::ToHost;
 use crate::piece::ObjectName;

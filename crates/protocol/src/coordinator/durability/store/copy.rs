@@ -11,7 +11,7 @@ use super::scrub_reads;
 use crate::clock::ms;
 use crate::coordinator::durability::replication::copies;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
-use crate::coordinator::store_calls::Answered;
+use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, StoredAt, ToHost};
 use crate::piece::{Location, ObjectName, PieceKind, Replicas};

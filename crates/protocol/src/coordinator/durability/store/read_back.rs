@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::RecordId;
-use crate::coordinator::store_calls::Answered;
+use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 
 /// A leader that is still out of touch is told so at every tick. After this long without that, it is back.

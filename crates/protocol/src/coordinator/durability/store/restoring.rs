@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::ending::finish;
-use crate::coordinator::fleet::Peer;
+use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::members;
 use crate::membership::HostInfo;
 use crate::message::{CopiedPiece, CopyId, CopyOrder, Sink, StoredAt, ToHost};
 use crate::piece::{Location, ObjectName};
@@ -170,6 +170,6 @@ fn have_loops_ended(cx: &Context) -> bool {
         let is_resting = peer.roster.as_ref().is_some_and(|it| !it.resting.is_empty() && it.flushing.is_empty());
         is_resting || peer.goodbye.is_some()
     };
-    let is_idle = cx.job.membership.is_empty() || (cx.job.finished && !finish::has_member_in_a_loop(cx));
+    let is_idle = cx.job.membership.is_empty() || (cx.job.finished && !members::has_member_in_a_loop(cx));
     is_idle && cx.fleet.heard(cx.now).any(has_ended)
 }

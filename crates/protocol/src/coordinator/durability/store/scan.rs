@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::commit::{CommitRecord, store_name};
-use crate::coordinator::store_calls::Answered;
+use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::piece::{ObjectName, Owner};
 use crate::saved::Segment;

@@ -14,7 +14,7 @@ use super::scrub_reads::{ScrubReads, Suspect};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
-use crate::coordinator::store_calls::Answered;
+use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::piece::{Location, ObjectName, PIECE_HEADER_BYTES};
 

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::explain::some_of;
+use super::fleet::Peer;
+use super::names::some_of;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::fleet::Peer;
 use crate::message::Holdup;
 use crate::transfer::{FailureKind, FetchFailure, Flow, Progress, STALL};
 use crate::{HostId, Time};

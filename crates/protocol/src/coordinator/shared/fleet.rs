@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::Action;
-use super::durability::FailedCopies;
+use super::failed_copies::FailedCopies;
 use crate::clock::ms;
 use crate::commit::RecordId;
+use crate::coordinator::Action;
 use crate::job_state::JobState;
 use crate::membership::HostInfo;
 use crate::message::{Heartbeat, Hello, Reachable, Roster, Sink};
@@ -14,6 +14,10 @@ use crate::piece::ObjectName;
 use crate::transfer::Activity;
 use crate::{DiskId, Epoch, HostId, Step, Time};
 
+/// How often hosts are told that the link is alive, and why the job isn't moving.
+pub const PING_EVERY: Duration = ms(500);
+/// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
+pub const REDIAL: Duration = ms(3_500);
 /// A host that has been silent for this long is no longer described as being here.
 pub const GONE: Duration = ms(3_000);
 /// A host that is no member and has been silent for this long has vanished, and its link is closed.
@@ -111,6 +115,13 @@ impl Peer {
     pub fn crew_changed(&mut self, epoch: Epoch) {
         (self.changed, self.applied) = (epoch, None);
         self.roster.iter_mut().for_each(|roster| roster.candidates.clear());
+    }
+
+    /// `committed` is the job's last committed step.
+    pub fn take_heartbeat(&mut self, now: Time, beat: Heartbeat, committed: Step) {
+        self.activity.observe(now, beat.moved);
+        (self.beat, self.beaten, self.bare_pings) = (beat, now, 0);
+        self.committed_at_beat = committed;
     }
 }
 

@@ -7,9 +7,9 @@
 
 use std::time::Duration;
 
+use super::fleet::Peer;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::fleet::Peer;
 use crate::message::CopyError;
 use crate::piece::PieceKind;
 use crate::transfer::Flow;

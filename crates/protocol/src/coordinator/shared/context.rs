@@ -7,14 +7,15 @@ use std::time::Duration;
 use twox_hash::XxHash3_64;
 
 use super::action::{Action, Config, StoreRequest};
-use super::durability::StoreHealth;
-use super::durability::replication::lone_disk::LoneDisk;
-use super::durability::retention::{Holds, Room};
+use super::decisions::Decisions;
 use super::fleet::{Fleet, Peer};
-use super::operator::decisions::Decisions;
+use super::holds::Holds;
+use super::lone_disk::LoneDisk;
+use super::room::Room;
 use super::store_calls::{OnFailure, StoreCalls};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
+use crate::coordinator::durability::StoreHealth;
 use crate::job_state::JobState;
 use crate::message::{Sink, ToHost};
 use crate::{HostId, JobId, Time};
@@ -41,7 +42,7 @@ pub struct Context {
     /// coordinators again.
     pub has_seen_stop: bool,
     /// This process has led the job, or stood by while another did, and has not seen the ledger go back since. See
-    /// [`super::election::new_job`].
+    /// [`crate::coordinator::election::new_job`].
     pub has_seen_job_led: bool,
     /// It has been out of touch with a new job for so long that the ledger may have been restored meanwhile.
     pub has_lost_track: bool,

@@ -38,27 +38,27 @@ pub struct Config {
 pub enum Action {
     Send(Vec<HostId>, ToHost),
     Disconnect(HostId),
-    /// Retry until the outcome is known, then call [`super::Coordinator::handle_appended`].
+    /// Retry until the outcome is known, then call [`crate::coordinator::Coordinator::handle_appended`].
     Append {
         position: u64,
         /// The [`Item::mark`] of the item before, which a ledger that went back and grew again doesn't have there.
         after: Option<u64>,
         item: Item,
     },
-    /// Retry until it works, then call [`super::Coordinator::handle_page`].
+    /// Retry until it works, then call [`crate::coordinator::Coordinator::handle_page`].
     Read {
         from: u64,
     },
     Pulse,
     /// Try once to learn for how long the ledger has run without being restored, then call
-    /// [`super::Coordinator::handle_uptime`]. The answer may understate that, and is the default after a failure.
+    /// [`crate::coordinator::Coordinator::handle_uptime`]. The answer may understate that, and is the default after a failure.
     ReadUptime,
     Compact {
         before: u64,
         /// The [`Item::mark`] of the checkpoint in that slot. A ledger that has another history must drop nothing.
         kept: Option<u64>,
     },
-    /// Try once, then call [`super::Coordinator::handle_store`] with the id.
+    /// Try once, then call [`crate::coordinator::Coordinator::handle_store`] with the id.
     Store {
         id: u64,
         url: String,

@@ -1,0 +1,76 @@
+//! When a host that has said goodbye may exit.
+
+use super::finish;
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::coordinator::durability::{
+    Durability, Protection, Snapshots, depends_on_disks, is_handover_due, lacks_a_piece,
+};
+use crate::coordinator::integrity::changed_state::ChangedState;
+use crate::coordinator::integrity::replays::Replays;
+use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::moving::FailedDownloads;
+use crate::message::ToHost;
+use crate::notice::LINGER;
+
+/// The parts of the leader that may still need a departing host.
+pub struct Dismissal<'a> {
+    pub durability: &'a mut Durability,
+    pub snapshots: &'a Snapshots,
+    pub replays: &'a Replays,
+    pub changed_state: &'a ChangedState,
+    pub failed_downloads: &'a FailedDownloads,
+}
+
+impl Dismissal<'_> {
+    /// Lets hosts go once the job can do without their copies, and no learner is fetching.
+    pub fn dismiss(self, cx: &mut Context) {
+        let departing: Vec<_> = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.goodbye?))).collect();
+        // On one machine the ledger goes with the host, and must first have what its replays found.
+        if departing.is_empty() || self.replays.has_news(cx) || self.durability.last_sources.is_handover_interrupted(cx)
+        {
+            return;
+        }
+        let protection = Protection::of(cx);
+        let idle = cx.job.finished || cx.job.membership.is_empty();
+        // A learner that lacks what none of these hosts has gains nothing by their staying.
+        let is_in_vain = self.failed_downloads.shows_loss(cx);
+        let is_fetching = |peer: &Peer| peer.beat.lease.is_some() && !is_in_vain;
+        let fetching = cx.fleet.awake(cx.now).any(|(peer, roster)| is_fetching(peer) || roster.is_resuming);
+        let spare =
+            protection.stored || if idle { !fetching } else { protection.copies > 0 && !protection.lacks_copies };
+        let is_uncommitted = !cx.job.pending.is_empty() || cx.committed.state() != cx.job.commit.state();
+        // A finished job's hosts have left, and no other host can commit a record in their place.
+        let is_committing = is_uncommitted && !(cx.job.finished && self.durability.missing_witnesses().is_some());
+        let is_committing =
+            is_committing || finish::is_finished_without_members(cx) || finish::is_closed_by_a_worker(cx);
+        // On one machine the leader exits with the host.
+        let is_committing = is_committing || self.durability.is_snapshot_named_once();
+        let is_committing = is_committing || finish::unsaved_initial_result(cx).is_some();
+        let is_committing = is_committing || finish::is_deserted_without_members(cx);
+        let is_committing = is_committing || cx.job.unsaved_end(&cx.committed).is_some();
+        let is_committing = is_committing || self.changed_state.is_unsaved(cx);
+        let is_committing = is_committing || is_handover_due(cx);
+        let writers = self.durability.writers();
+        // A learner also finds nothing if it has not yet been told of a host that is no member.
+        let can_learn = depends_on_disks(cx) && !(is_in_vain && lacks_a_piece(cx));
+        let hosts = departing.iter().map(|(host, _)| *host).filter(|_| can_learn);
+        let learners_sources = self.durability.last_sources.keep_for_learners(cx, hosts);
+        for (host, since) in departing {
+            if learners_sources.contains(&host) || self.durability.is_copied_from(cx, host) {
+                continue;
+            }
+            let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
+            let saving = saving || self.durability.reserve_copies.is_under_way();
+            // After a crash, a starting leader would wait for a witness that has left.
+            let sets = || cx.job.commit.quorums.all().chain(cx.committed.quorums.all());
+            let is_witness = !idle && cx.config.store.is_none() && sets().any(|set| set.contains(&host.disk));
+            let done = spare && !saving && !is_witness && cx.job.membership.host(host).is_none();
+            // Heartbeats must have had the time to tell of learners that the last entry set fetching.
+            let has_lingered = cx.since(self.durability.last_sources.lingers_since(since)) > LINGER;
+            if (done && (cx.config.embedded || cx.since(since) > ms(150))) || has_lingered {
+                cx.send(host, ToHost::Dismissed);
+            }
+        }
+    }
+}

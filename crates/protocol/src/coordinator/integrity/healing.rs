@@ -1,0 +1,41 @@
+//! Removing the members whose states are wrong or in doubt, and telling each why.
+
+use crate::WorkerId;
+use crate::coordinator::Context;
+use crate::membership::Proposal;
+use crate::message::ToHost;
+
+/// No hash has a majority, so all of these workers load the state anew.
+pub fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Proposal {
+    let step = cx.job.agreed;
+    let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+    for &(worker, hash) in hashes {
+        let place = cx.job.membership.whereabouts(worker);
+        proposal.because(format!("a replay must show whether the state of {worker} ({place}) has drifted"));
+        proposal.leave.insert(worker);
+        cx.send(worker.host, ToHost::Tied { serial: worker.serial, step, hash });
+    }
+    proposal
+}
+
+/// These workers' loops have changed the state, so they get an error.
+pub fn refuse_changes(cx: &mut Context, culprits: &[WorkerId]) -> Proposal {
+    let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+    for &worker in culprits {
+        proposal.leave.insert(worker);
+        proposal.because(format!("{} has changed the state outside `apply`", cx.job.membership.whereabouts(worker)));
+        cx.send(worker.host, ToHost::StateChanged(vec![worker.serial]));
+    }
+    proposal
+}
+
+/// These workers were outvoted, and load the state anew.
+pub fn heal(cx: &mut Context, drifted: &[WorkerId]) -> Proposal {
+    let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+    for &worker in drifted {
+        proposal.leave.insert(worker);
+        proposal.because(format!("the state of {worker} ({}) has drifted", cx.job.membership.whereabouts(worker)));
+        cx.send(worker.host, ToHost::Heal(vec![worker.serial]));
+    }
+    proposal
+}

@@ -1,0 +1,226 @@
+//! The ledger's next entry: the parts are asked in order of urgency, and the first answer wins.
+
+use super::Leader;
+use crate::Step;
+use crate::audit::Finding;
+use crate::coordinator::Context;
+use crate::coordinator::durability::{Protection, ReportedHashes};
+use crate::coordinator::ending::wind_down::WindDown;
+use crate::coordinator::ending::{early_leavers, finish};
+use crate::coordinator::integrity::changed_state;
+use crate::coordinator::integrity::healing::{heal, refuse_changes, reload_all};
+use crate::coordinator::membership::{admission, failure_detector};
+use crate::coordinator::operator::decisions;
+use crate::coordinator::shared::members;
+use crate::coordinator::step::culprits::Consequences;
+use crate::coordinator::step::negotiation::Negotiation;
+use crate::job_state::{Body, Cause};
+use crate::membership::Proposal;
+use crate::mismatch::Mismatch;
+
+impl Leader {
+    /// The next entry, if one is due. Anything that costs a look at every host is left for ticks.
+    pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
+        // Before any removal, since a lone member's hash counts only while it is one.
+        if self.result_hashes.is_dispute_due(cx, tick) {
+            return Some(Body::Retry { cause: Cause::Dispute, proposal: None });
+        }
+        let is_in_question = self.result_hashes.is_in_question(cx);
+        self.withhold_snapshot(cx, is_in_question);
+        if let Some(contest) = self.result_hashes.unrecorded_contest(&cx.job) {
+            return Some(Body::Contest(contest.into()));
+        }
+        if is_in_question {
+            self.durability.forget_result_hash();
+        } else if let Some(hash) = self.result_hashes.decide(cx, self.is_saving_newest(cx)) {
+            self.durability.save_result_hash(hash);
+        }
+        if let Some(hash) = finish::unsaved_initial_result(cx) {
+            self.durability.save_result_hash(hash);
+        }
+        if let Some(body) = self.durability.decide(cx, &self.snapshots) {
+            return Some(body);
+        }
+        if let Some(forecast) = decisions::due_forecast(cx, &self.view()) {
+            return Some(Body::Forecast(forecast));
+        }
+        // Almost any entry may begin an epoch, and only a committed record can reserve its number.
+        if cx.job.next_epoch >= cx.committed.epoch_limit {
+            return None;
+        }
+        if let Some(body) = self.changed_state.decide(cx, tick) {
+            return Some(body);
+        }
+        if is_in_question {
+            self.snapshots.take_finding();
+        } else if let Some(body) = self.conclude_attempt(cx) {
+            return Some(body);
+        }
+        if !tick {
+            return None;
+        }
+        if self.result_hashes.is_replay_due(cx) {
+            return Some(Body::Retry { cause: self.result_hashes.cause_of_replay(), proposal: None });
+        }
+        if let Some(reserve) = cx.fleet.awake(cx.now).find_map(|(_, it)| it.reserve.as_ref()?.if_news_to(&cx.job)) {
+            return Some(Body::Reserve(reserve));
+        }
+        if let Some(body) = self.durability.reserve_copies.due_entry(cx) {
+            return Some(body);
+        }
+        if let Some(body) = self.replays.decide(cx) {
+            return Some(body);
+        }
+        if finish::is_closed_by_a_worker(cx) {
+            return Some(Body::Closed);
+        }
+        if let Some(proposal) = self.detector.losses(cx, self.census) {
+            early_leavers::keep_offer(cx, &proposal);
+            return Some(Body::Propose(proposal));
+        }
+        let body = self.retry_policy.decide(cx, &mut self.detector).or_else(|| self.wind_down(cx));
+        let body = body.filter(|body| !(is_in_question && matches!(body, Body::Finish)));
+        let body = body.or_else(|| {
+            let is_hash_known = self.census.resting > 0 && self.newest_result_hash(cx).is_some();
+            self.early_leavers.decide(cx, self.census, &mut self.snapshots, is_hash_known)
+        });
+        let saving =
+            self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.retry_policy.why_broken().is_some());
+        let is_data_lost = !cx.job.can_step() && self.failed_downloads.shows_loss(cx);
+        let mut proposal = || {
+            let proposal = self.admission.between_commits(cx, &self.detector, is_data_lost);
+            proposal.or_else(|| self.admission.release(cx, saving))
+        };
+        body.or_else(|| proposal().map(Body::Propose)).or_else(|| self.snapshots.due_entry(cx))
+    }
+
+    /// A snapshot that a sole survivor's hash has proved is not committed while that hash is in question, or once it is outvoted.
+    fn withhold_snapshot(&mut self, cx: &Context, is_in_question: bool) {
+        let saved = self.snapshots.saved().filter(|it| it.step == cx.job.agreed).map(|it| it.state_hash);
+        let saved = saved.filter(|_| self.result_hashes.has_believed(&cx.job));
+        let is_withheld =
+            saved.is_some_and(|saved| is_in_question || self.result_hashes.known(cx).is_some_and(|it| it != saved));
+        self.snapshots.handle_doubt(is_withheld, self.result_hashes.is_contested(&cx.job));
+    }
+
+    fn conclude_attempt(&mut self, cx: &mut Context) -> Option<Body> {
+        if let Some(mismatch) = self.mismatch_check.take_mismatch() {
+            return Some(self.pronounce(cx, mismatch));
+        }
+        if let Some(body) = self.snapshots.take_finding().and_then(|finding| heal_after_snapshot(cx, &finding)) {
+            return Some(body);
+        }
+        let negotiation = self.negotiation.as_mut()?;
+        negotiation.judge_again(cx, &mut self.result_hashes);
+        let retry = |cause| Some(Body::Retry { cause, proposal: None });
+        match &negotiation.finding {
+            Some(Finding::Disputed) => return retry(Cause::Audit),
+            // The result's hash may have become known while the attempt waited for that.
+            Some(finding @ (Finding::Agreed(_) | Finding::Drifted(_)))
+                if cx.job.veteran_count() < 2 && self.result_hashes.judge(cx, &negotiation.audit) != *finding =>
+            {
+                return retry(Cause::Audit);
+            }
+            Some(Finding::Agreed(_) | Finding::Drifted(_))
+                if self.result_hashes.poll_unconfirmed(cx, &negotiation.audit) =>
+            {
+                return None;
+            }
+            Some(Finding::Drifted(workers))
+                if cx.job.dispute.is_open()
+                    && let Some(hash) = negotiation.audit.confirmed_without(workers) =>
+            {
+                self.result_hashes.handle_settled(&cx.job, hash);
+                return Some(Body::Retry { cause: Cause::Settlement, proposal: Some(heal(cx, workers)) });
+            }
+            Some(Finding::Drifted(workers)) => return Some(Body::Propose(heal(cx, workers))),
+            // No worker gets the error before the ledger has the reason for it. A change before the first step is one
+            // that every later worker makes too.
+            Some(Finding::Changed(_)) if cx.job.agreed > Step(0) && !cx.job.has_changed_state() => {
+                return Some(Body::StateChanged);
+            }
+            Some(Finding::Changed(workers)) => return Some(Body::Propose(refuse_changes(cx, workers))),
+            Some(Finding::Tied(hashes)) => return Some(Body::Propose(reload_all(cx, hashes))),
+            _ if !negotiation.is_voted() || self.result_hashes.awaits_spare(cx) => return None,
+            _ if changed_state::is_blocking(cx) => return None,
+            _ => {}
+        }
+        let Some(step) = negotiation.step(cx) else {
+            if self.culprits.handle_different_results() {
+                let mismatch = Mismatch::different_results(&cx.job, &negotiation.votes());
+                return Some(self.pronounce(cx, mismatch));
+            }
+            return retry(Cause::Trouble("hosts hold different results".into()));
+        };
+        self.snapshots.handle_state_size(negotiation.audit.state_bytes());
+        cx.room.handle_state_size(self.snapshots.state_bytes);
+        if self.snapshots.needs_remaining_room(cx) {
+            self.snapshots.order_for_room(cx);
+            return None;
+        }
+        if !self.durability.may_agree(cx, &step) || members::is_short_of_hosts(cx) {
+            return None;
+        }
+        let protection = *self.protection.insert(Protection::of(cx));
+        // An agreed step would settle the hash of a sole survivor, although a member with another may yet return.
+        let is_unchecked = self.result_hashes.is_unchecked(&cx.job);
+        if (step.finishes.commit || is_unchecked) && !protection.allows_commit(cx) {
+            self.snapshots.order_repair(cx, protection);
+            return None;
+        }
+        // When all leave together they stay members, to save the last snapshot.
+        let ending = negotiation.leaving.len() == cx.job.assignment.by_rank.len();
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+        if !ending && !negotiation.leaving.is_empty() {
+            proposal.because(format!("{} left as announced", negotiation.leaving.len()));
+            proposal.leave = negotiation.take_leaving();
+        }
+        self.detector.forgive_lateness(cx);
+        self.detector.add_dead(cx, &mut proposal);
+        if !ending {
+            self.detector.add_stragglers(cx, &mut proposal);
+        }
+        let proposal = self.admission.at_commit(cx, &self.detector, proposal, ending);
+        Some(Body::Agree {
+            step,
+            proposal,
+            listeners: admission::listeners(cx),
+            typical_ms: self.timing.typical_ms(cx),
+        })
+    }
+
+    fn pronounce(&mut self, cx: &Context, mismatch: Mismatch) -> Body {
+        let Consequences { mismatch, remove, suspect_hosts } =
+            self.culprits.handle_mismatch(cx.now, &cx.job, mismatch, self.detector.ready_learners(cx));
+        // From its third strike on, a host waits ever longer before its workers are admitted.
+        suspect_hosts.into_iter().for_each(|host| self.detector.strike(cx.now, failure_detector::whole(host)));
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+        for worker in remove {
+            proposal.leave.insert(worker);
+            proposal.because(format!("{} was wrong twice running", cx.job.membership.whereabouts(worker)));
+            self.detector.keep_out(cx.now, worker);
+        }
+        Body::Retry { cause: Cause::Mismatch(Box::new(mismatch)), proposal: (!proposal.is_empty()).then_some(proposal) }
+    }
+
+    fn wind_down(&mut self, cx: &mut Context) -> Option<Body> {
+        let Self { census, snapshots, last_snapshot, result_hashes, negotiation, .. } = self;
+        let agreed_hash = negotiation.as_ref().and_then(Negotiation::agreed_hash);
+        WindDown { census: *census, snapshots, last_snapshot, result_hashes, agreed_hash }.decide(cx)
+    }
+}
+
+/// A snapshot also compares workers outside the membership. They load the state again, and no epoch removes them.
+fn heal_after_snapshot(cx: &mut Context, finding: &Finding) -> Option<Body> {
+    let mut proposal = match finding {
+        Finding::Drifted(workers) | Finding::Changed(workers) => heal(cx, workers),
+        Finding::Tied(hashes) => reload_all(cx, hashes),
+        Finding::Disputed => {
+            return cx.job.can_step().then_some(Body::Retry { cause: Cause::Audit, proposal: None });
+        }
+        Finding::Agreed(_) => return None,
+    };
+    proposal.leave.retain(|worker| cx.job.membership.contains(*worker));
+    early_leavers::keep_offer(cx, &proposal);
+    (!proposal.is_empty()).then_some(Body::Propose(proposal))
+}

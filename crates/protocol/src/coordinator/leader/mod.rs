@@ -1,0 +1,312 @@
+//! The leader. It owns the parts, hands each the events that concern it, and writes their decisions to the ledger.
+
+mod decide;
+mod enact;
+
+use std::time::Duration;
+
+use super::Context;
+use super::durability::replication::lone_disk;
+use super::durability::{Durability, Protection, Snapshots};
+use super::ending::dismissal::Dismissal;
+use super::ending::early_leavers::EarlyLeavers;
+use super::ending::last_snapshot::LastSnapshot;
+use super::integrity::archive_copies::ArchiveCopies;
+use super::integrity::changed_state::ChangedState;
+use super::integrity::newest_hash::newest_hash;
+use super::integrity::replays::Replays;
+use super::integrity::result_hash::ResultHashes;
+use super::membership::admission::Admission;
+use super::membership::failure_detector::FailureDetector;
+use super::operator::view::LeaderView;
+use super::shared::lateness::lateness;
+use super::shared::members;
+use super::shared::members::Census;
+use super::shared::members::awaits_last_snapshot;
+use super::shared::moving::FailedDownloads;
+use super::shared::start::Start;
+use super::shared::store_calls::Answered;
+use super::step::culprits::Culprits;
+use super::step::mismatch_check::MismatchCheck;
+use super::step::negotiation::Negotiation;
+use super::step::planner::Planner;
+use super::step::retry_policy::RetryPolicy;
+use super::step::timing::Timing;
+use crate::catalogue::Catalogue;
+use crate::clock::ms;
+use crate::message::{Report, ToHost, ToLeader};
+use crate::{HostId, Time};
+
+/// Under a plan hosts report nothing, so it is cancelled when a step is held up, for `status` to say by what.
+const CANCEL_PLAN_AFTER: Duration = ms(450);
+
+#[derive(Clone, Debug)]
+pub struct Leader {
+    pub catalogue: Catalogue,
+    /// `None` while no attempt can run.
+    pub negotiation: Option<Negotiation>,
+    planner: Planner,
+    /// Since when some member has been waiting for a round or for the others.
+    blocked_since: Option<Time>,
+    mismatch_check: MismatchCheck,
+    pub result_hashes: ResultHashes,
+    changed_state: ChangedState,
+    /// What [`crate::job_state::JobState::must_replay`] said after the last entry.
+    must_replay: bool,
+    pub replays: Replays,
+    pub detector: FailureDetector,
+    pub retry_policy: RetryPolicy,
+    pub admission: Admission,
+    pub snapshots: Snapshots,
+    last_snapshot: LastSnapshot,
+    early_leavers: EarlyLeavers,
+    pub failed_downloads: FailedDownloads,
+    pub durability: Durability,
+    /// As of the last step that was agreed. Finding it out walks the whole log.
+    protection: Option<Protection>,
+    census: Census,
+    pub culprits: Culprits,
+    pub timing: Timing,
+    last_chores: Time,
+    archive_copies: ArchiveCopies,
+}
+
+impl Leader {
+    /// `began` is when this coordinator claimed the office.
+    pub fn new(cx: &Context, start: &Start, began: Time) -> Self {
+        Self {
+            catalogue: Catalogue::default(),
+            negotiation: cx.job.can_step().then(|| Negotiation::new(cx, None, false)),
+            planner: Planner::default(),
+            blocked_since: None,
+            mismatch_check: MismatchCheck::default(),
+            detector: FailureDetector::new(began, cx.now),
+            result_hashes: ResultHashes::new(cx),
+            changed_state: ChangedState::default(),
+            must_replay: cx.job.must_replay(),
+            replays: Replays::default(),
+            retry_policy: RetryPolicy::default(),
+            admission: Admission::default(),
+            failed_downloads: FailedDownloads::default(),
+            snapshots: Snapshots::new(cx),
+            last_snapshot: LastSnapshot::default(),
+            early_leavers: EarlyLeavers::default(),
+            durability: Durability::new(cx, start),
+            protection: None,
+            census: Census::default(),
+            culprits: Culprits::default(),
+            timing: Timing::new(cx.now),
+            last_chores: Time::ZERO,
+            archive_copies: ArchiveCopies::default(),
+        }
+    }
+
+    pub fn view(&self) -> LeaderView<'_> {
+        LeaderView {
+            negotiation: self.negotiation.as_ref(),
+            catalogue: &self.catalogue,
+            result_hashes: &self.result_hashes,
+            replays: &self.replays,
+            detector: &self.detector,
+            retry_policy: &self.retry_policy,
+            snapshots: &self.snapshots,
+            failed_downloads: &self.failed_downloads,
+            durability: &self.durability,
+            culprits: &self.culprits,
+            timing: &self.timing,
+        }
+    }
+
+    /// Messages on the host's old link may have been lost, in either direction.
+    pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
+        self.planner.handle_reconnected();
+        self.durability.handle_reconnected(cx, host);
+        self.snapshots.handle_reconnected(host);
+        self.changed_state.handle_reconnected(host);
+        if self.negotiation.is_some() && cx.job.membership.host(host).is_some() {
+            self.retry_policy.break_attempt(cx.now, format!("{} connected again", cx.fleet.name(host)));
+        }
+    }
+
+    pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
+        if !self.snapshots.handle_store(cx, &answered) {
+            self.durability.handle_store(cx, answered, &self.snapshots);
+        }
+    }
+
+    pub fn handle_message(&mut self, cx: &mut Context, host: HostId, silence: Duration, message: ToLeader) {
+        self.detector.handle_heard(cx.now, host, silence);
+        let Some(peer) = cx.fleet.get_mut(host) else { return };
+        match message {
+            ToLeader::Heartbeat(mut beat) => {
+                if let Some(digests) = beat.archive_digests.take() {
+                    self.archive_copies.handle_digests(host, digests);
+                }
+                self.detector.handle_beat(cx.now, host, &peer.beat, &beat);
+                peer.take_heartbeat(cx.now, *beat, cx.committed.step);
+                self.durability.discard_abandoned(cx, host, &self.snapshots);
+            }
+            ToLeader::Traces(copies) => self.timing.handle_traces(cx, copies),
+            ToLeader::Roster(roster) => {
+                self.detector.handle_roster(cx.now, host, &mut peer.beat, &roster);
+                self.replays.handle_roster(host, &roster);
+                let changed_after = roster.changed_state_after;
+                let is_program_wrong = roster.wrong_program_after == changed_after;
+                peer.take_roster(cx.now, *roster);
+                if let Some(attempt) = changed_after {
+                    self.changed_state.handle_report(cx, attempt, is_program_wrong);
+                }
+            }
+            ToLeader::ArchivedHashes(hashes) => self.archive_copies.handle_hashes(host, hashes),
+            ToLeader::StoreFull => cx.room.handle_refused(cx.now),
+            ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),
+            ToLeader::Report(attempt, report) if attempt == cx.job.attempt => self.handle_report(cx, host, report),
+            ToLeader::Signatures(signatures) => {
+                signatures.into_iter().for_each(|signature| self.catalogue.insert(signature));
+                self.mismatch_check.deliberate(cx, &self.catalogue);
+                self.negotiation.iter_mut().for_each(|negotiation| negotiation.advance(cx, &self.catalogue));
+            }
+            ToLeader::Snapshot(snapshot, report) => self.snapshots.handle_report(cx, host, snapshot, report),
+            ToLeader::Missing { failure, tries } => {
+                // The first tries may only lack an address, or have raced with a newer snapshot.
+                if tries >= 3 {
+                    self.snapshots.handle_missing(cx, &failure);
+                    super::durability::handle_failed_download(cx, host, &failure);
+                    self.failed_downloads.handle_report(cx, host, failure);
+                }
+                cx.send(host, ToHost::Directory(cx.fleet.directory()));
+            }
+            ToLeader::PartSaved { .. }
+            | ToLeader::Copied { .. }
+            | ToLeader::LacksResults(_)
+            | ToLeader::Flush
+            | ToLeader::Witnessed(_)
+            | ToLeader::StoreChecked { .. } => {
+                self.durability.handle_message(cx, host, message);
+            }
+            ToLeader::Ping | ToLeader::Reachable(_) => {}
+            ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
+            ToLeader::TrialReadDone(attempt) => self.result_hashes.handle_trial_read_done(host, attempt),
+            ToLeader::HashedAll(attempt) => peer.beat.hashed_result = attempt,
+            ToLeader::HashedLater(attempt, audit) => self.result_hashes.handle_hashed_later(&cx.job, attempt, &audit),
+            ToLeader::Hashed { attempt, audit, replays, sum } => {
+                self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum)
+            }
+        }
+    }
+
+    fn handle_report(&mut self, cx: &mut Context, host: HostId, report: Report) {
+        let Some(negotiation) = &mut self.negotiation else { return };
+        match report {
+            Report::Progress(progress) => {
+                let suspect = progress.suspect;
+                negotiation.handle_progress(cx, &mut self.catalogue, &mut self.result_hashes, host, progress);
+                if suspect || negotiation.is_contradictory() {
+                    self.mismatch_check.hurry(cx.now);
+                }
+            }
+            Report::Submissions(submissions) => {
+                self.mismatch_check.handle_submissions(cx, &self.catalogue, host, submissions)
+            }
+            Report::Vote { digest } => negotiation.handle_vote(cx.now, host, digest),
+            Report::Trouble(trouble) => self.retry_policy.handle(cx, host, trouble),
+            Report::Overflow(tensor) => self.mismatch_check.handle_overflow(cx, &tensor),
+        }
+    }
+
+    pub fn handle_tick(&mut self, cx: &mut Context) {
+        self.census = self.take_census(cx);
+        if let Some(negotiation) = &mut self.negotiation {
+            negotiation.advance(cx, &self.catalogue);
+            let is_blocked = self.census.waiting > 0 && !negotiation.is_sealed();
+            self.mismatch_check.handle_tick(cx, is_blocked);
+            self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(cx.now));
+            if self.blocked_since.is_some_and(|since| cx.since(since) >= CANCEL_PLAN_AFTER) {
+                negotiation.cancel_plan(cx);
+            }
+        }
+        self.durability.handle_tick(cx, &mut self.snapshots);
+        if self.result_hashes.withdraw_belief(cx) && self.is_saving_newest(cx) {
+            self.snapshots.cancel(cx);
+        }
+        self.result_hashes.handle_tick(cx, &self.failed_downloads);
+        let is_in_doubt = self.result_hashes.is_dispute_due(cx, true) || self.result_hashes.awaits_spare(cx);
+        if !(is_in_doubt && self.is_saving_newest(cx)) {
+            let hash = self.newest_result_hash(cx);
+            self.snapshots.handle_tick(cx, hash, &mut self.result_hashes, self.durability.is_held_back);
+        }
+        if cx.job.commit.snapshot.is_none() {
+            self.snapshots.found(cx);
+        }
+        if cx.since(self.last_chores) >= ms(50) {
+            self.last_chores = cx.now;
+            self.archive_copies.advance(cx);
+            if !members::has_state(cx) {
+                self.result_hashes.announce(cx);
+            }
+            // Repairs usually wait for a commit, so that workers copy while they compute. A finished job takes no new
+            // snapshot for that, unless members have begun another loop.
+            let no_commit_soon = !cx.job.can_step()
+                || cx.since(self.timing.last_agreed) > 2 * lateness(cx)
+                || lone_disk::Wait::of(cx).is_some();
+            if !cx.job.membership.is_empty()
+                && (!cx.job.finished || members::has_member_in_a_loop(cx))
+                && no_commit_soon
+                && self.snapshots.needs_repair(cx, Protection::of(cx))
+            {
+                self.snapshots.order_from_members(cx);
+            } else if self.durability.is_held_back {
+                self.snapshots.order_repair(cx, Protection::of(cx));
+            } else if !cx.job.can_step() && awaits_last_snapshot(cx) {
+                self.snapshots.order_final(cx);
+            } else if cx.fleet.awake(cx.now).any(|(_, roster)| !roster.flushing.is_empty()) {
+                self.snapshots.order_from_spares(cx);
+            }
+            self.snapshots.repair_after_finish(cx);
+            let members = cx.job.membership.len();
+            let is_awaited = (members > 0 && self.census.resting == members) || awaits_last_snapshot(cx);
+            let is_dispensable = is_awaited && self.durability.is_snapshot_dispensable(cx);
+            self.last_snapshot.handle_tick(cx, is_awaited, is_dispensable);
+            let Self { durability, snapshots, replays, changed_state, failed_downloads, .. } = self;
+            Dismissal { durability, snapshots, replays, changed_state, failed_downloads }.dismiss(cx);
+        }
+    }
+
+    fn is_saving_newest(&self, cx: &Context) -> bool {
+        self.snapshots.step() == Some(cx.job.agreed)
+    }
+
+    fn newest_result_hash(&mut self, cx: &Context) -> Option<u64> {
+        let agreed = self.negotiation.as_ref().and_then(Negotiation::agreed_hash);
+        newest_hash(cx, &mut self.result_hashes, agreed, &self.snapshots)
+    }
+
+    fn take_census(&self, cx: &Context) -> Census {
+        let mut census = Census { is_broken: self.retry_policy.why_broken().is_some(), ..Census::default() };
+        for crew in &cx.job.membership.hosts {
+            census.resting += members::resting(cx, crew).count();
+            let (Some(negotiation), Some(peer)) = (&self.negotiation, cx.fleet.get(crew.host.id)) else { continue };
+            if cx.since(peer.heard) > ms(400) {
+                continue;
+            }
+            if negotiation.has_closed(crew.host.id) {
+                census.waiting += crew.members.len();
+            } else if peer.beat.attempt == cx.job.attempt {
+                census.waiting += crew.members.len().saturating_sub(peer.beat.busy.len());
+            }
+        }
+        let long_ready =
+            |since: Time| !cx.job.can_step() || cx.since(since.max(self.timing.last_agreed)) > lateness(cx);
+        census.relief = cx.fleet.awake(cx.now).any(|(peer, _)| peer.applied.is_some_and(long_ready));
+        // No learner can become ready while only silent members have the newest steps.
+        census.relief |= self.durability.unreachable_for(cx) > lateness(cx);
+        // Nobody else would notice that the members are gone, and the snapshot would be ordered from them.
+        census.has_ended_spare = awaits_last_snapshot(cx);
+        census.relief |= census.has_ended_spare;
+        // A snapshot waits for every member's hash, and no step is running that would remove a silent one. That may
+        // also be so while commits wait for a snapshot, since the other members may be waiting for those commits.
+        let awaits_snapshot = self.durability.is_held_back || (!cx.job.can_step() && self.snapshots.is_awaited());
+        census.relief |= awaits_snapshot && members::has_state(cx);
+        census
+    }
+}

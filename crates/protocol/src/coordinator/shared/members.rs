@@ -1,0 +1,76 @@
+//! What the members are doing, by their hosts' last reports.
+
+use super::fleet::Peer;
+use crate::coordinator::Context;
+use crate::membership::HostMembers;
+use crate::message::Rest;
+use crate::{HostId, WorkerId};
+
+/// What the members were doing at the last tick.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Census {
+    /// Members on hosts that are heard, waiting for someone.
+    pub waiting: usize,
+    pub resting: usize,
+    /// A spare has ended its loop at the newest step, and stays until that has a snapshot.
+    pub has_ended_spare: bool,
+    /// The attempt must be run again, which waits until every member's host is heard.
+    pub is_broken: bool,
+    /// Learners that could take over have been ready for a while, or have waited as long for silent members' steps.
+    pub relief: bool,
+}
+
+/// Whether a member that is heard has the job's state, and so could save it anew. A newcomer may be the very one
+/// that lacks a piece, and so may a member that has had to drop its state.
+pub fn has_state(cx: &Context) -> bool {
+    cx.fleet.awake(cx.now).any(|(peer, roster)| {
+        let mut members = cx.job.membership.host(peer.info().id).into_iter().flat_map(|crew| crew.workers());
+        members.any(|worker| !cx.job.newcomers.contains(&worker) && !roster.stranded.contains(&worker.serial))
+    })
+}
+
+/// Whether members have just been lost, so that the open step has fewer copies than it should. The hosts that have
+/// those may be dead too, and the job would then wait for a step that nobody was given. So the step is not agreed,
+/// and runs again once the lost members are removed.
+pub fn is_short_of_hosts(cx: &Context) -> bool {
+    let (crews, copies) = (&cx.job.membership.hosts, cx.config.copies as usize);
+    let heard = crews.iter().filter(|crew| cx.fleet.is_heard(cx.now, crew.host.id)).take(copies).count();
+    cx.config.store.is_none() && heard < copies.min(crews.len())
+}
+
+/// The members on a host that were at their own work, by the last heartbeat.
+pub fn busy<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = WorkerId> + 'a {
+    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.job.attempt);
+    crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.busy.contains(&worker.serial)))
+}
+
+/// The members on a host that take no part in steps, each with its reason.
+pub fn resting<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = (WorkerId, Rest)> + 'a {
+    let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
+    let all = roster.into_iter().flat_map(|roster| &roster.resting);
+    let members = all.filter(|(serial, _)| crew.members.iter().any(|member| member.serial == *serial));
+    members.map(|&(serial, rest)| (WorkerId { host: crew.host.id, serial }, rest))
+}
+
+/// Whether a member on this host has had its notice, or the host has said goodbye.
+pub fn is_leaving(cx: &Context, host: HostId) -> bool {
+    let has_notice = |peer: &Peer| peer.roster.as_ref().is_some_and(|roster| !roster.going.is_empty());
+    cx.fleet.get(host).is_some_and(|peer| peer.goodbye.is_some() || has_notice(peer))
+}
+
+/// Whether some member is in a loop. After a finish, that is a further one, which may be waiting for joiners.
+pub fn has_member_in_a_loop(cx: &Context) -> bool {
+    cx.job.membership.workers().any(|worker| {
+        cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref()).is_some_and(|roster| {
+            roster.alive.contains(&worker.serial) && roster.resting.iter().all(|(serial, _)| *serial != worker.serial)
+        })
+    })
+}
+
+/// Whether a worker has reached the end of its loop outside the membership, and stays for a snapshot of its state.
+pub fn awaits_last_snapshot(cx: &Context) -> bool {
+    cx.fleet.awake(cx.now).any(|(_, roster)| {
+        let has_ended = |serial| roster.resting.contains(&(serial, Rest::Ended));
+        roster.flushing.iter().any(|&(serial, step)| step == cx.job.agreed && has_ended(serial))
+    })
+}

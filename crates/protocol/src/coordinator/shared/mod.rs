@@ -1,0 +1,17 @@
+//! What every part of the coordinator may read: the job, the connected hosts, the store, and facts derived from them.
+
+pub mod action;
+pub mod context;
+pub mod decisions;
+pub mod failed_copies;
+pub mod fleet;
+pub mod holds;
+pub mod lateness;
+pub mod lone_disk;
+pub mod members;
+pub mod moving;
+pub mod names;
+pub mod quorum;
+pub mod room;
+pub mod start;
+pub mod store_calls;
