@@ -29,10 +29,7 @@ impl Coordinator {
         match (&mut self.role, command) {
             (_, Command::Status) => Answer::Status(Box::new(self.status())),
             (_, Command::Decide(decision)) => self.handle_decision(decision),
-            (Role::Leading(leader), Command::FinalSnapshot) => {
-                final_snapshot::answer(&self.cx, Some(&leader.snapshots))
-            }
-            (Role::Recovering(_), Command::FinalSnapshot) => final_snapshot::answer(&self.cx, None),
+            (_, Command::FinalSnapshot) => self.final_snapshot(),
             (Role::Leading(_), Command::Snapshot) if finish::lacks_last_snapshot(&self.cx) => Answer::Refused(format!(
                 "the job has ended at step {} without a snapshot of that step. To save one, run the job again",
                 record.agreed
@@ -63,6 +60,15 @@ impl Coordinator {
 
     pub fn status(&self) -> Status {
         explain::status(&self.cx, &self.view())
+    }
+
+    /// The answer to [`Command::FinalSnapshot`].
+    pub fn final_snapshot(&self) -> Answer {
+        match &self.role {
+            Role::Leading(leader) => final_snapshot::answer(&self.cx, Some(&leader.snapshots)),
+            Role::Recovering(_) => final_snapshot::answer(&self.cx, None),
+            Role::Standby(_) | Role::Claiming => Answer::NotLeader(self.view().leader_address(&self.cx)),
+        }
     }
 
     pub(super) fn handle_decision(&mut self, decision: Decision) -> Answer {
