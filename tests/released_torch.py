@@ -50,7 +50,10 @@ def stock(model, upgraded: bool):
 
 def hand_written(model, upgraded: bool):
     NORMS.clear()
-    return HandWritten(model.parameters()), {}
+    optimizer = HandWritten(model.parameters())
+    if upgraded:
+        return optimizer, {"extra_state": {"warmup": optimizer.warmup, "norms": NORMS}}
+    return optimizer, {}
 
 
 def run(set_up: Callable, until: int, hang: bool, upgraded: bool) -> None:

@@ -108,6 +108,10 @@ impl<'a> Children<'a> {
         let mut process = Command::new(&command[0]);
         process.args(&command[1..]).env(AGENT_VARIABLE, self.socket).env(LAUNCH_VARIABLE, launch.to_string());
         process.env("LOCAL_RANK", slot.to_string()).env("LOCAL_WORLD_SIZE", self.options.workers.to_string());
+        if let Source::Launch { adopt_settings: Some(step), .. } = &self.options.source {
+            // python/instep/torch/_adoption.py reads it.
+            process.env("INSTEP_ADOPT_SETTINGS", step.to_string());
+        }
         // SAFETY: between fork and exec this makes one system call, and allocates nothing.
         unsafe { process.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let mut child = process.spawn().map_err(failed_to(format!("start {}", command[0].display())))?;

@@ -63,7 +63,12 @@ pub struct Options {
 /// Where workers come from.
 pub enum Source {
     /// The agent starts them, and restarts those that fail.
-    Launch { command: Vec<OsString>, policy: RestartPolicy },
+    Launch {
+        command: Vec<OsString>,
+        policy: RestartPolicy,
+        /// The step after which the job takes its optimizers' settings from this program.
+        adopt_settings: Option<u64>,
+    },
     /// Others start them, pointed at this socket. `ephemeral`: the agent ends with its standard input.
     Attach { socket: String, ephemeral: bool },
     /// There are none: the host only offers its disk, and signals are left to the caller.

@@ -47,6 +47,13 @@ pub struct Args {
     /// With 0: go on from the initial state that the job saved before a worker failed, whatever this program's is.
     #[arg(long, value_name = "STEP")]
     mended: Option<u64>,
+    // Lets a job change its learning rate or its schedule. It is off because a program that differs by mistake would
+    // then change the training in silence. Turn it on for the one restart that is meant to change them. The gain was not
+    // measured. See journal/changed-settings.md.
+    /// After a clean stop at this step, take the settings of a PyTorch job's optimizers and schedulers from this program,
+    /// and keep their moments and counts. It has no effect at any other step.
+    #[arg(long, value_name = "STEP", conflicts_with = "attach")]
+    adopt_settings: Option<u64>,
     // Lets another launcher start the workers. It is off because instep then restarts no worker that fails. Turn it on
     // when a scheduler must own the processes. The gain was not measured. No journal entry is about this flag;
     // journal/restarts.md describes the restarts that it gives up.
@@ -103,7 +110,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Some(socket) => Source::Attach { socket, ephemeral: args.ephemeral },
         None => {
             let policy = RestartPolicy { max_restarts: args.restarts, reset_after: args.restarts_reset_after };
-            Source::Launch { command: args.command, policy }
+            Source::Launch { command: args.command, policy, adopt_settings: args.adopt_settings }
         }
     };
     let (workers, name) = (args.workers, args.name);

@@ -87,12 +87,11 @@ def _of_kind(kind: str, array: Array) -> object:
 
 
 def _refilled(old: Any, new: Any) -> object:
-    for kind in torch.Tensor, np.ndarray:
-        if isinstance(old, kind) and isinstance(new, kind) and (old.shape, old.dtype) == (new.shape, new.dtype):
-            if isinstance(old, torch.Tensor) and 0 not in old.stride():
-                old.data.copy_(new)
-                return old
-            if isinstance(old, np.ndarray) and old.flags.writeable:
-                old[...] = new
-                return old
+    fits = all(getattr(old, name, None) == getattr(new, name, ()) for name in ("shape", "itemsize"))
+    if fits and isinstance(old, torch.Tensor) and old.dtype == new.dtype and 0 not in old.stride():
+        old.data.copy_(new)
+        return old
+    if fits and type(old) is type(new) is np.ndarray and old.dtype == new.dtype and old.flags.writeable:
+        old[...] = new
+        return old
     return new

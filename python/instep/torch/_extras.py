@@ -17,7 +17,7 @@ from ._modules import ModuleTree
 from ._schedulers import is_scheduler
 from ._wrappers import check_is_unwrapped
 
-_UNCHANGEABLE = int | float | complex | str | bytes | frozenset | np.generic | enum.Enum | None
+_UNCHANGEABLE = int, float, complex, str, bytes, frozenset, np.generic, enum.Enum, type(None)
 _OPAQUE = type, types.FunctionType, types.MethodType, types.ModuleType, functools.partial
 
 
@@ -72,7 +72,7 @@ def sort_out(
         name = f"extra/{key}"
         if _has(part, "state_dict") and _has(part, "load_state_dict") and not is_scheduler(part, optimizers):
             extras[name] = Extra(name, part)
-        elif isinstance(part, (_UNCHANGEABLE, *_OPAQUE)) or _is_native_iterator(part):
+        elif isinstance(part, (*_UNCHANGEABLE, *_OPAQUE)) or _is_native_iterator(part):
             raise UnsupportedType(
                 f"extra_state[{key!r}] is a {type(part).__name__}, which a load can't change\n"
                 "hint: keep what changes in a dict, a list or an attribute of an object, and pass that"

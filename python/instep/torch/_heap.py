@@ -25,7 +25,7 @@ class Heap:
     """The one that has frozen the process's objects."""
 
     def __init__(self, oldest: object) -> None:
-        """If the program has frozen objects by itself, only those that are no older than `oldest` are sure to be seen."""
+        """If the program has frozen objects itself, only those no older than `oldest` are sure to be seen."""
         self._oldest = oldest
         self._marker: list[None] | None = None
         """It is made after a full listing. While it can be seen, nothing newer has been frozen."""

@@ -6,8 +6,8 @@ import sys
 import types
 import weakref
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Container
-from typing import Any, NamedTuple
+from collections.abc import Callable, Container, MutableMapping
+from typing import Any, ClassVar, NamedTuple
 
 import numpy as np
 import torch
@@ -52,7 +52,8 @@ class Search:
         if is_full:
             self._old = [list(map(_reference, each)) for each in found]
             return found
-        for new, references in zip(found, self._old, strict=True):
+        lists: list[Any] = list(found)
+        for new, references in zip(lists, self._old, strict=True):
             old = {id(each): each for reference in references if (each := reference()) is not None}
             new[:] = (old | {id(each): each for each in new}).values()
         return found
@@ -119,7 +120,7 @@ class _ArrayReference:
 class _CountedReference:
     """For a class without weak references. It lets the object go once nothing else refers to it."""
 
-    _by_address: "weakref.WeakValueDictionary[int, _CountedReference]" = weakref.WeakValueDictionary()
+    _by_address: ClassVar[MutableMapping[int, "_CountedReference"]] = weakref.WeakValueDictionary()
 
     def __init__(self, value: object) -> None:
         self._value = value

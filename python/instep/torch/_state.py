@@ -3,7 +3,7 @@
 | key | holds |
 | --- | --- |
 | `model` | the model's `state_dict` |
-| `objects`, `inventory`, and a key for each array | the optimizers, the schedulers and the plain parts of `extra_state` |
+| `objects`, `inventory`, and a key for each array | optimizers, schedulers and the plain parts of `extra_state` |
 | `extra/NAME` | any other part of `extra_state`. `parts` lists those |
 | `scaler`, `order`, `arithmetic`, `freezing`, `usage`, `leftovers`, `constants`, `settings` | the class of that name |
 | `amended` | whether the job saves other things now than it began with (`_amendments.py`) |

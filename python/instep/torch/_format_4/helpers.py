@@ -206,7 +206,7 @@ class Helpers:
         named = {id(part) for part in self._named.values()} - self._paths.keys()
         kinds = [(at, it) for at, it in enumerate(type(self._optimizer).__mro__) if self._is_own(it.__module__)]
         modules = dict.fromkeys([*(kind.__module__ for _, kind in kinds), *filter(self._is_own, list(sys.modules))])
-        owners = {f"{ROOT}.__class__.__mro__[{at}]": vars(kind) for at, kind in kinds}
+        owners: dict[str, Any] = {f"{ROOT}.__class__.__mro__[{at}]": vars(kind) for at, kind in kinds}
         owners |= {f"module {name}": getattr(sys.modules.get(name), "__dict__", {}) for name in modules}
         for path, variables in owners.items():
             for name, value in sorted(item for item in variables.items() if id(item[1]) in named):

@@ -79,7 +79,7 @@ class Format4:
         """PyTorch's schedulers inside a wrapper or an optimizer whose own state doesn't include all of theirs."""
 
         def saved() -> list[object]:
-            return [part.state_dict() for part in (*self._parts.values(), *self._custom.values())]
+            return [part.state_dict() for part in (self._parts | self._custom).values()]
 
         holders = [*self._program.schedulers, *extras.values(), *map(vars, self._custom_layers.values())]
         held = {id(value): value for holder in holders for _, value in contents("", holder)}

@@ -43,7 +43,9 @@ def load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any], obje
     for key in sorted(saved["state"], key=lambda key: key if isinstance(key, int) else len(parameters)):
         entry = saved["state"][key]
         has_objects = objects is not None and isinstance(entry, dict) and entry.keys() >= {"entry", "shared"}
-        entries[key] = (objects if objects and has_objects else values).decode(entry, state.get(parameters.get(key)))
+        entries[key] = (objects if objects and has_objects else values).decode(
+            entry, state.get(parameters.get(key, key))
+        )
     settings = saved["param_groups"]
     if type(optimizer).state_dict is not torch.optim.Optimizer.state_dict:
         # Only its own load knows what its own `state_dict` has added or converted.
