@@ -32,7 +32,9 @@ class Worker:
 
     def check_has(self, snapshot):
         """This is what the hashes compare."""
-        ours, theirs = ([*texts, [array.tobytes() for array in arrays]] for *texts, arrays in (self.snapshot(), snapshot))
+        ours, theirs = (
+            [*texts, [array.tobytes() for array in arrays]] for *texts, arrays in (self.snapshot(), snapshot)
+        )
         assert ours == theirs
 
 

@@ -8,6 +8,7 @@ import json
 import threading
 import time
 import types
+import weakref
 import zlib
 
 import numpy as np
@@ -18,6 +19,7 @@ from torch.optim import swa_utils
 
 import instep
 import instep.torch
+from in_process import run_here
 
 STEPS = 8
 
@@ -86,7 +88,8 @@ def train(keep, where, *, is_saved=False):
 @pytest.mark.parametrize("where", ["before", "on_apply", "after"])
 @pytest.mark.parametrize("keep", [stock, replacing, late])
 def test_an_average_outside_the_state_is_refused(keep, where):
-    with pytest.raises(instep.UsageError, match="an average of weight that is not in the state"):
+    error = "which is not saved" if where == "on_apply" else "an average of weight that is not in the state"
+    with pytest.raises(instep.UsageError, match=error):
         train(keep, where)
 
 
@@ -150,10 +153,9 @@ FORMS = {
     "hex": lambda tensor: tensor.numpy().tobytes().hex(),
     "compressed": lambda tensor: zlib.compress(tensor.numpy().tobytes() * 2).hex(),
 }
-UNREADABLE = pytest.mark.xfail(raises=instep.UsageError, reason="journal/bugs/average-outside-the-state.md")
 
 
-@pytest.mark.parametrize("form", [pytest.param(it, marks=UNREADABLE if it == "compressed" else ()) for it in FORMS])
+@pytest.mark.parametrize("form", FORMS)
 def test_a_tensor_that_is_rounded_or_encoded_is_not_refused(form):
     def keep(model):
         state_dict, update = replacing(model)
@@ -184,10 +186,10 @@ def test_a_numpy_copy_in_every_step_hides_no_average_that_is_seldom_replaced():
         run(model, torch.optim.AdamW(model.parameters(), 0.01), before, steps=130)
 
 
-@pytest.mark.xfail(reason="NumPy resizes no array to which the check has a weak reference")
 def test_an_array_with_the_shape_of_an_average_can_be_resized():
     model, losses = linear(), np.zeros(42)
     run(model, torch.optim.AdamW(model.parameters()), lambda step: losses.resize(42 + step, refcheck=False))
+    assert len(losses) == 42 + STEPS
 
 
 def test_a_teacher_that_is_copied_from_a_saved_average_is_not_refused():
@@ -300,18 +302,6 @@ def test_so_is_one_in_another_form(keep):
         train(keep, "after")
 
 
-@pytest.mark.xfail(reason="the local variables of a running function can't be read without side effects")
-def test_so_is_a_numpy_array_in_a_local_variable():
-    model = linear()
-    average = model.weight.numpy(force=True).copy()
-    with pytest.raises(instep.UsageError, match="an average of weight"):
-        with instep.torch.join(model, torch.optim.AdamW(model.parameters()), batch=1) as job:
-            for step in job.steps(STEPS):
-                model(torch.randn(4, 6)).square().mean().backward()
-                step.advance()
-                average += 0.01 * (model.weight.numpy(force=True) - average)
-
-
 def test_the_search_leaves_the_result_of_locals_alone():
     rate = 0.1
     config = locals()
@@ -408,3 +398,46 @@ def test_the_search_does_not_disturb_a_thread_that_is_building_a_tuple():
         is_done.set()
         thread.join()
     assert not errors
+
+
+def test_no_step_lists_the_objects_that_the_process_had_before_join(monkeypatch):
+    model, listed, list_objects, frozen = linear(), [], gc.get_objects, gc.get_freeze_count()
+
+    def counted():
+        listed.append(len(objects := list_objects()))
+        return objects
+
+    gc.collect()
+    everything = len(gc.get_objects())
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:
+        monkeypatch.setattr(gc, "get_objects", counted)
+        assert all(step.advance() for step in job.steps(33))
+    assert len(listed) > 16 and max(listed) < everything / 10 and gc.get_freeze_count() <= frozen
+
+
+def test_an_old_cycle_is_still_collected_and_the_search_still_finds_an_old_average_afterwards():
+    model, cycles = linear(), [linear()]
+    cycles[0].cycle = [cycles[0]]
+    reference, update = weakref.ref(cycles[0]), stock(model)[1]
+
+    def before(number):
+        if number == 2:
+            cycles.clear()
+            gc.collect()
+            assert reference() is None
+        if number > 3:
+            update()
+
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run(model, torch.optim.AdamW(model.parameters()), before)
+
+
+def test_a_process_that_makes_an_average_whose_start_it_has_missed_is_refused_in_its_first_steps(cluster):
+    def train_until(until):
+        model = linear()
+        _, update = late(model)
+        run(model, torch.optim.AdamW(model.parameters()), lambda number: number >= 35 and update(), until)
+
+    run_here(cluster, train_until, {"until": 34})
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run_here(cluster, train_until, {"until": 37})

@@ -1,4 +1,4 @@
-"""A hand-written optimizer may read clocks. That must neither change the model nor stop the job."""
+"""A hand-written optimizer may read clocks. What it keeps of them must be declared as each worker's own."""
 
 import io
 import threading
@@ -10,6 +10,7 @@ from torch import nn
 
 import instep.torch
 from harness import log
+from in_process import run_here
 
 DAY = 86_400
 
@@ -75,11 +76,11 @@ class KeepingADurationInItsStateDict(Clocked):
 OPTIMIZERS = {kind.__name__: kind for kind in Clocked.__subclasses__()}
 
 
-def train(make_optimizer, until):
+def train(make_optimizer, until, local=("kept", "duration")):
     model = nn.Linear(1, 1, bias=False)
     nn.init.zeros_(model.weight)
     optimizer = make_optimizer(model.parameters())
-    with instep.torch.join(model, optimizer, batch=1) as job:
+    with instep.torch.join(model, optimizer, batch=1, local=local) as job:
         for step in job.steps(until):
             model.weight.sum().backward()
             step.commit()
@@ -94,7 +95,16 @@ def train_and_log(name, until):
 @pytest.mark.parametrize("name", OPTIMIZERS)
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
     for until in 2, 4:
-        cluster.finish(cluster.host(train_and_log, args={"name": name, "until": until}, dir=cluster.dir / "job"))
+        run_here(cluster, train_and_log, {"name": name, "until": until})
+    assert [event.weight for event in cluster.events("ended")] == [-2, -4]
+
+
+@pytest.mark.parametrize("name", ["KeepingItsStart", "CountingDown", "KeepingADurationInItsGroup"])
+def test_a_time_that_is_not_declared_is_refused_and_the_corrected_program_goes_on(cluster, name):
+    with pytest.raises(instep.UsageError, match=r"local=\['(kept|duration)'\]"):
+        run_here(cluster, train, {"make_optimizer": OPTIMIZERS[name], "until": 2, "local": ()})
+    for until in 2, 4:
+        run_here(cluster, train_and_log, {"name": name, "until": until})
     assert [event.weight for event in cluster.events("ended")] == [-2, -4]
 
 

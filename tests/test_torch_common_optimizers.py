@@ -331,7 +331,7 @@ def train(names, until, killed_in=None):
     ours = Program(kinds)
     # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
     extra = {"ballast": nn.Linear(1024, 1024), "average": ours.average}
-    with instep.torch.join(ours.model, ours.optimizers, batch=1, extra_state=extra) as job:
+    with instep.torch.join(ours.model, ours.optimizers, batch=1, extra_state=extra, shared_losses=False) as job:
         for step in job.steps(until):
             if step.number == killed_in:
                 log("waiting")

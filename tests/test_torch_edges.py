@@ -7,6 +7,7 @@ from torch.utils.data import DataLoader
 import instep
 import instep.torch
 from harness import first_to, flagged, log, wait_until
+from in_process import run_here
 from instep.torch._buffers import Buffers
 
 
@@ -163,7 +164,7 @@ def train_with_an_average(until):
 
 def test_extra_state_is_saved_with_the_model(cluster):
     for until in (2, 5):
-        cluster.finish(cluster.host(train_with_an_average, args={"until": until}, dir=cluster.dir / "job"))
+        run_here(cluster, train_with_an_average, {"until": until})
     assert [event.weight for event in cluster.events("average")] == [[[-1.5] * 3], [[-3] * 3]]
 
 

@@ -13,6 +13,7 @@ from torch.nn.functional import softplus
 import instep
 import instep.torch
 from harness import local_rank, log
+from in_process import run_here
 
 
 def weights(model):
@@ -103,7 +104,8 @@ def test_a_step_that_was_applied_inside_the_loops_contexts_can_be_replayed(clust
 def test_apply_leaves_the_loops_random_numbers_alone_and_draws_others_in_each_step():
     model, drawn = torch.nn.Linear(3, 1), []
     optimizer = torch.optim.SGD(model.parameters())
-    with instep.torch.join(model, optimizer, batch=1, on_apply=lambda _: drawn.append(torch.rand(()).item())) as job:
+    options = {"on_apply": lambda _: drawn.append(torch.rand(()).item()), "local": [drawn]}
+    with instep.torch.join(model, optimizer, batch=1, **options) as job:
         before = torch.get_rng_state()
         assert all(step.advance() for step in job.steps(until=3))
         assert torch.equal(torch.get_rng_state(), before) and len(set(drawn)) == 3
@@ -331,7 +333,7 @@ def train_with_a_velocity(until):
 
 def test_a_hooks_change_is_saved_although_the_buffer_is_named_like_a_singular_vector(cluster):
     for until in (2, 4):
-        cluster.finish(cluster.host(train_with_a_velocity, 1, {"until": until}, dir=cluster.dir / "job"))
+        run_here(cluster, train_with_a_velocity, {"until": until})
     assert [event.is_plain for event in cluster.events("ended")] == [True, True]
 
 
@@ -374,16 +376,20 @@ def test_a_scripted_model_may_replace_a_buffer(cluster):
     assert [event.mean for event in cluster.events("ended")] == [[0.75, 0, 0]]
 
 
-def train_and_report_norms(until):
+def train_and_report_norms(until, is_upgraded=True):
     def build(reports):
         torch.manual_seed(0)
         model = torch.nn.utils.parametrizations.spectral_norm(torch.nn.Linear(20, 20))
         optimizer = torch.optim.SGD(model.parameters(), 1.0)
-        # In training mode, to read the weight is to take a step of the power iteration.
-        optimizer.register_step_post_hook(lambda *_: print(model.weight.norm()) if reports else None)
+        optimizer.register_step_post_hook(lambda *_: report(model) if reports else None)
         return model, optimizer
 
-    plain, optimizer = build(reports=True)
+    def report(model):
+        # In training mode, to read the weight is to take a step of the power iteration.
+        with job.evaluation() if is_upgraded else contextlib.nullcontext():
+            print(model.weight.norm())
+
+    plain, optimizer = build(reports=False)
     for _ in range(until):
         plain(torch.ones(20)).sin().sum().backward()
         optimizer.step()
@@ -400,5 +406,9 @@ def train_and_report_norms(until):
 def test_a_hook_may_report_a_spectrally_normalised_weight_on_one_worker(cluster, workers):
     host = cluster.host(train_and_report_norms, workers, {"until": 12}, min_workers=workers)
     cluster.finish(host)
-    assert len(cluster.events("ended")) == workers
-    assert workers > 1 or cluster.events("ended")[0].is_plain
+    assert [event.is_plain for event in cluster.events("ended")] == [True] * workers
+
+
+def test_such_a_hook_is_refused_unless_it_puts_the_buffers_back(cluster):
+    with pytest.raises(instep.UsageError, match=r"job\.evaluation"):
+        run_here(cluster, train_and_report_norms, {"until": 1, "is_upgraded": False})

@@ -1,4 +1,4 @@
-"""What a hand-written optimizer keeps in other objects is saved, or refused. What is each worker's own stays so."""
+"""What a hand-written optimizer keeps in other objects is refused, until the program says whose it is."""
 
 import argparse
 import copy
@@ -22,7 +22,7 @@ from tqdm import tqdm
 import instep
 import instep.torch
 from harness import await_flag, log
-from instep.torch._training import Training
+from torch_replicas import Worker
 
 
 class Descent(torch.optim.Optimizer):
@@ -255,24 +255,55 @@ def tensor_in_a_closure(_):
     return lambda parameter: 1 + total.add_(parameter.grad.norm()) / 10
 
 
+def counter_in_an_attribute(optimizer):
+    """The upgrade of a counter in a closure, a class or a global variable."""
+    optimizer.calls = 0
+
+    def rule(_):
+        optimizer.calls += 1
+        return 1 + 1 / optimizer.calls
+
+    return rule
+
+
+def trainer_with_its_count_in_the_optimizer(optimizer):
+    optimizer.trainer = types.SimpleNamespace(model=optimizer.model, optimizer=optimizer, batch=torch.ones(1))
+    optimizer.updates = 0
+    return lambda _: setattr(optimizer, "updates", optimizer.updates + 1) or 1 + 1 / optimizer.updates
+
+
+def made_by(optimizer, rule):
+    return next(each for each in optimizer.rules if each.__qualname__.startswith(rule))
+
+
+# For each rule, a function from the optimizer to `extra_state` and `local`.
+UPGRADES = {
+    helpers_by_parameter: lambda it: ({"moments": it.moments}, []),
+    method: lambda it: ({"counted": made_by(it, "Counted").__self__}, []),
+    module: lambda it: ({"slow": it.slow}, []),
+    what_is_each_workers_own: lambda it: ({}, [it.bar, it.timer]),
+    a_logger_that_the_loop_uses_too: lambda it: ({}, [it.logger]),
+    a_cached_property_that_the_loop_reads_first: lambda it: ({}, [it.config]),
+    a_trainer_with_a_wrapped_model_and_generators: lambda it: ({"noise": it.runner.noise}, []),
+    global_container: lambda _: ({"calls": CALLS}, []),
+    tensor_in_a_closure: lambda it: ({"total": made_by(it, "tensor_in_a").__closure__[0].cell_contents}, []),
+}
 RULES = (
-    helpers_by_parameter,
+    *UPGRADES,
     late_helpers_that_share_an_object,
-    method,
-    closure,
     switching_functions,
-    module,
     arrays_by_module,
-    trainer,
-    what_is_each_workers_own,
-    a_logger_that_the_loop_uses_too,
-    a_cached_property_that_the_loop_reads_first,
-    a_trainer_with_a_wrapped_model_and_generators,
     standard_values_that_a_step_works_out,
     settings_that_raise_key_errors,
-    attribute_of_a_class,
-    global_variable,
+    counter_in_an_attribute,
+    trainer_with_its_count_in_the_optimizer,
 )
+
+
+def declared(optimizer, rules):
+    upgrades = [UPGRADES[rule](optimizer) for rule in rules if rule in UPGRADES]
+    extra_state = {name: part for parts, _ in upgrades for name, part in parts.items()}
+    return {"extra_state": extra_state, "local": [each for _, local in upgrades for each in local]}
 
 
 def build(*rules):
@@ -295,9 +326,11 @@ def plain_loop(rules, until):
 
 
 def train(until, killed_in=None):
-    model, optimizer = build(*RULES, tensor_in_a_closure)
+    model, optimizer = build(*RULES)
+    options = declared(optimizer, RULES)
     # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
-    with instep.torch.join(model, optimizer, batch=1, extra_state={"ballast": nn.Linear(512, 512)}) as job:
+    options["extra_state"]["ballast"] = nn.Linear(512, 512)
+    with instep.torch.join(model, optimizer, batch=1, **options) as job:
         for step in job.steps(until):
             if step.number == killed_in:
                 log("waiting")
@@ -310,7 +343,7 @@ def train(until, killed_in=None):
             optimizer.logger.lines.append(optimizer.logger.total.add_(optimizer.config.steps).item())
             backward(model)
             step.commit()
-    log("ended", is_right=model.weight.tolist() == plain_loop([*RULES, tensor_in_a_closure], until))
+    log("ended", is_right=model.weight.tolist() == plain_loop(RULES, until))
 
 
 def test_a_job_that_is_ended_and_killed_ends_like_a_plain_loop(cluster):
@@ -323,46 +356,33 @@ def test_a_job_that_is_ended_and_killed_ends_like_a_plain_loop(cluster):
     assert [event.is_right for event in cluster.events("ended")] == [True] * 3
 
 
-@pytest.mark.parametrize("rule", [*RULES, global_container])
+@pytest.mark.parametrize("rule", [*UPGRADES, closure, trainer, attribute_of_a_class, global_variable])
+def test_a_change_to_what_the_program_has_not_declared_is_refused_in_the_first_step(rule):
+    model, optimizer = build(rule)
+    with pytest.raises(instep.UsageError, match=r"(?s)step 1 has changed.*extra_state=.*local="):
+        Worker(model, [optimizer]).take_steps(1, lambda: backward(model))
+
+
+@pytest.mark.parametrize("rule", RULES)
 @pytest.mark.parametrize("saved_after", [0, 1])
 def test_a_worker_that_goes_back_forgets_what_later_steps_have_changed(rule, saved_after):
     model, optimizer = build(rule)
-    options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"])
-    training = Training(model, [optimizer], schedulers=[], extra_state={}, **options)
-
-    def take_steps(count):
-        for _ in range(count):
-            backward(model)
-            training._optimize()
-            model.zero_grad()
-
-    take_steps(saved_after)
-    saved = copy.deepcopy(training.state_dict())
-    take_steps(2)
-    training.load_state_dict(saved)
-    take_steps(3)
+    worker = Worker(model, [optimizer], **declared(optimizer, [rule]))
+    saved = worker.take_steps(saved_after, lambda: backward(model))
+    worker.take_steps(2, lambda: backward(model))
+    worker.load(saved)
+    worker.take_steps(3, lambda: backward(model))
     assert model.weight.tolist() == plain_loop([rule], saved_after + 3)
 
 
-@pytest.mark.xfail(reason="a global counter that only numbers log lines can't be told from one that steers the steps")
 def test_a_step_and_the_loop_may_call_one_function_that_counts_its_calls():
     model, optimizer = build(lambda _: lambda _: count_a_call() and 1)
-    with instep.torch.join(model, optimizer, batch=1) as job:
+    with instep.torch.join(model, optimizer, batch=1, local=["calls_so_far", "last_report"]) as job:
         for step in job.steps(3):
             count_a_call()
             backward(model)
             step.commit()
-
-
-def test_a_worker_that_cannot_undo_a_write_does_not_go_on():
-    model, optimizer = build(tensor_in_a_closure)
-    options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"])
-    training = Training(model, [optimizer], schedulers=[], extra_state={}, **options)
-    saved = copy.deepcopy(training.state_dict())
-    backward(model)
-    training._optimize()
-    with pytest.raises(instep.StateMismatch, match="of which there is no copy"):
-        training.load_state_dict(saved)
+    assert job.applied == 3
 
 
 @pytest.mark.parametrize(
@@ -384,7 +404,7 @@ def test_a_step_that_changes_what_no_worker_could_restore_is_refused_at_once(at_
 
     model, optimizer = build(rule)
     with (
-        pytest.raises(instep.UsageError, match=r"optimizer\.kept"),
+        pytest.raises(instep.UsageError, match="optimizer[./]kept"),
         instep.torch.join(model, optimizer, batch=1) as job,
     ):
         step = next(job.steps())

@@ -8,12 +8,20 @@ import torch
 
 import instep.torch
 from harness import log
-from test_torch_read_source import check_resumes
+from in_process import run_here
+from test_torch_look_alikes import check_resumes
 
 
 class Descent(torch.optim.Optimizer):
     def __init__(self, parameters):
         super().__init__(parameters, {})
+
+    def in_the_loop(self):
+        pass
+
+    def declared(self):
+        """`extra_state` and `local`."""
+        return {}, []
 
     @torch.no_grad()
     def step(self):
@@ -87,8 +95,8 @@ BETAS = [0.9, 0.99]
 
 
 class StoringAConstantAgain(Descent):
-    def in_the_loop(self):
-        pass
+    def declared(self):
+        return {"betas": BETAS}, []
 
     def rate(self, entry):
         if not entry:
@@ -130,22 +138,27 @@ def train(name, until):
     log("ended", is_plain=all(map(torch.equal, model.parameters(), plain.parameters())))
 
 
-PARTED = pytest.mark.xfail(reason="journal/bugs/shared-list-in-an-optimizers-entry.md", raises=AssertionError)
-
-
 @pytest.mark.parametrize(
     "name",
     [
         "SharingWithAnObject",
         "SharingInTuples",
         "SharingInATupleWithoutAnObject",
-        pytest.param("SharingInADequeWithoutAnObject", marks=PARTED),
-        pytest.param("SharingADequeBetweenEntries", marks=PARTED),
+        "SharingInADequeWithoutAnObject",
+        "SharingADequeBetweenEntries",
         "SharingUnderAParameter",
         "SharingWithAGroup",
     ],
 )
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
+    for until in 2, 5:
+        run_here(cluster, train, {"name": name, "until": until})
+    assert [event.is_plain for event in cluster.events("ended")] == [True] * 2
+    check_resumes(builder(globals()[name]), saved_after=2)
+
+
+def test_so_does_one_that_is_resumed_by_two_processes(cluster):
+    name = "SharingWithAnObject"
     for until, workers in ((2, 1), (5, 2)):
         cluster.finish(cluster.host(train, workers, {"name": name, "until": until}, dir=cluster.dir / "job"))
     assert [event.is_plain for event in cluster.events("ended")] == [True] * 3
@@ -176,6 +189,9 @@ class MovingAGlobalList(StoringAConstantAgain):
         super().__init__(parameters)
         WINDOWS = {"current": [1]}
 
+    def declared(self):
+        return {"windows": WINDOWS}, []
+
     def rate(self, entry):
         if not entry:
             entry["preconditioner"] = types.SimpleNamespace(first=WINDOWS["current"])
@@ -189,7 +205,13 @@ def test_a_step_may_move_a_global_list_into_an_object():
     check_resumes(builder(MovingAGlobalList))
 
 
-@pytest.mark.xfail(reason="journal/bugs/constant-in-an-optimizers-object.md", raises=AssertionError)
+@pytest.mark.parametrize("kind", [AppendingAConstant, MovingAGlobalList, StoringAConstantAgain])
+def test_storing_a_container_that_is_not_in_the_state_is_refused(kind, monkeypatch):
+    monkeypatch.setattr(kind, "declared", Descent.declared)
+    with pytest.raises(instep.UsageError, match=r"step 1 .*(BETAS|WINDOWS)"):
+        check_resumes(builder(kind))
+
+
 def test_a_step_may_store_a_constant_list_that_an_object_in_the_entry_has_too():
     def build(_):
         torch.manual_seed(0)

@@ -34,7 +34,7 @@ class Pair:
 
 def train_pair(until):
     pair = Pair()
-    options = {"scheduler": pair.schedulers, "scaler": pair.scaler, "clip_grad_norm": 0.5}
+    options = {"scheduler": pair.schedulers, "scaler": pair.scaler, "clip_grad_norm": 0.5, "shared_losses": False}
     with instep.torch.join(pair.model, pair.optimizers, batch=1, **options) as job:
         for step in job.steps(until):
             pair.backward(step.number)

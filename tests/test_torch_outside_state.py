@@ -1,9 +1,9 @@
-"""What steers a hand-written optimizer is saved wherever it is kept. What it only reports or caches is left alone."""
+"""What a hand-written optimizer changes outside itself is refused, until the program says whose it is."""
 
 import collections
-import copy
 import datetime
 import datetime as dt
+import functools
 import io
 import json
 import os
@@ -22,6 +22,7 @@ from tqdm import tqdm
 import instep
 import instep.torch
 from harness import await_flag, log
+from torch_replicas import Worker, hashed
 
 
 def reset():
@@ -96,7 +97,7 @@ class InAClosure(Descent):
         self.rate = lambda _: warmup.next() + np.multiply(decay, 0.9, out=decay)[0]
 
 
-class CountingForItsBase(torch.optim.SGD):
+class CountingInAGlobalForItsBase(torch.optim.SGD):
     """Only PyTorch reads what it computes from its counter."""
 
     def step(self):
@@ -108,6 +109,16 @@ class CountingForItsBase(torch.optim.SGD):
 
     def in_the_loop(self):
         pass
+
+
+class CountingForItsBase(CountingInAGlobalForItsBase):
+    updates = 0
+
+    def step(self):
+        self.updates += 1
+        for settings in self.param_groups:
+            settings["lr"] = 0.1 / self.updates
+        torch.optim.SGD.step(self)
 
 
 class Meter:
@@ -379,6 +390,28 @@ class LeavingATimeOutOfItsStateDict(Descent):
         return super().state_dict() | {"state": {}}
 
 
+# For each class, a function from the optimizer to `extra_state` and `local`.
+UPGRADES = {
+    InGlobalDicts: lambda _: (
+        {"own": SETTINGS, "counts": COUNTS, "momenta": MOMENTA},
+        ["process", "written", "batches"],
+    ),
+    InOtherGlobals: lambda _: ({"norms": NORMS, "decay": DECAY, "total": TOTAL, "noise": NOISE, "warmup": WARMUP}, []),
+    InItsClass: lambda it: ({"history": it.history}, []),
+    InAClosure: lambda it: ({"closure": [cell.cell_contents for cell in it.rate.__closure__]}, []),
+    KeepingStatistics: lambda it: ({}, [STATISTICS, it.norms, METER, SUM, LINES, it.bar, "lines_so_far"]),
+    FillingCaches: lambda _: ({}, [READY, FUNCTIONS, WARNED, MASKS]),
+    ReportingTimes: lambda it: ({}, ["stamp", "when", "took", "durations", "total", "last_report", it.timer]),
+    LeavingATimeOutOfItsStateDict: lambda _: ({}, ["synced"]),
+}
+
+
+def declared(optimizers):
+    upgrades = [UPGRADES[type(each)](each) for each in optimizers if type(each) in UPGRADES]
+    extra_state = {name: part for parts, _ in upgrades for name, part in parts.items()}
+    return {"extra_state": extra_state, "local": [each for _, local in upgrades for each in local]}
+
+
 def build(names):
     reset()
     torch.manual_seed(0)
@@ -408,8 +441,10 @@ def plain_loop(names, until):
 
 def train(names, until, killed_in=None):
     model, optimizers = build(names)
+    options = declared(optimizers)
     # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
-    with instep.torch.join(model, optimizers, batch=1, extra_state={"ballast": nn.Linear(512, 512)}) as job:
+    options["extra_state"]["ballast"] = nn.Linear(512, 512)
+    with instep.torch.join(model, optimizers, batch=1, shared_losses=False, **options) as job:
         for step in job.steps(until):
             if step.number == killed_in:
                 log("waiting")
@@ -438,18 +473,11 @@ def resumed(name, saved_after, until):
     saved = None
     for steps in saved_after, until - saved_after:
         model, optimizers = build([name])
-        options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"])
-        training = instep.torch._training.Training(model, optimizers, schedulers=[], extra_state={}, **options)
+        worker = Worker(model, optimizers, **declared(optimizers))
         if saved is not None:
-            training.load_state_dict(saved)
-        for _ in range(steps):
-            compute(model, optimizers)
-            training.guard.check()
-            training._optimize()
-            training.guard.remember()
-            model.zero_grad()
-        saved = copy.deepcopy(training.state_dict())
-    return weights(model), repr([saved["optimizer"], saved["custom optimizer"]])
+            worker.load(saved)
+        saved = worker.take_steps(steps, functools.partial(compute, model, optimizers))
+    return weights(model), hashed(saved)
 
 
 @pytest.mark.parametrize("saved_after", [1, 2])
@@ -457,12 +485,10 @@ def resumed(name, saved_after, until):
     "kind",
     [
         *SOUND,
-        pytest.param(InALibrarysObject, marks=pytest.mark.xfail(reason="it can't be told from a progress bar")),
         ReadingNoClock,
         AskingOthersForTheTime,
         PrintingTimesUnderItsKeys,
         LeavingATimeOutOfItsStateDict,
-        pytest.param(KeepingAStartFromALibrary, marks=pytest.mark.xfail(reason="the source shows no clock")),
     ],
 )
 def test_a_worker_that_has_loaded_the_state_reaches_that_of_one_that_has_not(kind, saved_after):
@@ -471,8 +497,15 @@ def test_a_worker_that_has_loaded_the_state_reaches_that_of_one_that_has_not(kin
     assert state == resumed(kind.__name__, 0, 5)[1]
 
 
-def test_a_time_without_a_mark_that_steers_the_steps_is_refused_at_once():
-    with pytest.raises(instep.UsageError, match=r"optimizer\.deadline from a clock"):
+@pytest.mark.parametrize("kind", [*UPGRADES, CountingInAGlobalForItsBase, InALibrarysObject])
+def test_without_its_upgrade_it_is_refused_in_the_first_step(kind):
+    model, optimizers = build([kind.__name__])
+    with pytest.raises(instep.UsageError, match=r"local=\["):
+        Worker(model, optimizers).take_steps(1, lambda: compute(model, optimizers))
+
+
+def test_a_time_that_steers_the_steps_is_refused_at_once():
+    with pytest.raises(instep.UsageError, match=r"optimizer/deadline .* from a clock"):
         train(["KeepingADeadlineInAnInteger"], 1)
 
 
@@ -485,8 +518,9 @@ def test_a_time_without_a_mark_that_steers_the_steps_is_refused_at_once():
         KeepingAStartInPlaceOfNone,
         KeepingAStartThatWasAssignedNone,
         KeepingAStartWhoseKeywordWasNone,
-        pytest.param(KeepingAStartAsADefault, marks=pytest.mark.xfail(reason="only assignments are followed")),
-        pytest.param(KeepingAStartWhoseNameIsAKeyword, marks=pytest.mark.xfail(reason="the name has another use")),
+        KeepingAStartAsADefault,
+        KeepingAStartWhoseNameIsAKeyword,
+        KeepingAStartFromALibrary,
     ],
 )
 def test_so_is_one_that_is_not_in_an_attribute_of_the_optimizer(kind):

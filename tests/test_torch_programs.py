@@ -13,7 +13,8 @@ from torch.nn.utils import prune
 
 import instep.torch
 from harness import first_to, log
-from instep.torch._freezing import Freezing
+from in_process import Killed, run_here
+from instep.torch._format_4.freezing import Changes
 
 STOP, KILL, END = 3, 6, 9
 
@@ -47,22 +48,21 @@ class Program:
         return self.result()
 
 
-def train(name, until):
+def train(name, until, killed_in=None):
     program = globals()[name]()
     with program.join() as job:
         for step in job.steps(until):
-            if step.number == KILL and first_to("die"):
-                os._exit(1)
+            if step.number == killed_in:
+                raise Killed
             program.compute(step.number)
             step.commit()
-    log("ended", until=until, result=program.result())
+    return program.result()
 
 
 def check_resumed_and_replayed(cluster, kind):
-    for until in STOP, END:
-        args = {"name": kind.__name__, "until": until}
-        cluster.finish(cluster.host(train, 1, args, dir=cluster.dir / "job", restarts=1))
-    assert [event.result for event in cluster.events("ended", until=END)] == [kind().plain_result()]
+    for until, killed_in in (STOP, None), (END, KILL), (END, None):
+        result = run_here(cluster, train, {"name": kind.__name__, "until": until, "killed_in": killed_in})
+    assert result == kind().plain_result()
 
 
 class WrappingAPlateau(Program):
@@ -231,10 +231,16 @@ class FreezingInAStep(Program):
         super().compute(step)
 
 
-def train_the_remaining_epochs(epochs):
+def check_refused_until_every_loop_is_run(cluster, program, args):
+    with pytest.raises(instep.UsageError, match="run the loop of every epoch"):
+        run_here(cluster, program, args)
+    run_here(cluster, program, args | {"skips": False})
+
+
+def train_the_remaining_epochs(epochs, skips=True):
     program = FreezingInAStep()
     with program.join() as job:
-        for epoch in range(job.applied // STOP, epochs):
+        for epoch in range(job.applied // STOP if skips else 0, epochs):
             if epoch == 1:
                 program.model.bias.requires_grad_(True)
             for step in job.steps((epoch + 1) * STOP):
@@ -243,10 +249,9 @@ def train_the_remaining_epochs(epochs):
     log("ended", is_thawed=program.model.bias.requires_grad)
 
 
-@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
-def test_a_program_that_skips_finished_epochs_may_thaw_before_its_first_loop(cluster):
-    for epochs in 1, 2:
-        cluster.finish(cluster.host(train_the_remaining_epochs, 1, {"epochs": epochs}, dir=cluster.dir / "job"))
+def test_a_program_that_skips_finished_epochs_may_not_thaw_before_its_first_loop(cluster):
+    run_here(cluster, train_the_remaining_epochs, {"epochs": 1})
+    check_refused_until_every_loop_is_run(cluster, train_the_remaining_epochs, {"epochs": 2})
     assert [event.is_thawed for event in cluster.events("ended")] == [False, True]
 
 
@@ -296,8 +301,7 @@ class ThawingOnlyOnce(ThawingGradually):
         self.has_thawed = True
 
 
-@pytest.mark.parametrize("kind", [ThawingGradually, ThawingOnlyOnce])
-def test_a_step_that_is_done_again_thaws_no_further_layer(kind):
+def with_step_5_done_again(kind):
     program, attempts = kind(), []
     with program.join() as job:
         for step in job.steps(END):
@@ -307,16 +311,20 @@ def test_a_step_that_is_done_again_thaws_no_further_layer(kind):
                 # The step is refused, and the loop learns of it only in `commit`, as when another member is lost.
                 step._step.abort()
             step.commit()
-    assert program.result() == kind().plain_result()
+    return program.result()
 
 
-def train_epochs_from_where_the_job_is(flags, until):
+def test_a_step_that_is_done_again_thaws_no_further_layer():
+    assert with_step_5_done_again(ThawingGradually) == ThawingGradually().plain_result()
+
+
+def train_epochs_from_where_the_job_is(flags, until, skips=True):
     """`flags` has the bias's `requires_grad` by the epoch before which it is set, or by "join"."""
     program = Program()
     with program.join() as job:
         if "join" in flags:
             program.model.bias.requires_grad_(flags["join"])
-        for epoch in range(job.applied // 2, until // 2):
+        for epoch in range(job.applied // 2 if skips else 0, until // 2):
             if str(epoch) in flags:
                 program.model.bias.requires_grad_(flags[str(epoch)])
             for step in job.steps(2 * epoch + 2):
@@ -326,21 +334,20 @@ def train_epochs_from_where_the_job_is(flags, until):
 
 
 @pytest.mark.parametrize(
-    ("flags", "is_thawed"),
+    ("flags", "is_refused", "is_thawed"),
     [
-        ({"join": False, "1": True}, True),
-        ({"1": False, "2": True}, True),
-        pytest.param(
-            {"0": False, "1": True, "2": False},
-            False,
-            marks=pytest.mark.xfail(reason="journal/bugs/joiner-freezes-again.md", raises=AssertionError),
-        ),
+        ({"join": False, "1": True}, True, True),
+        ({"1": False, "2": True}, True, True),
+        ({"0": False, "1": True, "2": False}, True, False),
+        ({"join": True, "1": False}, True, False),
+        ({"join": False}, False, False),
+        ({"1": False}, False, False),
     ],
 )
-def test_a_resumed_program_has_the_last_change_between_loops(cluster, flags, is_thawed):
-    for until in 4, 6:
-        args = {"flags": flags, "until": until}
-        cluster.finish(cluster.host(train_epochs_from_where_the_job_is, 1, args, dir=cluster.dir / "job"))
+def test_a_resumed_program_has_the_last_change_between_loops(cluster, flags, is_refused, is_thawed):
+    run_here(cluster, train_epochs_from_where_the_job_is, {"flags": flags, "until": 4})
+    resume = check_refused_until_every_loop_is_run if is_refused else run_here
+    resume(cluster, train_epochs_from_where_the_job_is, {"flags": flags, "until": 6})
     assert cluster.events("ended")[-1].is_thawed == is_thawed
 
 
@@ -367,7 +374,7 @@ def fill_a_queue(until):
 
 def test_an_ordered_dict_keeps_its_order(cluster):
     for until in 11, 12:
-        cluster.finish(cluster.host(fill_a_queue, 1, {"until": until}, dir=cluster.dir / "job"))
+        run_here(cluster, fill_a_queue, {"until": until})
     assert cluster.events("ended")[-1].keys == list(range(1, 13))
 
 
@@ -415,7 +422,6 @@ def test_an_unsaved_average_of_a_part_of_the_model_is_refused():
         run(AveragingAPart())
 
 
-@pytest.mark.xfail(reason="journal/bugs/average-outside-the-state.md")
 def test_so_is_one_of_a_deeper_part():
     program = AveragingAPart()
     program.model = nn.Sequential(program.model)
@@ -460,15 +466,15 @@ def plain_alternating(is_first_thawed, epochs):
 
 @pytest.mark.parametrize(("is_first_thawed", "kill"), [(True, 7), (False, 5)])
 def test_a_worker_that_is_restarted_between_loops_has_the_flags_of_the_others(cluster, is_first_thawed, kill):
-    args = {"is_first_thawed": is_first_thawed, "epochs": 5, "kill": kill}
+    args = {"is_first_thawed": is_first_thawed, "epochs": 5, "kill": kill, "skips": False}
     cluster.finish(cluster.host(train_alternating, 2, args, restarts=1, min_workers=2))
     assert [event.result for event in cluster.events("ended")] == [plain_alternating(is_first_thawed, 5)] * 2
 
 
 def test_a_job_may_be_resumed_at_a_third_change_between_loops(cluster):
     for epochs in 3, 4:
-        args = {"is_first_thawed": True, "epochs": epochs}
-        cluster.finish(cluster.host(train_alternating, 1, args, dir=cluster.dir / "job"))
+        args = {"is_first_thawed": True, "epochs": epochs, "skips": False}
+        run_here(cluster, train_alternating, args)
     assert cluster.events("ended")[-1].result == plain_alternating(True, 4)
 
 
@@ -482,8 +488,7 @@ def train_until_refused(**args):
 def test_a_change_that_may_be_the_first_one_again_is_refused_until_every_loop_is_run(cluster):
     for epochs, skips in (2, True), (3, True), (4, False):
         args = {"is_first_thawed": False, "epochs": epochs, "skips": skips}
-        host = cluster.host(train_until_refused, 1, args, dir=cluster.dir / "job")
-        host.wait()
+        run_here(cluster, train_until_refused, args)
     assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]
     assert cluster.events("ended")[-1].result == plain_alternating(False, 4)
 
@@ -507,8 +512,8 @@ class MeasuringAssignedGradients(Program):
         self.model.bias.grad += 1
 
 
-def test_assigned_gradients_may_be_measured_or_with_local_edits_clipped():
-    assert run(MeasuringAssignedGradients()) == MeasuringAssignedGradients().plain_result()
+def test_with_local_edits_assigned_gradients_may_be_measured_or_clipped():
+    assert run(MeasuringAssignedGradients(), local_edits=True) == MeasuringAssignedGradients().plain_result()
     assert run(ClippingAssignedGradients(), local_edits=True) == ClippingAssignedGradients().plain_result()
 
 
@@ -518,7 +523,6 @@ class ClampingAssignedGradients(Program):
         self.model.bias.grad.clamp_(max=0.1)
 
 
-@pytest.mark.xfail(reason="journal/bugs/clipping-that-is-not-seen.md")
 def test_clipping_assigned_gradients_by_hand_is_an_error():
     with pytest.raises(instep.UsageError):
         run(ClampingAssignedGradients())
@@ -537,7 +541,7 @@ class ProbingWithAScheduler(Program):
 
 
 def test_another_optimizer_may_get_a_scheduler_after_join():
-    assert run(ProbingWithAScheduler()) == ProbingWithAScheduler().plain_result()
+    assert run(ProbingWithAScheduler(), local=["probe"]) == ProbingWithAScheduler().plain_result()
 
 
 class ThawingInBothWays(ThawingGradually):
@@ -548,10 +552,6 @@ class ThawingInBothWays(ThawingGradually):
             self.model[0].requires_grad_(True)
         self.has_thawed = True
         super().thaw()
-
-
-def test_a_step_that_is_done_again_from_the_jobs_flags_keeps_a_thaw_that_the_loop_remembers():
-    test_a_step_that_is_done_again_thaws_no_further_layer(ThawingInBothWays)
 
 
 class DrawingFromPython(Program):
@@ -571,13 +571,10 @@ class DrawingFromNumPy(Program):
         self.optimizer = Noisy(self.model.parameters(), 0.5)
 
 
-@pytest.mark.xfail(reason="journal/bugs/global-random-numbers.md", raises=AssertionError)
 @pytest.mark.parametrize("kind", [DrawingFromPython, DrawingFromNumPy])
-def test_steps_that_draw_from_a_global_generator_can_be_replayed(cluster, kind):
-    cluster.finish(cluster.host(train, 1, {"name": kind.__name__, "until": END}, restarts=1))
-    before = random.getstate(), np.random.get_state()[1].tolist()
-    assert [event.result for event in cluster.events("ended")] == [run(kind())]
-    assert (random.getstate(), np.random.get_state()[1].tolist()) == before
+def test_a_step_that_draws_from_a_global_generator_is_refused(kind):
+    with pytest.raises(instep.UsageError, match=r"step 1 .*random"):
+        run(kind())
 
 
 class SeedingByItself(Program):
@@ -622,15 +619,7 @@ def use_caches(until, is_dict):
     log("ended", orders=caches.orders())
 
 
-@pytest.mark.parametrize(
-    "is_dict",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(reason="journal/bugs/order-of-an-ordered-dict.md", raises=AssertionError)
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_dict", [True, False])
 def test_ordered_dicts_keep_their_order_through_a_load_and_a_replay(cluster, is_dict):
     for until in STOP, END:
         args = {"until": until, "is_dict": is_dict}
@@ -639,19 +628,6 @@ def test_ordered_dicts_keep_their_order_through_a_load_and_a_replay(cluster, is_
     for step in range(1, END + 1):
         plain.apply(step)
     assert cluster.events("ended")[-1].orders == plain.orders()
-
-
-def thaw_until_refused(epochs):
-    try:
-        train_the_remaining_epochs(epochs)
-    except instep.UsageError as error:
-        log("refused", text=str(error))
-
-
-def test_a_thaw_that_may_be_a_line_of_the_setup_is_refused(cluster):
-    for epochs in 1, 2:
-        cluster.host(thaw_until_refused, 1, {"epochs": epochs}, dir=cluster.dir / "job").wait()
-    assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]
 
 
 class ClippingInScratch(Program):
@@ -663,7 +639,7 @@ class ClippingInScratch(Program):
 
 
 def test_a_loop_may_clip_a_gradient_that_it_replaces_and_may_compile_that():
-    assert run(ClippingInScratch()) == ClippingInScratch().plain_result()
+    assert run(ClippingInScratch(), local_edits=True) == ClippingInScratch().plain_result()
 
 
 def train_alternating_by_a_counter(epochs, loop_end):
@@ -689,26 +665,22 @@ def train_alternating_by_a_counter(epochs, loop_end):
 def resume_alternating_by_a_counter(cluster, loop_end):
     for epochs in 2, 3:
         args = {"epochs": epochs, "loop_end": loop_end}
-        cluster.host(train_alternating_by_a_counter, 1, args, dir=cluster.dir / "job").wait()
+        run_here(cluster, train_alternating_by_a_counter, args)
 
 
-def test_an_ambiguous_change_is_refused_also_if_the_epoch_comes_from_a_counter(cluster):
-    resume_alternating_by_a_counter(cluster, "absolute")
-    assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]
-    assert [event.result for event in cluster.events("ended")] == [plain_alternating(False, 2)]
-
-
-@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
 @pytest.mark.parametrize("loop_end", ["absolute", "relative", "break"])
-def test_a_program_that_counts_its_epochs_may_be_resumed_at_a_third_change(cluster, loop_end):
+def test_an_ambiguous_change_is_refused_also_if_the_epoch_comes_from_a_counter(cluster, loop_end):
     resume_alternating_by_a_counter(cluster, loop_end)
-    assert cluster.events("ended")[-1].result == plain_alternating(False, 3)
+    # After a `break`, the first run is refused too.
+    refusals, results = (2, []) if loop_end == "break" else (1, [plain_alternating(False, 2)])
+    assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True] * refusals
+    assert [event.result for event in cluster.events("ended")] == results
 
 
-def train_after_a_line_that_changes_nothing(epochs):
+def train_after_a_line_that_changes_nothing(epochs, skips=True):
     program = FreezingInAStep()
     with program.join() as job:
-        first_epoch = job.applied // STOP
+        first_epoch = job.applied // STOP if skips else 0
         program.model.requires_grad_(True)
         for epoch in range(first_epoch, epochs):
             for step in job.steps((epoch + 1) * STOP):
@@ -717,34 +689,26 @@ def train_after_a_line_that_changes_nothing(epochs):
     log("ended", is_thawed=program.model.bias.requires_grad)
 
 
-@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
-def test_a_line_of_the_setup_may_follow_a_read_of_applied(cluster):
-    for epochs in 1, 2:
-        cluster.host(train_after_a_line_that_changes_nothing, 1, {"epochs": epochs}, dir=cluster.dir / "job").wait()
+def test_a_line_of_the_setup_undoes_no_change_that_a_step_has_made(cluster):
+    run_here(cluster, train_after_a_line_that_changes_nothing, {"epochs": 1})
+    check_refused_until_every_loop_is_run(cluster, train_after_a_line_that_changes_nothing, {"epochs": 2})
     assert [event.is_thawed for event in cluster.events("ended")] == [False, False]
 
 
 class ThawingAtRandom(ThawingGradually):
     def __init__(self):
         super().__init__()
-        self.draws = iter([0, 0, 1, 0])
+        self.draws = iter([0, 1])
 
     def thaw(self):
         frozen = [each for each in self.model if not each.weight.requires_grad]
         frozen[next(self.draws)].requires_grad_(True)
 
 
-@pytest.mark.xfail(reason="journal/bugs/refused-attempt-keeps-its-thaw.md", raises=AssertionError)
-def test_a_step_that_is_done_again_thaws_only_one_layer_that_it_draws():
-    program, is_first_attempt = ThawingAtRandom(), True
-    with program.join() as job:
-        for step in job.steps(END):
-            program.compute(step.number)
-            if step.number == 5 and is_first_attempt:
-                is_first_attempt = False
-                step._step.abort()
-            step.commit()
-    assert sum(layer.weight.requires_grad for layer in program.model[:3]) == 1
+@pytest.mark.parametrize("kind", [ThawingOnlyOnce, ThawingInBothWays, ThawingAtRandom])
+def test_a_thaw_that_is_remembered_or_drawn_is_refused_when_its_step_is_done_again(kind):
+    with pytest.raises(instep.UsageError, match=r"(?s)step 5 was done again.*step\.number"):
+        with_step_5_done_again(kind)
 
 
 class MakingASchedulerInEveryCall(Program):
@@ -762,13 +726,12 @@ def test_on_apply_may_make_a_scheduler_that_it_does_not_keep():
     assert run(DroppingItsSchedulers()) == DroppingItsSchedulers().plain_result()
 
 
-@pytest.mark.xfail(reason="journal/bugs/scheduler-made-after-join.md", raises=instep.UsageError)
 def test_on_apply_may_replace_its_scheduler_in_every_call():
-    assert run(MakingASchedulerInEveryCall()) == MakingASchedulerInEveryCall().plain_result()
+    assert run(MakingASchedulerInEveryCall(), local=["scheduler"]) == MakingASchedulerInEveryCall().plain_result()
 
 
 def test_a_thaw_that_an_older_version_has_logged_keeps_its_date():
-    freezing = Freezing({"weight": nn.Parameter(torch.zeros(1))})
+    freezing = Changes(["weight"])
     # A freeze and a thaw outside the loops, as a5b0a7f4 submitted them: without the last column.
     freezing.apply(1, np.array([[1], [0]]))
     freezing.apply(11, np.array([[0], [1]]))
@@ -794,10 +757,5 @@ def thaw_before_each_epoch(epochs):
 
 def test_a_change_before_the_first_loop_is_not_refused_if_the_next_step_makes_it_too(cluster):
     for epochs in 2, 5:
-        cluster.finish(cluster.host(thaw_before_each_epoch, 1, {"epochs": epochs}, dir=cluster.dir / "job"))
+        run_here(cluster, thaw_before_each_epoch, {"epochs": epochs})
     assert cluster.events("ended")[-1].result == FreezingInEvenSteps().plain_result()
-
-
-@pytest.mark.xfail(reason="journal/bugs/thaw-between-loops-is-undone.md", raises=AssertionError)
-def test_a_line_of_the_setup_does_not_undo_a_change_between_loops(cluster):
-    test_a_resumed_program_has_the_last_change_between_loops(cluster, {"join": True, "1": False}, False)

@@ -13,7 +13,7 @@ BEFORE_ADVANCE = {
     "GradScaler that join": lambda model, _: GradScaler("cpu").scale(model(torch.ones(2, 3)).sum()).backward(),
     "pass clip_grad_norm=": lambda model, _: torch.nn.utils.clip_grad_norm_(model.parameters(), 1e-3),
     "'lr' of group 0": lambda _, optimizer: optimizer.param_groups[0].update(lr=np.float32(0.5)),
-    "custom optimizer/attributes/count": lambda _, optimizer: setattr(optimizer, "count", 0),
+    "optimizer/count": lambda _, optimizer: setattr(optimizer, "count", 0),
     "shape or type": lambda model, _: setattr(model[2], "running_mean", torch.zeros(4)),
 }
 AFTER_ADVANCE = {

@@ -8,9 +8,14 @@ import instep.torch
 from harness import await_flag, log
 
 
+def join_with_two_optimizers(model):
+    optimizers = [torch.optim.SGD(half.parameters()) for half in model]
+    return instep.torch.join(model, optimizers, batch=1, shared_losses=False)
+
+
 def gan_that_freezes_only_its_generator(until=6, waits_after=None):
     generator, _ = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3))
-    with instep.torch.join(model, [torch.optim.SGD(half.parameters()) for half in model], batch=1) as job:
+    with join_with_two_optimizers(model) as job:
         for step in job.steps(until):
             generator.requires_grad_(step.number % 2 == 1)
             model(torch.ones(1, 3)).sum().backward()
@@ -40,7 +45,7 @@ def test_nor_does_a_member_that_has_joined_later(cluster):
 
 def gan_that_lingers_after_its_error():
     generator, _ = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3))
-    with instep.torch.join(model, [torch.optim.SGD(half.parameters()) for half in model], batch=1) as job:
+    with join_with_two_optimizers(model) as job:
         try:
             for step in job.steps(until=4):
                 generator.requires_grad_(step.number % 2 == 1)
@@ -67,7 +72,7 @@ def test_nor_does_a_first_worker_that_lingers_after_its_error(cluster):
 
 def gan(until, is_mended=False):
     generator, discriminator = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3))
-    with instep.torch.join(model, [torch.optim.SGD(half.parameters()) for half in model], batch=1) as job:
+    with join_with_two_optimizers(model) as job:
         for step in job.steps(until):
             generator.requires_grad_(step.number % 2 == 1)
             discriminator.requires_grad_(step.number % 2 == 0 or not is_mended)
@@ -116,7 +121,7 @@ def test_nor_the_error_for_a_loop_that_loses_gradients(cluster, how, steps):
 def test_a_trunk_with_its_own_optimizer_may_be_thawed_after_backward(thawed_in):
     trunk, _ = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3))
     trunk.requires_grad_(False)
-    with instep.torch.join(model, [torch.optim.SGD(half.parameters()) for half in model], batch=1) as job:
+    with join_with_two_optimizers(model) as job:
         for step in job.steps(6):
             model(torch.ones(1, 3)).sum().backward()
             if step.number == thawed_in:
@@ -127,7 +132,7 @@ def test_a_trunk_with_its_own_optimizer_may_be_thawed_after_backward(thawed_in):
 
 def test_such_a_trunk_may_also_be_frozen_after_backward():
     trunk, _ = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 1))
-    with instep.torch.join(model, [torch.optim.SGD(each.parameters()) for each in model], batch=1) as job:
+    with join_with_two_optimizers(model) as job:
         for step in job.steps(6):
             model(torch.ones(3)).sum().backward()
             if step.number == 3:

@@ -14,7 +14,8 @@ from torch import nn
 
 import instep
 import instep.torch
-from harness import await_flag, log
+from harness import log
+from in_process import Killed, run_here
 
 LAYERS = 12
 
@@ -191,11 +192,12 @@ def train(name, until, killed_in=None):
     # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
     ballast = nn.Linear(512, 512)
     optimizer = OPTIMIZERS[name](model.parameters())
-    with instep.torch.join(model, optimizer, batch=1, extra_state={"ballast": ballast}) as job:
+    extra_state = {"ballast": ballast} | ({"schedule": optimizer.schedule} if name == "KeepingAnObject" else {})
+    local = ["last", "duration", "total", "durations", "next_report"] if name.startswith("Timed") else []
+    with instep.torch.join(model, optimizer, batch=1, extra_state=extra_state, local=local) as job:
         for step in job.steps(until):
             if step.number == killed_in:
-                log("waiting")
-                await_flag("never")
+                raise Killed
             backward(model, step.number)
             step.commit()
     log("ended", step=job.applied, is_right=weights(model) == plain_loop(name, until))
@@ -215,7 +217,7 @@ def train(name, until, killed_in=None):
 )
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
     for until in 2, 4:
-        cluster.finish(cluster.host(train, args={"name": name, "until": until}, dir=cluster.dir / "job"))
+        run_here(cluster, train, {"name": name, "until": until})
     assert [event.is_right for event in cluster.events("ended")] == [True, True]
 
 
@@ -229,10 +231,8 @@ def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
     ],
 )
 def test_the_log_of_an_optimizer_that_keeps_durations_can_be_replayed(cluster, name):
-    killed = cluster.host(train, args={"name": name, "until": 8, "killed_in": 6}, dir=cluster.dir / "job")
-    cluster.wait_events("waiting")
-    killed.kill()
-    cluster.finish(cluster.host(train, args={"name": name, "until": 8}, dir=cluster.dir / "job"))
+    run_here(cluster, train, {"name": name, "until": 8, "killed_in": 6})
+    run_here(cluster, train, {"name": name, "until": 8})
     assert [event.is_right for event in cluster.events("ended")] == [True]
 
 
@@ -259,5 +259,5 @@ def train_an_average(until, is_adapted):
 def test_a_module_gets_the_strides_that_apply_gave_its_weights(cluster, is_adapted):
     for _ in range(2):
         args = {"until": 2, "is_adapted": is_adapted}
-        cluster.finish(cluster.host(train_an_average, args=args, dir=cluster.dir / "job"))
+        run_here(cluster, train_an_average, args)
     assert [event.strides for event in cluster.events("ended")] == [[1, 4]] * 2

@@ -16,6 +16,7 @@ from torch.utils.checkpoint import checkpoint
 import instep
 import instep.torch
 from harness import log
+from in_process import run_here
 
 
 def network(dtype=torch.float32):
@@ -55,7 +56,7 @@ def train_in_order(is_reversed, until):
 def test_an_optimizer_with_its_parameters_in_another_order_is_refused(cluster):
     for is_reversed, until in (False, 2), (True, 4):
         args = {"is_reversed": is_reversed, "until": until}
-        cluster.host(train_in_order, args=args, dir=cluster.dir / "job").wait()
+        run_here(cluster, train_in_order, args)
     assert "has 1.weight where the job's has 0.weight" in cluster.events("refused")[0].text
 
 
@@ -88,14 +89,15 @@ class Hoarder(torch.optim.Optimizer):
 
 def train_a_hoarder(until):
     model = network(torch.bfloat16)
-    with join(model, Hoarder(model.parameters())) as job:
+    optimizer = Hoarder(model.parameters())
+    with join(model, optimizer, extra_state={"noise": optimizer.noise}) as job:
         train(job, model, until)
     log("ended", step=job.applied, weights=weights(model))
 
 
 def test_generators_deques_sets_and_lists_of_tensors_survive_a_restart(cluster):
     for until in 3, 6:
-        cluster.finish(cluster.host(train_a_hoarder, args={"until": until}, dir=cluster.dir / "job"))
+        run_here(cluster, train_a_hoarder, {"until": until})
     model = network(torch.bfloat16)
     optimizer = Hoarder(model.parameters())
     for number in range(1, 7):
@@ -201,7 +203,7 @@ def test_the_averages_of_torch_ema_may_be_saved_as_a_list():
 def test_a_gan_that_freezes_only_its_generator_is_refused_and_one_freeze_and_thaw_is_not(frozen_in, applied):
     generator, _ = model = network()
     try:
-        with join(model, [torch.optim.SGD(half.parameters()) for half in model]) as job:
+        with join(model, [torch.optim.SGD(half.parameters()) for half in model], shared_losses=False) as job:
             for step in job.steps(until=6):
                 generator.requires_grad_(step.number not in frozen_in)
                 backward(model)

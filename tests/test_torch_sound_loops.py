@@ -106,7 +106,6 @@ class PerturbingWeightsAndAssigningTheBackup(Loop):
 
 LOOPS = [
     Loop,
-    SamplingInTrainingMode,
     EvaluatingWithGradients,
     LoggingTheNorm,
     DividingAccumulatedGradients,
@@ -127,7 +126,7 @@ def test_a_correct_loop_trains_as_in_plain_pytorch_although_steps_are_refused(ki
             optimizer.zero_grad()
         plain.after(number)
     to_refuse = {2, 4}
-    with join(ours.model, ours.optimizers) as job:
+    with join(ours.model, ours.optimizers, shared_losses=False) as job:
         for step in itertools.chain(job.steps(until=2), job.steps(until=STEPS)):
             ours.compute(step.number)
             if step.number in to_refuse:
@@ -177,13 +176,27 @@ def test_clipping_through_data_is_an_error_also_when_the_gradient_waits_for_adva
     assert job.applied == 2
 
 
-def test_statistics_that_are_recomputed_between_two_loops_are_the_next_steps():
+def test_sampling_in_training_mode_between_two_steps_is_refused():
+    loop = SamplingInTrainingMode()
+    with pytest.raises(instep.UsageError, match=r"job\.evaluation"), join(loop.model, loop.optimizers) as job:
+        for step in job.steps(until=STEPS):
+            loop.compute(step.number)
+            step.advance()
+            loop.after(step.number)
+    assert job.applied == 1
+
+
+def test_statistics_may_be_recomputed_inside_a_step_but_not_between_two_loops():
     model = nn.BatchNorm1d(3)
-    with join(model) as job:
-        assert all(step.advance() for step in job.steps(until=1))
-        torch.optim.swa_utils.update_bn([batch(0)], model)
-        assert all(step.advance() for step in job.steps(until=2))
-    assert torch.allclose(model.running_mean, batch(0).mean(0))
+    with pytest.raises(instep.UsageError, match="inside a step"), join(model) as job:
+        for step in job.steps(until=2):
+            if step.number == 2:
+                torch.optim.swa_utils.update_bn([batch(0)], model)
+            step.advance()
+        assert torch.allclose(model.running_mean, batch(0).mean(0))
+        torch.optim.swa_utils.update_bn([batch(1)], model)
+        next(job.steps(until=3))
+    assert job.applied == 2
 
 
 def test_on_commit_may_sample_in_training_mode_and_moves_no_statistics():

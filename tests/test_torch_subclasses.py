@@ -8,6 +8,7 @@ from torch.nn.utils import parametrizations, parametrize, prune
 import instep
 import instep.torch
 from harness import log
+from in_process import run_here
 
 
 class Doubling(torch.Tensor):
@@ -63,7 +64,7 @@ def train(until):
 
 def test_a_resumed_job_ends_like_a_plain_loop(cluster):
     for until in 2, 4:
-        cluster.finish(cluster.host(train, args={"until": until}, dir=cluster.dir / "job"))
+        run_here(cluster, train, {"until": until})
     assert [event.is_right for event in cluster.events("ended")] == [True, True]
 
 

@@ -18,7 +18,7 @@ from ._schedulers import is_scheduler
 from ._wrappers import check_is_unwrapped
 
 _UNCHANGEABLE = int, float, complex, str, bytes, frozenset, np.generic, enum.Enum, type(None)
-_OPAQUE = type, types.FunctionType, types.MethodType, types.ModuleType, functools.partial
+_OPAQUE = type, types.FunctionType, types.BuiltinFunctionType, types.MethodType, types.ModuleType, functools.partial
 
 
 class Extra:

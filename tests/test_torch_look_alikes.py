@@ -1,10 +1,8 @@
-"""Hand-written optimizers whose source may make state look like statistics, or the reverse."""
+"""Hand-written optimizers whose state looks like statistics, or the reverse. The program must say which it is."""
 
 import collections
-import copy
 import functools
 import importlib
-import linecache
 import os
 import queue
 import sys
@@ -19,8 +17,7 @@ from torch import nn
 import instep
 import instep.torch
 from harness import await_flag, local_rank, log
-from instep.torch import _flows
-from instep.torch._training import Training
+from torch_replicas import Worker, hashed
 
 
 def reset(rank):
@@ -43,6 +40,10 @@ class Descent(torch.optim.Optimizer):
 
     def in_the_loop(self):
         pass
+
+    def declared(self):
+        """`extra_state` and `local`."""
+        return UPGRADES.get(type(self).__name__, lambda _: ({}, []))(self)
 
     @torch.no_grad()
     def step(self):
@@ -268,16 +269,60 @@ class CarryingATensorOver(Descent):
         return 1 + RESIDUAL
 
 
+class SavingByItsOwnCount(SavingNowAndThen):
+    """The upgrade of each optimizer that counts in a global variable, a closure or a function."""
+
+    iterations = 0
+
+    def rate(self, index, parameter):
+        self.iterations += 1
+        if self.iterations % 3 == 0:
+            self.save_norm(parameter)
+        return self.saved
+
+
+def defaults_of(function):
+    return [*function.__defaults__, *(function.__kwdefaults__ or {}).values()]
+
+
+UPGRADES = {
+    "MomentaByIndex": lambda _: ({"momenta": MOMENTA}, []),
+    "KeepingTheLastNorm": lambda _: ({"last": LAST}, []),
+    "FeedingErrorsBack": lambda _: ({"residual": RESIDUAL}, []),
+    "WithLargeContainers": lambda _: ({"history": HISTORY, "table": TABLE, "weights": WEIGHTS}, []),
+    "WithAListOfObjects": lambda _: ({"warmups": WARMUPS}, []),
+    "Stamping": lambda it: ({}, [it.state]),
+    "ReportingOnOneRank": lambda _: ({}, [NORMS, SHOWN]),
+    "WithAMeter": lambda _: ({}, [METER]),
+    "WithCaches": lambda _: ({}, [say_once, WORKSPACES, MASKS]),
+    "WithAScratchTensor": lambda _: ({}, [SCRATCH]),
+    "CarryingATensorOver": lambda _: ({"residual": RESIDUAL}, []),
+    "CountingInADefault": lambda _: ({"seen": count.__defaults__[0]}, []),
+    "PassingStatisticsOn": lambda _: ({}, [NORMS]),
+    "WithStateInDefaults": lambda it: ({"defaults": defaults_of(it.rate)}, []),
+    "WithCachesInDefaults": lambda it: ({}, defaults_of(it.ones)),
+    "WithAGlobalAsADefault": lambda _: ({"last": LAST}, []),
+    "WithArraysAsDefaults": lambda _: ({"residual": RESIDUAL, "weights": WEIGHTS, "history": HISTORY}, []),
+    "PrintingThroughGet": lambda _: ({}, [LAST]),
+}
+for way in "Get", "APartial", "Values", "AView":
+    UPGRADES[f"ReadingThrough{way}"] = lambda _: ({"table": TABLE}, [])
+
+
+def declared(optimizers):
+    upgrades = [each.declared() for each in optimizers]
+    extra_state = {name: part for parts, _ in upgrades for name, part in parts.items()}
+    return {"extra_state": extra_state, "local": [each for _, local in upgrades for each in local]}
+
+
+COUNTING_OUTSIDE = ["SavingNowAndThen", "RecordingInItself", "Decorated", "CountingInAFunction"]
 SOUND = [
     ["MomentaByIndex"],
     ["KeepingTheLastNorm"],
     ["FeedingErrorsBack"],
-    ["SavingNowAndThen"],
-    ["RecordingInItself"],
+    ["SavingByItsOwnCount"],
     ["WithLargeContainers"],
-    ["Decorated"],
     ["WithAListOfObjects"],
-    ["CountingInAFunction"],
     ["Stamping", "Counting"],
     ["ReportingOnOneRank"],
     ["WithAMeter"],
@@ -315,17 +360,10 @@ def plain_loop(model, optimizers, until):
 
 def train(model, optimizers, steps, saved=None):
     """The state after that many more steps."""
-    options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"])
-    training = Training(model, optimizers, schedulers=[], extra_state={}, **options)
+    worker = Worker(model, optimizers, **declared(optimizers))
     if saved is not None:
-        training.load_state_dict(copy.deepcopy(saved))
-    for _ in range(steps):
-        compute(model, optimizers)
-        training.guard.check()
-        training._optimize()
-        training.guard.remember()
-        model.zero_grad()
-    return copy.deepcopy(training.state_dict())
+        worker.load(saved)
+    return worker.take_steps(steps, lambda: compute(model, optimizers))
 
 
 def check_resumes(make, saved_after=1):
@@ -334,7 +372,14 @@ def check_resumes(make, saved_after=1):
     model, optimizers = make(1)
     resumed = train(model, optimizers, 5 - saved_after, saved)
     assert weights(model) == plain_loop(*make(0), 5)
-    assert repr(resumed) == repr(train(*make(0), 5))
+    assert hashed(resumed) == hashed(train(*make(0), 5))
+
+
+@pytest.mark.parametrize("name", [*UPGRADES, *COUNTING_OUTSIDE])
+def test_without_its_upgrade_it_is_refused_in_the_first_step(name):
+    model, optimizers = build([name], 0)
+    with pytest.raises(instep.UsageError, match=r"local=\["):
+        Worker(model, optimizers).take_steps(1, lambda: compute(model, optimizers))
 
 
 @pytest.mark.parametrize("saved_after", [0, 1, 2])
@@ -369,14 +414,8 @@ class PassingStatisticsOn(Descent):
         NORMS.clear()
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "CountingInADefault",
-        pytest.param("PassingStatisticsOn", marks=pytest.mark.xfail(reason="a call with an unknown name may steer")),
-    ],
-)
-def test_so_does_one_whose_source_is_still_misread(name):
+@pytest.mark.parametrize("name", ["CountingInADefault", "PassingStatisticsOn"])
+def test_so_does_one_that_counts_in_a_default_or_passes_statistics_on(name):
     check_resumes(functools.partial(build, [name]))
 
 
@@ -513,9 +552,7 @@ class PrintingThroughGet(Descent):
         "PrintingThroughGet",
         "ReadingThroughValues",
         "ReadingThroughAView",
-        pytest.param(
-            "ReadingThroughAPartial", marks=pytest.mark.xfail(reason="a partial may only report its arguments")
-        ),
+        "ReadingThroughAPartial",
     ],
 )
 def test_a_dict_may_be_read_only_through_a_callable(name):
@@ -525,8 +562,10 @@ def test_a_dict_may_be_read_only_through_a_callable(name):
 def train_in_a_job(until, killed_in=None):
     names = [name for each in SOUND for name in each if name != "CarryingATensorOver"]
     model, optimizers = build(names, local_rank())
+    options = declared(optimizers)
     # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
-    with instep.torch.join(model, optimizers, batch=1, extra_state={"ballast": nn.Linear(1024, 1024)}) as job:
+    options["extra_state"]["ballast"] = nn.Linear(1024, 1024)
+    with instep.torch.join(model, optimizers, batch=1, shared_losses=False, **options) as job:
         for step in job.steps(until):
             if step.number == killed_in:
                 log("waiting")
@@ -559,6 +598,9 @@ class Decaying(torch.optim.Optimizer):
     def in_the_loop(self):
         NORMS.clear()
 
+    def declared(self):
+        return {"settings": SETTINGS}, [NORMS, "lines_printed"]
+
     @torch.no_grad()
     def step(self):
         global lines_printed
@@ -579,8 +621,6 @@ def test_a_worker_that(what, tmp_path, monkeypatch):
     def make(rank):
         for name in "decaying", "evaluation":
             monkeypatch.delitem(sys.modules, name, raising=False)
-        for forget in _flows._parsed.cache_clear, _flows._definitions.cache_clear, linecache.clearcache:
-            forget()
         (source := tmp_path / "decaying.py").write_text(PROGRAM)
         importlib.invalidate_caches()
         program = importlib.import_module("decaying")

@@ -1,0 +1,34 @@
+"""Runs a worker in the test's own process, under a real host. A new process takes seconds to import PyTorch."""
+
+import os
+import uuid
+from unittest import mock
+
+import instep
+from harness import INSTEP, wait_until
+
+
+class Killed(BaseException):
+    """A worker that ends with an exception drops out without a snapshot, like one that is killed."""
+
+
+def run_here(cluster, program, args=None, *, folder="job", env=None):
+    """Returns the program's result, or `None` if it has raised `Killed`. The next call resumes the job."""
+    name = f"attached-{uuid.uuid4().hex[:12]}"
+    command = [INSTEP, "run", "--workers", "1", "--dir", str(cluster.dir / folder), "--attach", f"@{name}"]
+    host = cluster.spawn(name, command)
+    variables = {"INSTEP_AGENT": f"@{name}", "HARNESS_DIR": str(cluster.dir), "HARNESS_HOST": name, "LOCAL_RANK": "0"}
+    try:
+        wait_until(lambda: _is_listening(name), "the host's socket")
+        with mock.patch.dict(os.environ, variables | (env or {})):
+            return program(**args or {})
+    except Killed:
+        return None
+    finally:
+        host.kill()
+        instep._rejoining._finished_with.clear()
+
+
+def _is_listening(name):
+    with open("/proc/net/unix", errors="replace") as sockets:
+        return name in sockets.read()
