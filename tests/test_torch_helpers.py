@@ -404,7 +404,7 @@ def test_a_step_that_changes_what_no_worker_could_restore_is_refused_at_once(at_
 
     model, optimizer = build(rule)
     with (
-        pytest.raises(instep.UsageError, match="optimizer[./]kept"),
+        pytest.raises(instep.UsageError, match=r"optimizer[./]kept"),
         instep.torch.join(model, optimizer, batch=1) as job,
     ):
         step = next(job.steps())
