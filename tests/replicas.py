@@ -32,7 +32,9 @@ class Worker:
 
     def check_has(self, snapshot):
         """This is what the hashes compare."""
-        ours, theirs = ([*texts, [array.tobytes() for array in arrays]] for *texts, arrays in (self.snapshot(), snapshot))
+        ours, theirs = (
+            [*texts, [array.tobytes() for array in arrays]] for *texts, arrays in (self.snapshot(), snapshot)
+        )
         assert ours == theirs
 
 
@@ -47,8 +49,11 @@ def snapshots_of(program):
 
 
 def check_exact(program, newcomer=None):
-    """A new worker, and one that has taken a step of its own, can load any step and then gets every later hash."""
-    snapshots = snapshots_of(program)
+    """A new worker, and one that has taken a step of its own, can load any step and then gets every later hash.
+
+    Returns the last state of each.
+    """
+    snapshots, states = snapshots_of(program), []
     for loaded, snapshot in enumerate(snapshots):
         for steps_before in range(min(loaded, 1) + 1):
             worker = Worker(newcomer or program)
@@ -58,7 +63,9 @@ def check_exact(program, newcomer=None):
             for step in range(loaded + 1, STEPS + 1):
                 worker.apply(step)
                 worker.check_has(snapshots[step])
+            states.append(worker.state)
     assert _values(snapshots[-1]) == _values(_after_a_plain_loop(program))
+    return states
 
 
 def _after_a_plain_loop(program):

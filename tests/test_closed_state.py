@@ -243,7 +243,9 @@ def test_that_excuses_no_other_change_of_the_same_dict(also):
 @pytest.mark.parametrize("stored", [lambda it: it, lambda it: it[1:], lambda it: ({"deep": [it]},)])
 def test_an_outside_array_may_not_be_stored(stored, is_local, at):
     state, zeros = {"history": []}, np.zeros(3)
-    error = refusal_of(lambda: (state, lambda step: state["history"].append(step == at and stored(zeros)), [zeros] * is_local))
+    error = refusal_of(
+        lambda: (state, lambda step: state["history"].append(step == at and stored(zeros)), [zeros] * is_local)
+    )
     assert error.startswith(f"step {at} has put {'an object of local=[...]' if is_local else '`zeros`'}")
     assert "store a copy" in error
 
@@ -305,6 +307,6 @@ def test_a_hidden_counter_stops_the_job_and_the_mended_program_goes_on(cluster):
     host = cluster.host(count_calls, 2, {"is_mended": False}, **options)
     assert host.wait() == 3 and "step 3 has changed `calls` in apply()" in host.output()
     assert max(event.step for event in cluster.events("offered")) == 3
-    mended = cluster.host(count_calls, 2, {"is_mended": True}, **options)
+    mended = cluster.host(count_calls, 2, {"is_mended": True}, mended=3, **options)
     cluster.finish(mended)
     assert [event.total for event in cluster.events("left")] == [5.0, 5.0]

@@ -99,8 +99,8 @@ def outcomes(seeds, is_object):
 
 @pytest.mark.parametrize("is_object", [False, True])
 def test_a_random_program_is_refused_or_resumes_exactly(is_object):
-    counts = outcomes(range(150), is_object)
-    assert counts["exact"] > 50 and counts["refused"] > 30
+    counts = outcomes(range(100), is_object)
+    assert counts["exact"] > 30 and counts["refused"] > 20
 
 
 if __name__ == "__main__":

@@ -29,7 +29,9 @@ class Change:
         """The objects that have left their place, and those that have got one."""
         if self.part != CONTENTS:
             return [self.old], [self.new]
-        old, new = (items if isinstance(items, dict) else dict(enumerate(items or ())) for items in (self.old, self.new))
+        old, new = (
+            items if isinstance(items, dict) else dict(enumerate(items or ())) for items in (self.old, self.new)
+        )
         left = [item for key, item in old.items() if new.get(key) is not item]
         return left, [item for key, item in new.items() if old.get(key) is not item]
 
@@ -89,6 +91,16 @@ def changes_between(old: Node, new: Node) -> list[Change]:
     if not _are_same(old.items, new.items):
         changes.append(Change(holder, CONTENTS, old.items, new.items))
     return changes
+
+
+def references_to(keys: set[int], node: Node) -> list[Change]:
+    """The parts of an object that refer to one with such an identity, each as if a step had just assigned it."""
+    parts = {part: child for part, _, child in node.edges() if id(child) in keys and part is not None}
+    no_items: Any = {} if isinstance(node.items, dict) else []
+    return [
+        Change(node.value, part, no_items, node.items) if part == CONTENTS else Change(node.value, part, ABSENT, child)
+        for part, child in parts.items()
+    ]
 
 
 def with_entry_of_step(old: Node, new: Node, step: int) -> Node | None:

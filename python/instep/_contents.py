@@ -53,7 +53,9 @@ class Contents:
         for key, value in list(self._arrays.items()):
             extent = extent_of(value)
             if extent and state.touches(value) and (whole := _as_bytes(value)) is not None:
-                self._gaps[key] = [whole[gap.start - extent.start : gap.end - extent.start] for gap in state.gaps(extent)]
+                self._gaps[key] = [
+                    whole[gap.start - extent.start : gap.end - extent.start] for gap in state.gaps(extent)
+                ]
                 del self._arrays[key]
 
     def read(self, *, is_survey: bool) -> Marks:

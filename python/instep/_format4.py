@@ -59,7 +59,9 @@ class Format4Ties:
                 grouped.update(paths)
         return Ties(groups, self.kept if is_loaded_in_place else [], self.replaced)
 
-    def begin_step(self, current: Callable[[], Any], *, is_loaded_in_place: bool) -> Callable[[set[Path]], "Format4Ties"]:
+    def begin_step(
+        self, current: Callable[[], Any], *, is_loaded_in_place: bool
+    ) -> Callable[[set[Path]], "Format4Ties"]:
         """Returns what makes the next record, from the arrays that `apply` has replaced."""
         state = current()
         earlier, shared_before = _containers(state)

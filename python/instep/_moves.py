@@ -65,7 +65,7 @@ class Moves:
     def _read(self, container: Any) -> dict[Any, Any]:
         node = self._reader.read(container)
         items = node.items.items() if isinstance(node.items, dict) else enumerate(node.items)
-        children = {slot: it for slot, it in (*items, *node.attributes.items()) if self._reader.is_followed(it)}
+        children = {slot: it for slot, it in (*items, *node.attributes.items()) if self._reader.can_read(it)}
         self._containers[id(container)] = container
         slots = self._slots[id(container)] = {slot: id(child) for slot, child in children.items()}
         self._watch.put(id(container), node.holders, list(slots.values()))

@@ -74,19 +74,21 @@ def item_text(key: Any) -> str:
 
 
 class Reader:
-    def __init__(self, local: Local, roots: Iterable[object], *, saves_attributes: bool) -> None:
-        """`saves_attributes` says whether the state has those of its containers. It never has those of its arrays."""
-        self._local, self._saves_attributes = local, saves_attributes
+    def __init__(self, local: Local, roots: Iterable[object], *, is_dict_state: bool) -> None:
+        self._local, self._is_dict_state = local, is_dict_state
         modules = (getattr(root, "__module__", None) or "" for root in roots if callable(root))
         self._packages = {name.partition(".")[0] for name in modules} - {"torch", "instep", *sys.stdlib_module_names}
         """Those of the roots belong to the program, even if they are installed."""
         self._by_class: dict[type, Callable[[Any], Node] | None] = {}
 
     def is_followed(self, value: Any) -> bool:
+        return self.can_read(value) and not self._local.has(value)
+
+    def can_read(self, value: Any) -> bool:
         kind = type(value)
         if kind not in self._by_class:
             self._by_class[kind] = self._reader_of(kind)
-        return self._by_class[kind] is not None and not self._local.has(value)
+        return self._by_class[kind] is not None
 
     def read(self, value: Any) -> Node:
         read = self._by_class[type(value)] if self.is_followed(value) else None
@@ -96,9 +98,9 @@ class Reader:
         return node
 
     def read_unsaved(self, value: Any) -> Node:
-        """The parts of one of the state's objects that the state does not have."""
+        """The attributes of one of the state's objects, if it is certain that the state does not have them."""
         own = dict_of(value)
-        if own is None or own is value or (self._saves_attributes and not is_array(value)):
+        if own is None or own is value or not (self._is_dict_state or is_array(value)):
             return Node(value)
         return Node(value, self.read(value).attributes, holders=[own])
 

@@ -13,22 +13,24 @@ _Leaves = dict[Path, object]
 _FAILED: Path = ("state_dict() has raised an error",)
 
 
-def first_unsaved(changes: list[Change], saved: Callable[[], Any]) -> Change | None:
-    """`saved` calls `state_dict`. Most changes show in samples of its arrays, so they are read in full only if needed."""
+def unsaved(changes: list[Change], saved: Callable[[], Any] | None) -> Iterator[Change]:
+    """`saved` calls `state_dict`, if the program has one. Arrays are read in full only if samples show nothing."""
+    if saved is None:
+        yield from changes
+        return
     sampled = _Probe(saved, samples_of)
     whole = _Probe(saved, lambda arrays: map(checksum_of, arrays))
     proved = _prove_together(changes, sampled)
     for index, change in enumerate(changes):
         if index not in proved and not sampled.effect_of([change]) and not whole.effect_of([change]):
-            return change
-    return None
+            yield change
 
 
 def _prove_together(changes: list[Change], probe: "_Probe") -> set[int]:
     """The indices of the changes on which alone some leaf depends. For 400 arrays this takes 18 calls, and not 400.
 
-    For each bit of the indices, it undoes the changes that have the bit, and then those that lack it. A leaf that differs
-    in just one of the two, for every bit, spells the index of its change.
+    For each bit of the indices, it undoes the changes that have the bit, and then those that lack it. A leaf that
+    differs in just one of the two, for every bit, spells the index of its change.
     """
     bits = [1 << place for place in range((len(changes) - 1).bit_length())]
     if len(changes) <= 2 * len(bits) or not bits:

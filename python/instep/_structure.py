@@ -14,7 +14,9 @@ _LAYOUT = 5
 
 
 class Structure:
-    def __init__(self, state: Any, current: Callable[[], Any], *, is_loaded_in_place: bool, follows_arrays: bool) -> None:
+    def __init__(
+        self, state: Any, current: Callable[[], Any], *, is_loaded_in_place: bool, follows_arrays: bool
+    ) -> None:
         """`current` returns the parts of the state in which the program can make ties."""
         self._current = current
         self._is_loaded_in_place = is_loaded_in_place
@@ -29,7 +31,11 @@ class Structure:
         """The further keys of the outermost node, each after a comma."""
         if not isinstance(state, dict if self.is_format_4 else (dict, list, tuple)):
             return ""
-        keys = {"kept": self.origins.kept_json, "ties": self._ties.json, "layout": None if self.is_format_4 else _LAYOUT}
+        keys = {
+            "kept": self.origins.kept_json,
+            "ties": self._ties.json,
+            "layout": None if self.is_format_4 else _LAYOUT,
+        }
         return "".join(f',"{key}":{value}' for key, value in keys.items() if value)
 
     def load(self, tree: Any) -> None:

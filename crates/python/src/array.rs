@@ -102,7 +102,7 @@ pub fn combinable(name: &str, descr: &Bound<'_, PyArrayDescr>) -> PyResult<DType
 
 /// A C-contiguous array that is kept alive so that its bytes can be read without the interpreter lock.
 pub struct Pinned {
-    _array: Py<PyUntypedArray>,
+    array: Py<PyUntypedArray>,
     addresses: Range<usize>,
     pub shape: Shape,
 }
@@ -112,7 +112,11 @@ impl Pinned {
     pub fn new(array: &Bound<'_, PyUntypedArray>) -> PyResult<Self> {
         let array = if array.is_c_contiguous() { array.clone() } else { contiguous_copy(array)? };
         let shape = array.shape().iter().map(|&extent| extent as u64).collect();
-        Ok(Self { addresses: addresses(&array), shape, _array: array.unbind() })
+        Ok(Self { addresses: addresses(&array), shape, array: array.unbind() })
+    }
+
+    pub fn copy<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyUntypedArray>> {
+        contiguous_copy(self.array.bind(py))
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -139,7 +143,7 @@ pub fn address(array: &Bound<'_, PyUntypedArray>) -> usize {
 }
 
 /// Where a contiguous array lies.
-fn addresses(array: &Bound<'_, PyUntypedArray>) -> Range<usize> {
+pub fn addresses(array: &Bound<'_, PyUntypedArray>) -> Range<usize> {
     let start = address(array);
     start..start + array.len() * array.dtype().itemsize()
 }

@@ -5,8 +5,7 @@
 //! which stands for the next array of the list. `python/instep/_state.py` reads it back.
 //!
 //! The node of a subclass has a `"class"` too (`python/instep/_classes.py`), and is `{"list": [...]}` for a list and
-//! `{"str": "..."}` for a string. The outermost node has no class, and may have a `"kept"` (`python/instep/_origins.py`)
-//! and `"ties"` (`python/instep/_ties.py`).
+//! `{"str": "..."}` for a string. The outermost node has no class, and has the keys of `python/instep/_structure.py`.
 
 use std::fmt::Write;
 
@@ -61,17 +60,30 @@ pub fn flatten(replica: &Bound<'_, PyAny>) -> PyResult<Flat> {
     let describe_class = &replica.getattr(intern!(py, "describe_class"))?;
     let mut walk = Walk { flat: Flat::default(), path: String::new(), layouts: Vec::new(), portable, describe_class };
     walk.value(&state, 0)?;
-    let kept: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
-    let ties: String = replica.call_method0(intern!(py, "ties_json"))?.extract()?;
-    for (key, value) in [("kept", kept), ("ties", ties)] {
-        if !value.is_empty() && state.is_instance_of::<PyDict>() {
-            walk.flat.tree.pop();
-            walk.flat.tree.extend([",\"", key, "\":", &value, "}"]);
+    let further_keys: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
+    if !further_keys.is_empty() {
+        let tree = &mut walk.flat.tree;
+        if state.is_instance_of::<PyList>() {
+            tree.insert_str(0, r#"{"list":"#);
+        } else {
+            tree.pop();
         }
+        tree.extend([&further_keys, "}"]);
     }
     make_names_unique(&mut walk.flat.leaves);
     walk.flat.sharing = sharing::describe(walk.layouts);
     Ok(walk.flat)
+}
+
+/// The tree, the sharing, and the arrays' names and values.
+type Image<'py> = (String, String, Vec<String>, Vec<Bound<'py, PyUntypedArray>>);
+
+/// A copy of a replica's state, as its `restore` takes one. With it, a state can be saved and loaded without a job.
+#[pyfunction]
+pub fn image_of<'py>(replica: &Bound<'py, PyAny>) -> PyResult<Image<'py>> {
+    let Flat { tree, leaves, sharing } = flatten(replica)?;
+    let arrays = leaves.iter().map(|leaf| leaf.array.copy(replica.py())).collect::<PyResult<_>>()?;
+    Ok((tree, sharing, leaves.into_iter().map(|leaf| leaf.name).collect(), arrays))
 }
 
 /// The keys `1` and `"1"`, or `"a/b"` and `"a"` then `"b"`, lead to one name.

@@ -7,11 +7,13 @@ mod error;
 mod flatten;
 mod guarded;
 mod job;
+mod memory;
 mod receipt;
 mod replica;
 mod results;
 mod sharing;
 mod step;
+mod watch;
 
 use pyo3::prelude::*;
 
@@ -36,6 +38,10 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(note_changed_state, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_program, module)?)?;
     module.add_function(wrap_pyfunction!(note_loop_left, module)?)?;
+    module.add_function(wrap_pyfunction!(flatten::image_of, module)?)?;
+    module.add_function(wrap_pyfunction!(memory::addresses_of, module)?)?;
+    module.add_function(wrap_pyfunction!(memory::checksums, module)?)?;
+    module.add_class::<watch::Watch>()?;
     module.add_class::<job::Job>()?;
     module.add_class::<step::Submitter>()?;
     module.add_class::<step::Handle>()?;

@@ -56,12 +56,12 @@ impl Layout {
     }
 
     /// The lowest address of any element.
-    fn start(&self) -> i64 {
+    pub fn start(&self) -> i64 {
         self.address + self.axes.iter().map(|axis| (axis.extent - 1) * axis.stride.min(0)).sum::<i64>()
     }
 
     /// The address just past the highest element.
-    fn end(&self) -> i64 {
+    pub fn end(&self) -> i64 {
         let last = self.address + self.axes.iter().map(|axis| (axis.extent - 1) * axis.stride.max(0)).sum::<i64>();
         last + self.itemsize
     }

@@ -48,8 +48,14 @@ impl Watch {
     }
 
     #[pyo3(signature = (key, holders, children = Vec::new()))]
-    fn put(&mut self, py: Python<'_>, key: usize, holders: Vec<Bound<'_, PyAny>>, children: Vec<usize>) -> PyResult<()> {
-        let holders: SmallVec<_> = holders.into_iter().map(Holder::new).collect::<PyResult<_>>()?;
+    fn put(
+        &mut self,
+        py: Python<'_>,
+        key: usize,
+        holders: Vec<Bound<'_, PyAny>>,
+        children: Vec<usize>,
+    ) -> PyResult<()> {
+        let holders: SmallVec<[Holder; 1]> = holders.into_iter().map(Holder::new).collect::<PyResult<_>>()?;
         let mut pinned = Vec::new();
         if self.pins {
             for holder in &holders {
