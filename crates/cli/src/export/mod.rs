@@ -4,11 +4,12 @@
 //! file is of the last step once a job has ended, and of an earlier one otherwise, which the command then says.
 //! If a job has ended and no snapshot of its last step can be read, the command fails.
 
+mod file;
 mod hold;
+mod weights;
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -26,9 +27,9 @@ use instep_protocol::piece::ExportHold;
 use instep_protocol::saved::Manifest;
 use instep_storage::{Disk, Store};
 use instep_worker::Image;
-use safetensors::tensor::TensorView;
 use tokio::time::{Instant, sleep};
 
+use self::file::Contents;
 use self::hold::{Hold, Route};
 
 /// A running job may let its snapshot go before it has heard of our hold, or because it is short of room.
@@ -40,9 +41,15 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").args(["join", "dir", "store"]).required(true).multiple(true))]
 pub struct Args {
-    /// The safetensors file to write. Its metadata has `step`, `cursor` and `meta`, the state's nesting and scalars.
+    /// The safetensors file to write. Its metadata has `step` and `cursor`.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// Write only the model's tensors, under the model's own names, as `from_pretrained` and `load_state_dict` take them.
+    #[arg(long, conflicts_with = "all")]
+    weights: bool,
+    /// Write the whole state, with its nesting and scalars as `meta` in the metadata. This is the default, unless a PyTorch job's file is named model.safetensors.
+    #[arg(long)]
+    all: bool,
     /// The coordinators of a running job.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::address::host_and_port, conflicts_with = "dir")]
     join: Vec<String>,
@@ -82,7 +89,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cannot_write = |error| anyhow!("can't write {}: {error}", args.out.display());
     let out = destination(&args.out).map_err(cannot_write)?;
     let (manifest, state, found) = crate::block_on(newest(&args))?;
-    write(&out, &manifest, &state).map_err(cannot_write)?;
+    let image = Image::parse(&state).context("the snapshot is in a form that this version doesn't know")?;
+    let contents = match (args.weights, args.all) {
+        (true, _) => Contents::weights(&image)?,
+        (_, true) => Contents::all(&image),
+        _ => Contents::by_default(&image, &args.out)?,
+    };
+    contents.write(&out, &manifest).map_err(cannot_write)?;
     eprintln!("exported step {} to {}", manifest.step, args.out.display());
     if found.committed > manifest.step {
         eprintln!("warning: steps up to {} are committed, but only as a log, so the file lacks them", found.committed);
@@ -249,44 +262,4 @@ async fn read(fetcher: &Fetcher, manifest: &Manifest) -> Result<Vec<u8>, String>
     };
     fetcher.slices(manifest.locations().collect(), place).await?;
     Ok(state.into_inner())
-}
-
-/// The arrays whose nodes in a Python worker's tree have a type of their own: see `python/instep/_state.py`.
-fn saved_as_bytes<'a>(image: &Image<'a>) -> Vec<&'a str> {
-    // Quotes inside the tree's strings are escaped, so only an array's node has this text.
-    let nodes = image.meta.split(r#"{"array":""#).skip(1);
-    let has_own_type = |node: &str| node.split_once('"').is_some_and(|(_kind, rest)| rest.starts_with(r#","dtype":"#));
-    nodes.zip(&image.arrays).filter(|(node, _)| has_own_type(node)).map(|(_, array)| array.name).collect()
-}
-
-/// Replaces `out` only with a file that is whole and synced.
-fn write(out: &Path, manifest: &Manifest, state: &[u8]) -> anyhow::Result<()> {
-    let image = Image::parse(state).context("the snapshot is in a form that this version doesn't know")?;
-    let mut tensors = BTreeMap::new();
-    for array in &image.arrays {
-        let dtype = serde_json::from_value(array.dtype.into())
-            .map_err(|_| anyhow!("{:?} has a type that safetensors lacks, {}", array.name, array.dtype))?;
-        let shape = array.shape.iter().map(|&extent| extent as usize).collect();
-        let earlier = tensors.insert(array.name, TensorView::new(dtype, shape, array.data)?);
-        ensure!(earlier.is_none(), "the state has two arrays named {:?}", array.name);
-    }
-    let as_bytes = saved_as_bytes(&image);
-    if !as_bytes.is_empty() {
-        eprintln!("warning: safetensors lacks the types of {as_bytes:?}, so each is written as U8 with one more axis");
-        eprintln!("hint: the file's `meta` has their NumPy types");
-    }
-    let owed: Vec<_> = manifest.cursor.owed.ranges().iter().map(|range| [range.start, range.end]).collect();
-    let metadata = HashMap::from([
-        ("step".into(), manifest.step.to_string()),
-        ("cursor".into(), serde_json::json!({ "next": manifest.cursor.next, "owed": owed }).to_string()),
-        ("meta".into(), image.meta.into()),
-    ]);
-
-    let folder = out.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let scratch = tempfile::Builder::new().prefix(".instep-export-").tempdir_in(folder)?;
-    let draft = scratch.path().join("draft");
-    safetensors::serialize_to_file(tensors, Some(metadata), &draft)?;
-    std::fs::File::open(&draft)?.sync_all()?;
-    std::fs::rename(&draft, out)?;
-    Ok(std::fs::File::open(folder)?.sync_all()?)
 }

@@ -80,7 +80,10 @@ mod tests {
 
     #[test]
     fn a_flat_state_is_the_model() {
-        assert_eq!(weights(r#"{"dict":[["model",T],["n",1],["w",T]]}"#), Some(vec![("model".into(), 0), ("w".into(), 1)]));
+        assert_eq!(
+            weights(r#"{"dict":[["model",T],["n",1],["w",T]]}"#),
+            Some(vec![("model".into(), 0), ("w".into(), 1)])
+        );
     }
 
     #[test]
