@@ -11,6 +11,7 @@ import pytest
 
 import instep
 from harness import log
+from replicas import Worker, check_exact
 
 NUMBERS = np.random.default_rng(0).standard_normal((12, 20)).astype(np.float32)
 
@@ -168,7 +169,7 @@ def tied_later_with_two_names():
             state["best"] = w
             best[:] = -1
 
-    return state, apply
+    return state, apply, ["best"]
 
 
 CASES = {
@@ -198,6 +199,14 @@ def train(case, until):
 
 
 @pytest.mark.parametrize("case", CASES)
+def test_a_load_of_any_step_ends_like_a_plain_loop(case):
+    plain, apply, *_ = CASES[case]()
+    for step in range(1, 8):
+        apply(step)
+    assert all(describe(state) == describe(plain) for state in check_exact(CASES[case]))
+
+
+@pytest.mark.parametrize("case", ["strides", "classes", "untied"])
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, case):
     for until in (3, 6):
         cluster.finish(cluster.host(train, 2, {"case": case, "until": until}, dir=cluster.dir / "job"))
@@ -211,15 +220,11 @@ def test_a_resumed_job_ends_like_a_plain_loop(cluster, case):
 
 def test_a_worker_that_goes_back_to_tied_entries_keeps_the_memory_that_it_joined_with():
     """Such a load undoes steps that a job gives up. The loop may hold any number of references to the average."""
-    from instep._replica import Replica
-
-    state, apply = untied()
-    w, replica = state["w"], Replica(state, id)
-    kept = replica.note_read(state)
-    apply(1)
+    worker = Worker(untied)
+    state, w, first = worker.state, worker.state["w"], worker.snapshot()
+    worker.apply(1)
     _logged = [state["average"]] * 5
-    tree = {"dict": [[name, {"array": "numpy"}] for name in ("average", "w")], "kept": json.loads(kept)}
-    replica.restore(json.dumps(tree), "[[[0, 0, [8]], [1, 0, [8]]]]", ["average", "w"], [np.ones(3)] * 2)
+    worker.load(first)
     assert state["w"] is w and np.shares_memory(state["average"], w) and w.tolist() == [1, 1, 1]
 
 

@@ -150,7 +150,7 @@ def count_and_break(breaks, changed=None):
     def apply(update):
         state["count"] += 1
 
-    with instep.join(state, apply, batch=1, borrows_state=True) as job:
+    with instep.join(state, apply, batch=1) as job:
         for step in job.steps(until=None if breaks else 3):
             step.commit()
             if breaks and step.number == 3:
@@ -187,7 +187,7 @@ def break_when_told(has_ended=False):
     def apply(update):
         state["count"] += 1
 
-    with instep.join(state, apply, batch=1, borrows_state=True) as job:
+    with instep.join(state, apply, batch=1) as job:
         for step in job.steps(until=3 if has_ended else None):
             if step.commit() and step.number == 3:
                 log("lingering")

@@ -1,4 +1,4 @@
-"""After a load, `apply` may not go on with a first value that it stores copies of. Similar programs are sound."""
+"""Once a step has replaced an entry, its first value may be used only as a constant."""
 
 import functools
 import os
@@ -8,7 +8,8 @@ import pytest
 
 import instep
 from harness import first_to, log
-from test_shared_containers import Attributes, summary
+from replicas import Worker, check_exact, refusal_of, snapshots_of
+from test_shared_containers import Attributes
 
 
 def one_element_of_a_large_array():
@@ -90,14 +91,6 @@ def work_buffer_for_something_else():
     return state, lambda step: state.update(entry=np.add(state["entry"], step, out=work) * 2)
 
 
-GRADIENT = np.zeros(2)
-
-
-def buffer_of_the_loop():
-    state = {"entry": GRADIENT}
-    return state, lambda step: state.update(entry=np.full(2, float(step)))
-
-
 def work_buffer_that_is_copied():
     work = np.zeros(2)
     state = {"entry": work}
@@ -110,22 +103,6 @@ def multiple_of_a_first_value():
     return state, lambda step: state.update(entry=np.add(own, step, out=own) * 2)
 
 
-def train(case, until):
-    state, apply = globals()[case]()
-    with instep.join(state, lambda update: apply(update.step), batch=1, timeout=30) as job:
-        for step in job.steps(until):
-            log("computed", step=step.number)
-            if step.number > 1:
-                GRADIENT[:] = step.number
-            step.commit()
-    log("left", until=until, state=summary(state))
-
-
-def resume(cluster, case):
-    cluster.finish(cluster.host(train, 1, {"case": case.__name__, "until": 3}, dir=cluster.dir / "job"))
-    return cluster.host(train, 1, {"case": case.__name__, "until": 7}, dir=cluster.dir / "job")
-
-
 @pytest.mark.parametrize(
     "case",
     [
@@ -135,34 +112,46 @@ def resume(cluster, case):
         weight_of_a_module,
         list_that_grows,
         dict_that_a_function_changes,
-        pytest.param(multiple_of_a_first_value, marks=pytest.mark.xfail(reason="it may be only a work buffer")),
+        multiple_of_a_first_value,
+        copy_of_a_buffer_whose_view_is_kept,
+        work_buffer_for_something_else,
+        work_buffer_that_is_copied,
     ],
 )
-def test_no_step_is_computed_from_a_first_value_that_a_load_has_left_behind(cluster, case):
-    host = resume(cluster, case)
-    assert host.wait() != 0
-    assert 'changed the first value of "entry" in place' in host.output()
-    assert max(event.step for event in cluster.events("computed")) == 4
+def test_a_first_value_that_is_changed_and_replaced_is_refused_before_any_load(case):
+    assert refusal_of(case).startswith("step 1 has replaced or moved an entry of the state that is still in use as `")
+
+
+def test_two_buffers_of_the_program_may_not_be_stored_in_turn():
+    assert refusal_of(two_buffers_in_turn).startswith("step 1 has put `buffers[1]`")
 
 
 @pytest.mark.parametrize(
-    "case",
+    ("case", "local"),
     [
-        constant_that_is_copied,
-        two_buffers_in_turn,
-        copy_of_a_buffer_whose_view_is_kept,
-        new_dict_of_the_same_arrays,
-        work_buffer_for_something_else,
-        buffer_of_the_loop,
-        pytest.param(work_buffer_that_is_copied, marks=pytest.mark.xfail(reason="`apply` may have read the buffer")),
+        (constant_that_is_copied, []),
+        (new_dict_of_the_same_arrays, []),
+        (work_buffer_for_something_else, ["work"]),
+        (work_buffer_that_is_copied, ["work"]),
+        (copy_of_a_buffer_whose_view_is_kept, ["flat"]),
     ],
 )
-def test_a_sound_program_is_resumed(cluster, case):
-    cluster.finish(resume(cluster, case))
-    state, apply = case()
-    for step in range(1, 8):
-        apply(step)
-    assert [event.state for event in cluster.events("left", until=7)] == [summary(state)]
+def test_a_sound_program_is_resumed(case, local):
+    check_exact(lambda: (*case(), local))
+
+
+def test_the_loop_may_go_on_using_a_first_value_as_its_buffer():
+    def program(gradient):
+        state = {"entry": gradient}
+        return state, lambda step: state.update(entry=state["entry"] + step)
+
+    snapshots, gradient = snapshots_of(lambda: program(np.zeros(2))), np.zeros(2)
+    worker = Worker(lambda: program(gradient))
+    worker.load(snapshots[3])
+    for step in range(4, 8):
+        gradient[:] = step
+        worker.apply(step)
+        worker.check_has(snapshots[step])
 
 
 def train_a_module_that_is_loaded_from_the_state(until, dies_at):
@@ -174,7 +163,7 @@ def train_a_module_that_is_loaded_from_the_state(until, dies_at):
         model.weight.add_(update.step)
         state["model"] = {name: each.clone() for name, each in model.state_dict().items()}
 
-    with instep.join(state, apply, batch=1, timeout=30) as job:
+    with instep.join(state, apply, batch=1, timeout=30, local=[model]) as job:
         for step in job.steps(until):
             if step.number == dies_at and first_to("die"):
                 os._exit(1)

@@ -10,6 +10,7 @@ import pytest
 
 import instep
 from harness import first_to, log
+from replicas import check_exact, refusal_of
 from test_exact_restore import describe
 
 
@@ -144,7 +145,7 @@ def tie_that_an_object_does_not_load():
             state.best = state.latest = {"step": step}
         if step == 5:
             state.published = state.best
-        state.log = [*getattr(state, "log", []), SETTINGS, SETTINGS]
+        state.log = [*getattr(state, "log", []), *[copy.deepcopy(SETTINGS)] * 2]
 
     return state, apply
 
@@ -252,27 +253,84 @@ def padding():
     return state, apply
 
 
-CASES = [
-    untied,
-    untied_in_the_other_order,
-    untied_while_equal,
-    replaced_together,
-    tied_later,
-    constant_in_many_places,
-    tied_in_an_object,
-    made_for_two_places,
-    tied_later_in_an_object,
-    tied_in_an_object_just_before_the_snapshot,
-    tie_that_an_object_does_not_load,
-    constants_by_way_of_the_state,
-    constants_as_first_values,
-    variables_that_follow_the_state,
-    constant_that_is_made_late,
-    buffers_that_are_swapped,
-    stored_and_changed_by_its_own_name,
-    read_only,
-    padding,
-]
+def tied_long_after_it_was_made():
+    state = {"stages": [], "active": {"n": 0}}
+
+    def apply(step):
+        state["active"]["n"] += step
+        state["stages"].append({"n": 0})
+        if step == 3:
+            state["active"] = state["stages"][0]
+
+    return state, apply
+
+
+def constant_array_that_is_made_late():
+    zeros = functools.cache(lambda: np.zeros(2))
+    state = {"recent": []}
+    return state, lambda step: state["recent"].append(zeros())
+
+
+def first_value_from_a_cache():
+    zeros = functools.cache(lambda: np.zeros(2))
+    state = {"sum": zeros()}
+    return state, lambda step: state.update(sum=(zeros() if step == 5 else state["sum"]) + step)
+
+
+def copies_of_constants():
+    """This is the upgrade of the programs that store a constant itself."""
+    start, warmup, zeros = np.ones(2), {"rate": 0.1}, functools.cache(lambda: np.zeros(2))
+    state = {"w": start, "phase": warmup, "recent": []}
+
+    def apply(step):
+        state["w"] = state["w"] + step - state["phase"]["rate"] * (state["w"] - start)
+        state["phase"] = copy.deepcopy(warmup if step == 5 else PHASES[step // 2 % 2])
+        state["recent"] = [*state["recent"][-4:], state["phase"], zeros().copy()]
+
+    return state, apply, [zeros]
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        untied,
+        untied_in_the_other_order,
+        untied_while_equal,
+        replaced_together,
+        tied_later,
+        tied_just_before_the_snapshot,
+        tied_long_after_it_was_made,
+        constant_in_many_places,
+        tied_in_an_object,
+        made_for_two_places,
+        tied_later_in_an_object,
+        tied_in_an_object_just_before_the_snapshot,
+        tie_that_an_object_does_not_load,
+        first_value_from_a_cache,
+        copies_of_constants,
+        read_only,
+        padding,
+    ],
+)
+def test_a_load_of_any_step_ends_like_a_plain_loop(case):
+    check_exact(case)
+
+
+@pytest.mark.parametrize(
+    ("case", "start"),
+    [
+        (constant_array_in_many_places, "step 1 has put `ZEROS`"),
+        (constants_by_way_of_the_state, "step 1 has put `PHASES[0]`"),
+        (constants_as_first_values, "step 5 has put `warmup`"),
+        (variables_that_follow_the_state, "step 1 has changed `params`"),
+        (constant_that_is_made_late, "step 1 has changed `settings`"),
+        (constant_array_that_is_made_late, "step 1 has changed `zeros`"),
+        (buffers_that_are_swapped, "step 1 has put `spare`"),
+        (stored_and_changed_by_its_own_name, "step 1 has put `total`"),
+    ],
+)
+def test_a_tie_to_an_object_of_the_program_is_refused_before_any_load(case, start):
+    assert refusal_of(case).startswith(start)
 
 
 def summary(state):
@@ -288,34 +346,6 @@ def after_seven_steps(case):
     return summary(state)
 
 
-def train(case, until, dies_at=None):
-    state, apply = globals()[case]()
-    with instep.join(state, lambda update: apply(update.step), batch=1, timeout=30) as job:
-        for step in job.steps(until):
-            if step.number == dies_at and first_to("die"):
-                os._exit(1)
-            step.commit()
-    log("left", until=until, state=summary(state))
-
-
-def check_against_a_plain_loop(cluster, case):
-    """The second run loads a snapshot of step 3. Its worker dies, and the next replays steps 4 and 5 on that."""
-    options = {"dir": cluster.dir / "job", "restarts": 1}
-    cluster.finish(cluster.host(train, 2, {"case": case.__name__, "until": 3}, **options))
-    cluster.finish(cluster.host(train, 1, {"case": case.__name__, "until": 7, "dies_at": 6}, **options))
-    assert [event.state for event in cluster.events("left", until=7)] == [after_seven_steps(case)]
-    assert not any("is not the job's" in host.output() for host in cluster.hosts)
-
-
-@pytest.mark.parametrize("case", CASES)
-def test_a_resumed_job_ends_like_a_plain_loop(cluster, case):
-    check_against_a_plain_loop(cluster, case)
-
-
-def test_a_container_that_was_tied_and_has_not_been_changed_since_is_still_tied(cluster):
-    check_against_a_plain_loop(cluster, tied_just_before_the_snapshot)
-
-
 def train_past_a_snapshot(case):
     """The end of the first loop saves a snapshot. The first worker goes on without loading it, and dies."""
     state, apply = globals()[case]()
@@ -328,7 +358,7 @@ def train_past_a_snapshot(case):
     log("left", state=summary(state))
 
 
-@pytest.mark.parametrize("case", [*CASES, constant_array_in_many_places])
+@pytest.mark.parametrize("case", [tied_long_after_it_was_made, tied_in_an_object_just_before_the_snapshot])
 def test_a_replay_on_a_snapshot_gets_the_hashes_of_a_worker_that_has_not_loaded_it(cluster, case):
     host = cluster.host(train_past_a_snapshot, args={"case": case.__name__}, restarts=1)
     cluster.finish(host)
@@ -348,49 +378,11 @@ def join_for_each_loop(case):
     log("left", state=summary(state))
 
 
-@pytest.mark.parametrize("case", [tied_later, untied, constants_by_way_of_the_state])
+@pytest.mark.parametrize("case", [tied_later, untied, tied_long_after_it_was_made])
 def test_a_worker_that_has_joined_twice_records_the_same_ties(cluster, case):
     host = cluster.host(join_for_each_loop, args={"case": case.__name__}, restarts=1)
     cluster.finish(host)
     assert [event.state for event in cluster.events("left")] == [after_seven_steps(case)]
-
-
-def tied_long_after_it_was_made():
-    state = {"stages": [], "active": {"n": 0}}
-
-    def apply(step):
-        state["active"]["n"] += step
-        state["stages"].append({"n": 0})
-        if step == 3:
-            state["active"] = state["stages"][0]
-
-    return state, apply
-
-
-@pytest.mark.xfail(reason="until it is changed, such a container can't be told from a constant that was made late")
-def test_a_container_of_an_earlier_step_that_has_just_been_tied_is_still_tied(cluster):
-    check_against_a_plain_loop(cluster, tied_long_after_it_was_made)
-
-
-def constant_array_that_is_made_late():
-    zeros = functools.cache(lambda: np.zeros(2))
-    state = {"recent": []}
-    return state, lambda step: state["recent"].append(zeros())
-
-
-@pytest.mark.xfail(reason="the entries share memory, but not on a worker that has loaded some of them")
-def test_a_log_can_be_replayed_with_a_constant_array_that_was_made_after_join(cluster):
-    cluster.finish(cluster.host(train_past_a_snapshot, args={"case": "constant_array_that_is_made_late"}, restarts=1))
-
-
-def first_value_from_a_cache():
-    zeros = functools.cache(lambda: np.zeros(2))
-    state = {"sum": zeros()}
-    return state, lambda step: state.update(sum=(zeros() if step == 5 else state["sum"]) + step)
-
-
-def test_a_load_does_not_write_into_a_constant_without_a_name(cluster):
-    check_against_a_plain_loop(cluster, first_value_from_a_cache)
 
 
 def pytorch_program():

@@ -129,14 +129,14 @@ def test_weights_that_are_borrowed_at_a_break_are_in_no_snapshot(cluster, how, s
     assert exported(cluster) == (5, 5)
 
 
-def stop_early_with_one_other_element(is_borrowed, borrows_state):
+def stop_early_with_one_other_element(is_borrowed):
     """The element is one that no sample of the state reads."""
     state = new_state(16 << 20)
 
     def apply(update):
         state["w"] += 1
 
-    with instep.join(state, apply, batch=1, borrows_state=borrows_state) as job:
+    with instep.join(state, apply, batch=1) as job:
         for step in job.steps():
             step.advance()
             if step.number == 5:
@@ -144,8 +144,7 @@ def stop_early_with_one_other_element(is_borrowed, borrows_state):
                 break
 
 
-@pytest.mark.parametrize("borrows_state", [False, True])
 @pytest.mark.parametrize(("is_borrowed", "snapshot"), [(True, (0, 0)), (False, (5, 5))])
-def test_a_snapshot_after_a_break_needs_a_hash_from_before_it(cluster, is_borrowed, borrows_state, snapshot):
-    run(cluster, stop_early_with_one_other_element, workers=2, is_borrowed=is_borrowed, borrows_state=borrows_state)
+def test_a_snapshot_after_a_break_needs_a_hash_from_before_it(cluster, is_borrowed, snapshot):
+    run(cluster, stop_early_with_one_other_element, workers=2, is_borrowed=is_borrowed)
     assert exported(cluster) == snapshot

@@ -8,6 +8,7 @@ import pytest
 
 import instep
 from harness import first_to, log
+from replicas import check_exact, refusal_of
 from test_shared_containers import Attributes, summary
 
 
@@ -43,7 +44,7 @@ def logs_the_distance_from_the_start(logs):
     def apply(step):
         state["w"] = state["w"] + step
         if start is not None:
-            log("distance", distance=float(np.sum(state["w"] - start)))
+            print("distance", float(np.sum(state["w"] - start)))
 
     return state, apply
 
@@ -56,7 +57,7 @@ def logs_the_size_of_each_update(logs):
         nonlocal previous
         state["params"] = {"w": state["params"]["w"] + step}
         if logs:
-            log("update", size=float(np.sum(state["params"]["w"] - previous["w"])))
+            print("update", float(np.sum(state["params"]["w"] - previous["w"])))
             previous = state["params"]
 
     return state, apply
@@ -80,34 +81,13 @@ def train(case):
     """One worker logs, and dies before step 7. The other goes on from a snapshot of step 3 without loading it."""
     logs = first_to("log")
     state, apply = globals()[case](logs)
-    with instep.join(state, lambda update: apply(update.step), batch=2, timeout=30) as job:
+    with instep.join(state, lambda update: apply(update.step), batch=2, timeout=30, local=["logged"]) as job:
         for until in 3, 7:
             for step in job.steps(until):
                 if step.number == 7 and logs:
                     os._exit(1)
                 step.commit()
     log("left", state=summary(state))
-
-
-def check_with_one_that_logs(cluster, case):
-    host = cluster.host(train, 2, {"case": case.__name__}, restarts=1, min_workers=2)
-    cluster.finish(host)
-    assert "is not the job's" not in host.output()
-    assert [event.state for event in cluster.events("left")] == [plain_result(case)] * 2
-
-
-@pytest.mark.parametrize(
-    "case",
-    [
-        logs_a_new_record,
-        logs_a_new_record_of_an_object,
-        logs_the_distance_from_the_start,
-        logs_the_size_of_each_update,
-        watches_an_object,
-    ],
-)
-def test_a_worker_that_logs_has_the_hashes_of_the_others(cluster, case):
-    check_with_one_that_logs(cluster, case)
 
 
 def logs_a_stored_list_by_another_name(logs):
@@ -117,14 +97,9 @@ def logs_a_stored_list_by_another_name(logs):
     def apply(step):
         history.append(step)
         state["history"] = history
-        log("shown", count=len(displayed))
+        print("shown", len(displayed))
 
     return state, apply
-
-
-@pytest.mark.xfail(reason="the state records the first name by which `apply` reaches a constant that it stores")
-def test_one_worker_may_have_a_second_name_for_a_stored_constant(cluster):
-    check_with_one_that_logs(cluster, logs_a_stored_list_by_another_name)
 
 
 def first_dict_from_a_cache(logs):
@@ -182,36 +157,6 @@ def tensors_that_need_gradients(logs):
     return state, apply
 
 
-def resume(case, until, first_step=False):
-    state, apply = globals()[case](logs=False)
-    if first_step:
-        apply(1)
-    with instep.join(state, lambda update: apply(update.step), batch=1, timeout=30) as job:
-        for step in job.steps(until):
-            log("computed", step=step.number)
-            step.commit()
-    log("left", until=until, state=summary(state))
-
-
-def start_resumed(cluster, case, **args):
-    options = {"dir": cluster.dir / "job"}
-    cluster.finish(cluster.host(resume, 1, {"case": case.__name__, "until": 3}, **options))
-    return cluster.host(resume, 1, {"case": case.__name__, "until": 7, **args}, **options)
-
-
-def check_resumed(cluster, case, **args):
-    cluster.finish(start_resumed(cluster, case, **args))
-    assert [event.state for event in cluster.events("left", until=7)] == [plain_result(case)]
-
-
-@pytest.mark.parametrize(
-    "case",
-    [first_dict_from_a_cache, items_that_follow_the_state, library_that_follows_the_state, tensors_that_need_gradients],
-)
-def test_a_load_refills_a_replaced_first_value_only_if_the_program_goes_on_with_it(cluster, case):
-    check_resumed(cluster, case)
-
-
 def hidden_follower(logs):
     layers = [{"w": np.ones(2)}]
     state = {"w": layers[0]["w"]}
@@ -223,21 +168,11 @@ def hidden_follower(logs):
     return state, apply
 
 
-def test_a_variable_that_goes_on_with_a_first_value_that_was_not_refilled_is_an_error(cluster):
-    host = start_resumed(cluster, hidden_follower)
-    assert host.wait() != 0
-    assert "also keeps it as layers[0]['w']" in host.output()
-
-
 def first_value_of_an_object_from_a_cache(logs):
     ones = functools.cache(lambda: np.ones(2))
     state = Attributes()
     state.sum = ones()
     return state, lambda step: setattr(state, "sum", state.sum + step * ones())
-
-
-def test_a_load_does_not_write_into_a_constant_in_an_object(cluster):
-    check_resumed(cluster, first_value_of_an_object_from_a_cache)
 
 
 def added_entry_from_a_cache(logs):
@@ -246,19 +181,10 @@ def added_entry_from_a_cache(logs):
     return state, lambda step: state.update(sum=state["sum"] + step * ones() if state else ones())
 
 
-@pytest.mark.xfail(reason="the state records nothing about the arrays that `apply` has added")
-def test_a_worker_that_has_applied_a_step_does_not_load_into_a_constant_that_it_added(cluster):
-    check_resumed(cluster, added_entry_from_a_cache, first_step=True)
-
-
 def added_entry_that_is_looked_up_once(logs):
     state = {}
     total = functools.cache(lambda: state.setdefault("total", np.zeros(2)))
     return state, lambda step: np.add(total(), step, out=total())
-
-
-def test_a_worker_that_has_applied_a_step_loads_into_an_array_that_it_added(cluster):
-    check_resumed(cluster, added_entry_that_is_looked_up_once, first_step=True)
 
 
 def first_value_that_is_stored_again(logs):
@@ -272,11 +198,6 @@ def first_value_that_is_stored_again(logs):
     return state, apply
 
 
-@pytest.mark.xfail(reason="the entries share memory, but not on a worker that has loaded some of them")
-def test_a_log_can_be_replayed_with_a_first_value_that_is_stored_again(cluster):
-    check_with_one_that_logs(cluster, first_value_that_is_stored_again)
-
-
 def first_value_beside_a_logged_one(logs):
     notes = {"start": np.ones(2)}
     state = {"w": notes["start"]}
@@ -288,10 +209,6 @@ def first_value_beside_a_logged_one(logs):
     return state, apply
 
 
-def test_a_load_does_not_write_into_a_constant_in_a_dict_that_apply_changes(cluster):
-    check_resumed(cluster, first_value_beside_a_logged_one)
-
-
 def first_value_beside_a_computed_key(logs):
     notes = {"start": np.ones(2)}
     state = {"w": notes["start"]}
@@ -301,11 +218,6 @@ def first_value_beside_a_computed_key(logs):
         state["w"] = state["w"] + step * notes["start"]
 
     return state, apply
-
-
-@pytest.mark.xfail(reason="`apply` may assign to any item of that dict, so all its items seem to follow the state")
-def test_a_load_does_not_write_into_a_constant_in_a_dict_with_computed_keys(cluster):
-    check_resumed(cluster, first_value_beside_a_computed_key)
 
 
 def items_that_follow_under_literal_keys(logs):
@@ -325,10 +237,6 @@ def items_that_follow_under_literal_keys(logs):
     return state, apply
 
 
-def test_a_load_refills_the_items_that_apply_may_assign(cluster):
-    check_resumed(cluster, items_that_follow_under_literal_keys)
-
-
 def item_that_is_changed_in_place_and_copied(logs):
     own = {"w": np.ones(2), "momentum": np.ones(2)}
     state = dict(own)
@@ -339,18 +247,6 @@ def item_that_is_changed_in_place_and_copied(logs):
         state.update(w=own["w"], momentum=own["momentum"].copy())
 
     return state, apply
-
-
-def check_refused_after_a_load(cluster, case):
-    """Step 4 is computed from the loaded state, which is right. No later one may be committed."""
-    host = start_resumed(cluster, case)
-    assert host.wait() != 0
-    assert 'changed the first value of "momentum" in place' in host.output()
-    assert max(event.step for event in cluster.events("computed")) == 4
-
-
-def test_a_first_value_that_apply_changes_in_place_and_stores_copies_of_is_an_error_after_a_load(cluster):
-    check_refused_after_a_load(cluster, item_that_is_changed_in_place_and_copied)
 
 
 def buffer_that_is_stored_in_every_step(logs):
@@ -364,15 +260,67 @@ def buffer_that_is_stored_in_every_step(logs):
     return state, apply
 
 
-def test_a_log_can_be_replayed_with_a_buffer_that_is_stored_in_every_step(cluster):
-    check_with_one_that_logs(cluster, buffer_that_is_stored_in_every_step)
-
-
 def entry_that_is_adopted_on_first_use(logs):
     state = {}
     total = functools.cache(lambda: state["total"].copy() if state else np.zeros(2))
     return state, lambda step: state.update(total=np.add(total(), step, out=total()))
 
 
-def test_a_worker_that_has_applied_a_step_loads_into_an_array_that_it_has_adopted(cluster):
-    check_resumed(cluster, entry_that_is_adopted_on_first_use, first_step=True)
+@pytest.mark.parametrize(
+    ("case", "local"),
+    [
+        (logs_a_new_record, ["logged"]),
+        (logs_a_new_record_of_an_object, ["logged"]),
+        (logs_the_distance_from_the_start, []),
+        (logs_the_size_of_each_update, ["previous"]),
+        (watches_an_object, []),
+    ],
+)
+def test_a_worker_that_logs_has_the_hashes_of_the_others(case, local):
+    silent, logging = (lambda logs=logs: (*case(logs), local) for logs in (False, True))
+    check_exact(silent, newcomer=logging)
+    check_exact(logging, newcomer=silent)
+
+
+def test_that_also_holds_when_the_worker_that_logs_is_restarted(cluster):
+    host = cluster.host(train, 2, {"case": logs_a_new_record.__name__}, restarts=1, min_workers=2)
+    cluster.finish(host)
+    assert "is not the job's" not in host.output()
+    assert [event.state for event in cluster.events("left")] == [plain_result(logs_a_new_record)] * 2
+
+
+@pytest.mark.parametrize(
+    ("case", "local"),
+    [
+        (first_dict_from_a_cache, []),
+        (tensors_that_need_gradients, []),
+        (first_value_of_an_object_from_a_cache, []),
+        (first_value_beside_a_logged_one, ["notes"]),
+        (first_value_beside_a_computed_key, ["notes"]),
+    ],
+)
+def test_a_load_does_not_write_into_a_constant(case, local):
+    check_exact(lambda: (*case(logs=False), local))
+
+
+@pytest.mark.parametrize(
+    ("case", "name"),
+    [
+        (logs_a_stored_list_by_another_name, "history"),
+        (items_that_follow_the_state, "params['w']"),
+        (library_that_follows_the_state, "model.weights"),
+        (hidden_follower, "layers[0]['w']"),
+        (added_entry_from_a_cache, "ones"),
+        (added_entry_that_is_looked_up_once, "total"),
+        (first_value_that_is_stored_again, "zeros"),
+        (first_value_beside_a_logged_one, "notes"),
+        (first_value_beside_a_computed_key, "notes"),
+        (items_that_follow_under_literal_keys, "own['w']"),
+        (item_that_is_changed_in_place_and_copied, "own['w']"),
+        (buffer_that_is_stored_in_every_step, "scratch"),
+        (entry_that_is_adopted_on_first_use, "total"),
+    ],
+)
+def test_a_program_that_keeps_its_own_name_for_a_later_entry_is_refused_before_any_load(case, name):
+    error = refusal_of(lambda: case(logs=False))
+    assert error.startswith("step 1 has") and f"`{name}`" in error

@@ -81,9 +81,9 @@ class Trainer:
         args = self.args
         batch = {"global_batch": args.global_batch} if args.global_batch else {"batch": 8}
         callbacks = {"on_commit": self.receipt} if args.advance else {}
-        borrows = {"borrows_state": True} if args.borrow == "in steps" else {}
+        local = ["began", "joining", model._groups]
         until = self.last_step()
-        with instep.join(self.state, self.apply, **batch, **callbacks, **borrows) as job:
+        with instep.join(self.state, self.apply, **batch, **callbacks, local=local) as job:
             self.record.worker = tag(job.worker)
             shape = {"tensors": args.tensors, "bytes": args.bytes, "slots": args.slots}
             self.record.write("join", name=job.worker, slot=self.slot, advances=args.advance, **shape)
