@@ -5,13 +5,20 @@ BIN := $(CURDIR)/.venv/bin
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 
-# A test is a cluster of several processes, and a starved one loses members.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-OWN_CORES_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 1 : $$(nproc) / 8 )))
-SCENARIO_JOBS ?= $(shell echo $$(( $(TEST_JOBS) < 5 ? $(TEST_JOBS) : 5 )))
+# The average test keeps three quarters of a core busy, and one with PyTorch takes 3 GiB. See journal/test-time.md.
+CORES := $(shell nproc)
+MEMORY_GIB := $(shell awk '/^MemTotal/ { print int($$2 / 2^20) }' /proc/meminfo)
+TEST_JOBS ?= $(shell printf '%s\n' $$(( $(CORES) * 3 / 4 + 2 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
+OWN_CORES_JOBS ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 8 )))
+SCENARIO_JOBS ?= $(shell echo $$(( $(CORES) < 17 ? ($(CORES) + 3) / 4 : 5 )))
 
-.PHONY: build demo wheel test lint format test-rust test-python test-scenarios attacks tools network-tools clean
-.NOTPARALLEL:
+PYTEST := $(BIN)/pytest --dist loadgroup --no-loadscope-reorder --longest-first $(PYTEST_ARGS)
+REAL_TIME_CRATES := --workspace --exclude instep-python --exclude instep-sim --exclude instep-model
+SIMULATED_CRATES := --profile sim --package instep-sim --package instep-model
+SIDE_BY_SIDE := --no-print-directory --jobs --output-sync=target
+
+.PHONY: build demo wheel lint format attacks tools network-tools clean
+.PHONY: test test-tools build-rust-tests build-sim-tests test-rust test-sim test-python test-together test-alone
 
 build: .venv/run.installed
 	cargo build --release --package instep-cli --package instep-python
@@ -20,14 +27,18 @@ build: .venv/run.installed
 
 # Two workers a core, on four hosts at least, so that three copies survive the loss of one.
 demo: build tools
-	@cores=$$(nproc); $(BIN)/instep drill workloads/demo.toml --out out/demo --kill-for-power-loss \
+	@cores=$(CORES); $(BIN)/instep drill workloads/demo.toml --out out/demo --kill-for-power-loss \
 		--set fleet.hosts=$$(( cores < 8 ? 4 : cores > 32 ? 16 : cores / 2 )) \
 		--set fleet.workers_per_host=$$(( cores < 8 ? (cores + 1) / 2 : 4 ))
 
 wheel: .venv/created
 	$(BIN)/pip wheel --no-deps --wheel-dir dist .
 
-test: lint test-rust test-python test-scenarios
+# Everything is built first, since compilers would starve the tests.
+test:
+	$(MAKE) $(SIDE_BY_SIDE) lint test-tools build-rust-tests build-sim-tests
+	$(MAKE) $(SIDE_BY_SIDE) test-rust test-sim test-together
+	$(MAKE) --no-print-directory test-alone
 
 lint: .venv/run.installed .venv/lint.installed .venv/test.installed
 	cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
@@ -42,21 +53,33 @@ format: .venv/lint.installed
 	$(BIN)/ruff check --fix-only
 	$(BIN)/ruff format
 
+test-tools: build tools network-tools s3-server .venv/test.installed
+
+build-rust-tests:
+	cargo test $(REAL_TIME_CRATES) --no-run
+
+build-sim-tests:
+	cargo test $(SIMULATED_CRATES) --no-run
+
 test-rust: tools
-	cargo test --workspace --exclude instep-python
+	cargo test $(REAL_TIME_CRATES) --no-fail-fast
 
-test-python: build tools network-tools s3-server .venv/test.installed
-	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal -m 'not alone and not own_cores and not scenario'
-	$(BIN)/pytest -n $(OWN_CORES_JOBS) --dist worksteal -m own_cores --share-out-cores
-	$(BIN)/pytest -m 'alone and not scenario'
+# These read no clock, so they can make do with the processor time that the other tests leave.
+test-sim:
+	nice -n 19 cargo test $(SIMULATED_CRATES) --no-fail-fast
 
-# The scenarios whose bugs are open. Pytest exits with 5 if there is none to select.
-test-scenarios: build tools network-tools s3-server .venv/test.installed
-	$(BIN)/pytest -rsx tests/test_open_scenarios.py -n $(SCENARIO_JOBS) --dist worksteal -m 'not alone' || [ $$? = 5 ]
-	$(BIN)/pytest -rsx tests/test_open_scenarios.py -m alone || [ $$? = 5 ]
+test-python: test-together
+	$(MAKE) --no-print-directory test-alone
+
+test-together: test-tools
+	$(PYTEST) -n $(TEST_JOBS) -m 'not alone and not own_cores'
+	$(PYTEST) -n $(OWN_CORES_JOBS) -m 'own_cores and not alone' --share-out-cores
+
+test-alone: test-tools
+	$(PYTEST) -n 0 -m alone
 
 # Every scenario, in about 20 minutes. For example ARGS='304 305', or ARGS=--control.
-attacks: build tools network-tools s3-server .venv/test.installed
+attacks: test-tools
 	$(BIN)/python tests/attacks/run.py --jobs $(SCENARIO_JOBS) $(ARGS)
 
 .PHONY: promises
@@ -84,7 +107,7 @@ network-tools:
 .PHONY: s3-server
 # Not optimized, so that it shares what `test-rust` has built.
 s3-server:
-	cargo build --workspace --exclude instep-python --example s3_server
+	cargo build $(REAL_TIME_CRATES) --example s3_server
 	install -D -C $(RELEASE)/../debug/examples/s3_server .tools/bin/s3_server
 
 clean:
@@ -98,5 +121,5 @@ clean:
 	touch $@
 
 .venv/%.installed: pyproject.toml .venv/created
-	$(BIN)/pip install --quiet --group $*
+	flock .venv/created $(BIN)/pip install --quiet --group $*
 	touch $@

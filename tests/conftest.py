@@ -6,20 +6,10 @@ import pytest
 
 from harness.cluster import Cluster
 
+pytest_plugins = ["harness.schedule"]
 
-def pytest_addoption(parser):
-    # Keeps tests that count on their cores from starving each other. It is off because few tests can then run at once.
-    # Turn it on for the tests marked `own_cores`, as the Makefile does. The gain was not measured. See
-    # journal/bugs/drill-misses-its-last-epochs.md.
-    parser.addoption("--share-out-cores", action="store_true", help="give each of the -n workers cores of its own")
-
-
-def pytest_configure(config):
-    worker = getattr(config, "workerinput", None)
-    if worker and config.getoption("--share-out-cores"):
-        cores, count = sorted(os.sched_getaffinity(0)), worker["workercount"]
-        index = int(worker["workerid"].removeprefix("gw")) % count
-        os.sched_setaffinity(0, cores[index * len(cores) // count : (index + 1) * len(cores) // count])
+# As in a cluster's workers. On small tensors, a thread for each core only spins, and starves the other tests.
+os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 
 @pytest.fixture

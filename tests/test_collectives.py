@@ -126,7 +126,7 @@ def sum_400_mib():
             assert step.commit()
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 def test_a_tensor_of_400_mib(cluster):
     cluster.run(sum_400_mib, hosts=2, workers=1, patience=60)
     assert [event.right for event in cluster.events("applied")] == [True] * 4

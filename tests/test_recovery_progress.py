@@ -6,6 +6,8 @@ import os
 import threading
 import time
 
+import pytest
+
 from chronicle import kill, restart
 from harness import wait_until
 from scenario import advance, assert_goes_on, assert_says_why, files_in, goes_on, newest, release, start_hosts
@@ -30,6 +32,7 @@ def test_a_restarted_leader_does_not_wait_for_a_host_whose_disk_hangs(cluster):
     assert_goes_on(cluster)
 
 
+@pytest.mark.own_cores
 def test_a_long_log_of_many_shards_fits_an_etcd_with_default_limits(cluster):
     """200 tiny shards a step stand for the 1,200 of a model with 5 GB of gradients."""
     # A checkpoint that listed where each shard is would outgrow etcd's 1.5 MiB with this many steps since the snapshot.

@@ -10,7 +10,7 @@ from harness.cluster import ROOT
 SNIPPETS = re.findall(r"```python\n(.*?)```", (ROOT / "docs/pytorch.md").read_text(), re.DOTALL)
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 def test_the_transformer_learns_through_faults_as_one_plain_process_does(cluster):
     command = [sys.executable, str(ROOT / "examples/transformer/compare.py"), "--steps", "400"]
     compare = cluster.spawn("compare", command)
