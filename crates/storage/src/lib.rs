@@ -2,6 +2,7 @@
 //! snapshots, on a host's [`Disk`] and in a [`Store`]. Nothing here decides anything.
 #![forbid(unsafe_code)]
 
+pub mod bounded_listener;
 mod disk;
 mod envelope;
 mod error;

@@ -19,17 +19,15 @@ use conditions::Conditions;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use instep_storage::bounded_listener::BoundedListener;
 use instep_workload::Workload;
 use instep_workload::events::StoreTraffic;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 
 use crate::plan::{Amount, Random};
 
 /// They only parse requests and copy bytes. Files are read and written on other threads.
 const THREADS: usize = 2;
-/// Every host may open several connections at the same moment.
-const BACKLOG: u32 = 4096;
 
 pub struct Store {
     server: Arc<Server>,
@@ -48,12 +46,7 @@ impl Store {
     pub fn start(workload: &Workload, address: SocketAddrV4, folder: &Path, name: &str) -> io::Result<Self> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(THREADS).thread_name("store").enable_all().build()?;
-        let listener = runtime.block_on(async {
-            let socket = TcpSocket::new_v4()?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address.into())?;
-            socket.listen(BACKLOG)
-        })?;
+        let listener = runtime.block_on(async { BoundedListener::bind(address.into()) })?;
         let endpoint = listener.local_addr()?;
         let url = format!("s3://{name}/job?aws_endpoint_url_s3=http://{endpoint}&aws_skip_signature=true");
         let server = Arc::new(Server {
@@ -93,15 +86,18 @@ impl Store {
     }
 }
 
-async fn accept(listener: TcpListener, server: Arc<Server>) {
+async fn accept(listener: BoundedListener, server: Arc<Server>) {
     loop {
-        let Ok((stream, _)) = listener.accept().await else { continue };
-        stream.set_nodelay(true).ok();
-        let server = server.clone();
+        let (stream, permit) = listener.accept().await;
+        let (server, permit) = (server.clone(), Arc::new(permit));
         let service = service_fn(move |request| {
             // A task of its own, so that a request which has arrived takes effect even if its sender has died.
             let answer = tokio::spawn(server.clone().answer(request));
-            async { Ok::<_, Infallible>(answer.await.unwrap_or_else(|error| s3::internal_error(&error))) }
+            let permit = permit.clone();
+            async move {
+                let response = answer.await.unwrap_or_else(|error| s3::internal_error(&error));
+                Ok::<_, Infallible>(permit.close_if_crowded(response))
+            }
         });
         tokio::spawn(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service));
     }

@@ -6,13 +6,14 @@ mod server;
 
 use std::sync::Arc;
 
+use instep_storage::bounded_listener::BoundedListener;
 use server::{Failure, Server};
-use tokio::net::TcpListener;
 
 #[tokio::main]
 async fn main() -> Result<(), Failure> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [address, root] = &arguments[..] else { return Err("usage: s3_server HOST:PORT DIR".into()) };
+    let address = tokio::net::lookup_host(address).await?.next().ok_or("the host has no address")?;
     let server = Arc::new(Server::new(root.as_ref())?);
-    server::serve(TcpListener::bind(address).await?, move |request| server.clone().answer(request)).await
+    server::serve(BoundedListener::bind(address)?, move |request| server.clone().answer(request)).await
 }

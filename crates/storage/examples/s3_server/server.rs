@@ -13,10 +13,10 @@ use hyper::service::service_fn;
 use hyper::{Method, Request};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
+use instep_storage::bounded_listener::BoundedListener;
 use s3s::auth::SimpleAuth;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse};
-use tokio::net::TcpListener;
 use tokio::sync::{Mutex, RwLock};
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -60,24 +60,24 @@ impl Server {
 /// Hands `answer` each request once its whole body is here, so that a client that is paused holds no lock. It runs to its
 /// end even if the client hangs up, so that no lock is released in the middle of a write.
 pub async fn serve<F>(
-    listener: TcpListener,
+    listener: BoundedListener,
     answer: impl Fn(HttpRequest) -> F + Clone + Send + Sync + 'static,
 ) -> Result<(), Failure>
 where
     F: Future<Output = Result<HttpResponse, Failure>> + Send + 'static,
 {
-    let service = service_fn(move |request: Request<Incoming>| {
-        let answer = answer.clone();
-        async move {
-            let (head, body) = request.into_parts();
-            let body = Body::from(body.collect().await?.to_bytes());
-            tokio::spawn(answer(Request::from_parts(head, body))).await?
-        }
-    });
     loop {
-        let (socket, _) = listener.accept().await?;
-        socket.set_nodelay(true)?;
-        let server = Builder::new(TokioExecutor::new());
-        tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()).into_owned());
+        let (socket, permit) = listener.accept().await;
+        let (answer, permit) = (answer.clone(), Arc::new(permit));
+        let service = service_fn(move |request: Request<Incoming>| {
+            let (answer, permit) = (answer.clone(), permit.clone());
+            async move {
+                let (head, body) = request.into_parts();
+                let body = Body::from(body.collect().await?.to_bytes());
+                let response = tokio::spawn(answer(Request::from_parts(head, body))).await??;
+                Ok::<_, Failure>(permit.close_if_crowded(response))
+            }
+        });
+        tokio::spawn(Builder::new(TokioExecutor::new()).serve_connection(TokioIo::new(socket), service).into_owned());
     }
 }

@@ -17,6 +17,7 @@ use instep_protocol::coordinator::StoreRequest::{
 use instep_protocol::piece::PieceKind::{Probe, Shard, Slice};
 use instep_protocol::piece::{ExportHold, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey};
 use instep_protocol::{Generation, JobId, Step, Term};
+use instep_storage::bounded_listener::BoundedListener;
 use instep_storage::{Error, Store};
 use s3s::{HttpRequest, HttpResponse};
 use tempfile::TempDir;
@@ -36,7 +37,7 @@ where
 {
     std::fs::create_dir(root.join("bucket")).unwrap();
     let (server, answer) = (Arc::new(Server::new(root).unwrap()), Arc::new(answer));
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = BoundedListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(s3_server::serve(listener, move |request| answer(server.clone(), request)));
     address
