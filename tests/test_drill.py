@@ -363,6 +363,18 @@ def test_a_drill_that_is_interrupted_while_its_job_stands_still_does_not_pass(tm
     assert not drill.report["passed"]
 
 
+def test_a_final_resume_that_is_interrupted_breaks_no_promise(tmp_path):
+    drill = Drill(tmp_path, 1, hosts=1, workers_per_host=2, store=True, store_ms=[100, 100])
+    process = drill.start()
+    try:
+        wait_until(lambda: drill.events("resume"), "the final resume")
+    finally:
+        process.send_signal(signal.SIGINT)
+        output = process.communicate()[0]
+    assert process.returncode == 130 and drill.report["violations"] == [], output
+    assert drill.report["unchecked"][0] == "the final resume from the store was interrupted"
+
+
 def test_a_process_that_falls_over_while_the_store_is_repaired_fails_the_drill(tmp_path):
     drill = Drill(tmp_path, 2, [fault("damage", "store", 1)], hosts=1, workers_per_host=2, store=True)
     process = drill.start()

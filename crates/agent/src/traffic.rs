@@ -37,6 +37,10 @@ impl Traffic {
     }
 
     pub fn moved(&self) -> Moved {
-        *lock(&self.0)
+        let mut moved = *lock(&self.0);
+        let counts = instep_net::network_counts();
+        moved.add(Flow::Messages, counts.messages);
+        moved.add(Flow::Handshakes, counts.handshakes);
+        moved
     }
 }

@@ -16,6 +16,8 @@ pub struct Timeline {
     pub commits: Vec<Commit>,
     /// The labels of each epoch's members, as far as their histories are left.
     pub rosters: BTreeMap<u64, Vec<String>>,
+    /// The label of each worker string.
+    pub labels: BTreeMap<String, String>,
     /// When each label was first offered a step.
     pub admitted_us: BTreeMap<String, u64>,
     /// Who was wrong on purpose, and when.
@@ -78,11 +80,18 @@ impl Timeline {
             let (at_us, _) = history.records.iter().find(|(_, record)| matches!(record, Record::Offer(_)))?;
             Some((history.birth.label.clone(), *at_us))
         });
+        let labels = run.histories.iter().flat_map(|history| {
+            history.records.iter().filter_map(|(_, record)| match record {
+                Record::Joined { worker } => Some((worker.clone(), history.birth.label.clone())),
+                _ => None,
+            })
+        });
         let records = run.histories.iter().flat_map(|history| &history.records);
         let wrongs = run.steps.values().flat_map(|step| &step.wrongs);
         Self {
             commits: committed.map(|(agreed, contributions)| Commit::of(run, agreed, contributions.samples)).collect(),
             rosters: rosters.collect(),
+            labels: labels.collect(),
             admitted_us: admitted_us.collect(),
             mistakes: wrongs.map(|wrong| (run.label(wrong.by).to_owned(), wrong.at_us)).collect(),
             refusals: records.filter(|(_, record)| matches!(record, Record::Refused)).count(),

@@ -168,6 +168,7 @@ impl Shell {
                     mut answer => {
                         if let Answer::Status(status) = &mut answer {
                             status.page.clone_from(&self.page);
+                            status.network = instep_net::network_counts();
                         }
                         reply.send(answer).ok();
                     }

@@ -17,6 +17,7 @@ mod rig;
 mod runner;
 mod settle;
 mod setup;
+mod status_samples;
 mod store;
 mod unused_store;
 mod watch;

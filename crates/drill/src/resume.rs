@@ -126,7 +126,10 @@ impl Runner<'_> {
                 break None;
             }
             match self.news.recv_timeout(WHILE_STARTING) {
-                Ok(News::Interrupted) => return Ok(Ending::Interrupted),
+                Ok(News::Interrupted) => {
+                    self.recorder.record(Event::ResumeInterrupted);
+                    return Ok(Ending::Interrupted);
+                }
                 Ok(News::Exited(why) | News::Failed(why)) => break Some(why),
                 Ok(News::Status(_, status)) if status.leader.as_ref() == Some(&leader) => {
                     waiting_for = status.waiting_for.unwrap_or_default();

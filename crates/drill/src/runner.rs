@@ -5,7 +5,7 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use instep_protocol::status::Status;
-use instep_workload::events::{self, Applied, EpochChange, Event, StepTimes, now_us};
+use instep_workload::events::{Applied, Event, now_us};
 use instep_workload::{Do, During, Target, Workload};
 
 use crate::cpu::CpuTimes;
@@ -16,6 +16,7 @@ use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::Rig;
 use crate::settle::Vigil;
+use crate::status_samples::StatusSamples;
 use crate::store::Store;
 use crate::watch;
 use crate::watch::Wish;
@@ -24,8 +25,6 @@ const SECOND: Duration = Duration::from_secs(1);
 pub const GLANCE: Duration = Duration::from_millis(100);
 pub const WHILE_STARTING: Duration = Duration::from_millis(25);
 const SAMPLE_EVERY: Duration = Duration::from_secs(5);
-/// With no compute there are hundreds of steps a second, and a sample of them tells as much.
-const STEPS_PER_STATUS: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -73,8 +72,9 @@ pub struct State {
     /// Healthy workers may be spares.
     capped: bool,
     latest: Option<Box<Status>>,
-    /// When a status was last recorded, with the newest step and epoch in it.
-    recorded: Option<(Instant, u64, u64)>,
+    /// When a status was last recorded.
+    recorded: Option<Instant>,
+    samples: StatusSamples,
     /// When the store's traffic and the cores' time were last read.
     sampled: Option<(Instant, Option<CpuTimes>)>,
     damaged_at: Option<Instant>,
@@ -326,16 +326,15 @@ impl Runner<'_> {
         }
         self.set_leader(leader);
         self.progress.show(now, self.workload.duration_s, &status);
-        let recent = self.state.recorded.is_some_and(|(at, ..)| at.elapsed() < SECOND - GLANCE);
+        let recent = self.state.recorded.is_some_and(|at| at.elapsed() < SECOND - GLANCE);
         if self.layout.is_here(Node::Control(leader)) && !recent {
             self.record_status(&status);
         }
     }
 
     fn record_status(&mut self, status: &Status) {
-        let (step, epoch) = self.state.recorded.map_or((0, 0), |(_, step, epoch)| (step, epoch));
-        self.recorder.record(Event::Status(digest(status, step, epoch)));
-        self.state.recorded = Some((Instant::now(), status.agreed.0, status.epoch.0));
+        self.recorder.record(Event::Status(self.state.samples.take(status, now_us())));
+        self.state.recorded = Some(Instant::now());
     }
 
     fn account_for_held_faults(&mut self) {
@@ -421,36 +420,5 @@ fn merge(events: &mut Vec<Event>, event: Event) {
         }
         (Some(last), event) if *last == event => {}
         (_, event) => events.push(event),
-    }
-}
-
-/// What a status says that is newer than `step` and `epoch`.
-fn digest(status: &Status, step: u64, epoch: u64) -> events::Status {
-    let steps = status.steps.iter().filter(|times| times.step.0 > step).take(STEPS_PER_STATUS);
-    let epochs = status.epochs.iter().filter(|note| note.epoch.0 > epoch);
-    events::Status {
-        leader: status.leader.clone().unwrap_or_default(),
-        committed: status.committed.0,
-        epoch: status.epoch.0,
-        members: status.members.len() as u32,
-        learners: status.learners.len() as u32,
-        steps: steps
-            .map(|times| StepTimes {
-                step: times.step.0,
-                compute_ms: times.compute_ms,
-                straggle_ms: times.straggle_ms,
-                exchange_ms: times.exchange_ms,
-                ledger_ms: times.ledger_ms,
-                planned: times.planned,
-            })
-            .collect(),
-        epochs: epochs
-            .map(|note| EpochChange {
-                epoch: note.epoch.0,
-                step: note.step.0,
-                members: note.members,
-                reason: note.reason.clone(),
-            })
-            .collect(),
     }
 }

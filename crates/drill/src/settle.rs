@@ -60,10 +60,8 @@ mod tests {
     use super::*;
 
     fn status(step: u64, workers: &[WorkerState]) -> Status {
-        let (id, address, name) = (String::new(), String::new(), "h0".into());
         let workers: Vec<_> = workers.iter().map(|state| (String::new(), *state)).collect();
-        let host =
-            HostStatus { id, name, address, silent_ms: 0, disk_failing: false, cannot_reach: Vec::new(), workers };
+        let host = HostStatus { name: "h0".into(), workers, ..HostStatus::default() };
         Status { committed: Step(step), hosts: vec![host], ..Status::default() }
     }
 

@@ -15,7 +15,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::handshake::{Side, shake};
-use crate::{Error, Reader, Security, Writer, look_up};
+use crate::{Error, Reader, Security, Writer, counters, look_up};
 
 /// A whole fleet may reconnect in the same moment.
 const BACKLOG: u32 = 4096;
@@ -68,6 +68,7 @@ async fn dial_one(address: SocketAddr, security: &Security) -> Outcome {
         return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
     }
     tune(&tcp)?;
+    counters::add_handshake();
     shake(tcp, Side::Dialler, security).await
 }
 

@@ -107,7 +107,7 @@ fn frame(
     (read, write): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
     (local, peer): (SocketAddr, Option<SocketAddr>),
 ) -> (Reader, Writer) {
-    (Reader::new(read, local, peer), Writer::new(write))
+    (Reader::new(read, local, peer), Writer::new(write, true))
 }
 
 /// Returns both greetings, the dialler's first. The listener answers even one that it will refuse, to say why.

@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 mod connect;
+mod counters;
 mod error;
 mod handshake;
 mod lookup;
@@ -14,6 +15,7 @@ mod tls;
 mod writer;
 
 pub use connect::{Listener, dial};
+pub use counters::network_counts;
 pub use error::Error;
 pub use handshake::VERSION;
 pub use lookup::{check_last_lookup, look_up};
@@ -30,5 +32,5 @@ pub fn framed(
     read: impl AsyncRead + Send + Unpin + 'static,
     write: impl AsyncWrite + Send + Unpin + 'static,
 ) -> (Reader, Writer) {
-    (Reader::new(read, ([0, 0, 0, 0], 0).into(), None), Writer::new(write))
+    (Reader::new(read, ([0, 0, 0, 0], 0).into(), None), Writer::new(write, false))
 }

@@ -7,7 +7,7 @@ use instep_protocol::frame::{HEADER_BYTES, Header};
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::Error;
+use crate::{Error, counters};
 
 /// One read takes in many small frames. It is also the most of a payload that is ever copied.
 const READ_BYTES: usize = 32 << 10;
@@ -93,6 +93,9 @@ impl Reader {
         self.start = end;
         let head = &self.buffer[head];
         header.verify(head, &payload)?;
+        if self.peer.is_some() {
+            counters::add_messages(1);
+        }
         Ok((instep_protocol::decode(head)?, payload.into()))
     }
 

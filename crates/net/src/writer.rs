@@ -8,7 +8,7 @@ use instep_protocol::frame::{HEADER_BYTES, Header};
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::{Error, Queue};
+use crate::{Error, Queue, counters};
 
 /// A frame is two slices, and Linux takes 1,024 in one write.
 const BATCH_FRAMES: usize = 512;
@@ -49,11 +49,12 @@ impl Frame {
 pub struct Writer {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
     stall_limit: Option<Duration>,
+    is_on_tcp: bool,
 }
 
 impl Writer {
-    pub(crate) fn new(stream: impl AsyncWrite + Send + Unpin + 'static) -> Self {
-        Self { stream: Box::new(stream), stall_limit: None }
+    pub(crate) fn new(stream: impl AsyncWrite + Send + Unpin + 'static, is_on_tcp: bool) -> Self {
+        Self { stream: Box::new(stream), stall_limit: None, is_on_tcp }
     }
 
     /// From now on a send fails if the connection takes none of its bytes for this long.
@@ -88,6 +89,9 @@ impl Writer {
 
     async fn write(&mut self, frames: &[Frame]) -> Result<(), Error> {
         frames.iter().try_for_each(|frame| frame.header.check_lengths())?;
+        if self.is_on_tcp {
+            counters::add_messages(frames.len());
+        }
         let parts = frames.iter().flat_map(|frame| [&frame.prefix, &frame.payload]);
         let mut slices: Vec<_> = parts.filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
         let mut rest = slices.as_mut_slice();

@@ -53,7 +53,29 @@ pub struct Status {
     pub max_workers: Option<u32>,
     pub hosts: Vec<HostStatus>,
     pub epochs: Vec<EpochNote>,
+    /// The members that have left in the last minute.
+    pub removals: Vec<Removal>,
     pub steps: Vec<StepTimes>,
+    /// Of the coordinator that answers.
+    pub network: NetworkCounts,
+}
+
+/// The members that one epoch has removed, for whatever reason.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// The first epoch without them.
+    pub epoch: Epoch,
+    pub workers: Vec<String>,
+    pub ago_ms: u64,
+}
+
+/// What a process has done on the job's TCP connections since it started. The ledger and the store are left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkCounts {
+    /// Those that it has sent, and those that it has received.
+    pub messages: u64,
+    /// Those that it has begun by dialling.
+    pub handshakes: u64,
 }
 
 /// A mismatch, with the fields of the workers' error.
@@ -81,7 +103,7 @@ pub enum Phase {
     Commit,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HostStatus {
     pub id: String,
     pub name: String,
@@ -91,6 +113,7 @@ pub struct HostStatus {
     /// The names of the hosts that it can't reach, if that keeps its workers out of the job.
     pub cannot_reach: Vec<String>,
     pub workers: Vec<(String, WorkerState)>,
+    pub network: NetworkCounts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

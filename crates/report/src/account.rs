@@ -85,6 +85,7 @@ pub struct Account {
     destroyed_us: Option<u64>,
     /// The worker that was to resume from the store, and when it was started.
     pub resume: Option<(String, u64)>,
+    pub is_resume_interrupted: bool,
     pub workers: BTreeMap<String, Worker>,
     pub faults: Vec<Fault>,
     /// Machines of the drill whose events are not here.
@@ -118,6 +119,7 @@ impl Account {
                 Event::Stopping => is_stopping = account.ended_us.is_some(),
                 Event::Destroyed => account.destroyed_us = account.destroyed_us.or(Some(*t_us)),
                 Event::Resume { label } => account.resume = Some((label.clone(), *t_us)),
+                Event::ResumeInterrupted => account.is_resume_interrupted = true,
                 Event::Fault(applied) => account.add_fault(applied, *t_us),
                 Event::Undo { id } => {
                     let fault = account.faults.iter_mut().find(|fault| fault.applied.id == *id);
@@ -216,7 +218,7 @@ impl Account {
             state_bytes: workload.map_or(0, |workload| workload.model.state_bytes()),
             faults: known().map(|(label, worker)| (label.clone(), self.fault_times(worker))).collect(),
             destroyed_us: self.destroyed_us,
-            resumed_by: self.resume.as_ref().map(|(label, _)| label.clone()),
+            resumed_by: self.resume.as_ref().filter(|_| !self.is_resume_interrupted).map(|(label, _)| label.clone()),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The figures that a run is scored by, as the workload format defines them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::Range;
 
 use instep_check::{Commit, Phases, Timeline};
@@ -11,12 +11,11 @@ use serde::Serialize;
 use crate::account::Account;
 use crate::environment::{CpuSteal, SlowestHost, StoreUse};
 use crate::figures::{Spread, millis, rounded};
+use crate::network::PerStep;
 use crate::page::Series;
+use crate::removals;
 use crate::stalls::{self, Stall};
 use crate::usage::Usage;
-
-/// A worker may be removed a moment after its fault was undone, for what it did during it.
-const AFTERMATH_US: u64 = 1_000_000;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Scores {
@@ -37,6 +36,9 @@ pub struct Scores {
     /// The distinct epochs in which a step was committed.
     pub epochs: usize,
     pub healthy_removed: usize,
+    /// The terms that began after the first sample of the leader's status.
+    pub leader_changes: u64,
+    pub per_step: Option<PerStep>,
     /// Times that a worker under no fault had an applied step taken out of its state.
     pub reloads: usize,
     /// Times that a sole survivor replayed a step whose result nobody else could confirm. They are not among `reloads`.
@@ -125,10 +127,12 @@ impl Scores {
             let time = worker.due_us..window.end;
             millis(&time) > 10e3 && worker.healthy(&time) && !timeline.admitted_us.contains_key(*label)
         });
-        let healthy_removed_labels = healthy_removed(account, timeline, until_end);
         let runtime = Usage::of(events, &window);
         let statuses =
             events.iter().filter_map(|it| if let Event::Status(status) = &it.event { Some(status) } else { None });
+        let reported = statuses.clone().flat_map(|status| &status.removals).filter(|it| it.at_us <= window.end);
+        let healthy_removed_labels = removals::of_healthy_workers(account, timeline, until_end, reported);
+        let terms = || statuses.clone().map(|status| status.term);
         let lags_ms = commits.iter().filter_map(|commit| Some(commit.lag_us? as f64 / 1e3));
         let resume = account.resume.as_ref().and_then(|(label, at_us)| Some(*at_us..*timeline.admitted_us.get(label)?));
         Self {
@@ -144,6 +148,8 @@ impl Scores {
             plan_hit_rate: plan_hit_rate(statuses.clone(), commits),
             epochs: until_end.chunk_by(|one, next| one.epoch == next.epoch).count(),
             healthy_removed: healthy_removed_labels.len(),
+            leader_changes: terms().max().zip(terms().min()).map_or(0, |(last, first)| last - first),
+            per_step: PerStep::of(statuses.clone()),
             reloads: timeline.reloads.len(),
             replays: timeline.replays.len(),
             refusals: timeline.refusals,
@@ -173,19 +179,6 @@ fn plan_hit_rate<'a>(statuses: impl Iterator<Item = &'a Status>, commits: &[Comm
     let sampled: Vec<bool> = commits.iter().filter_map(|commit| planned.get(&commit.step).copied()).collect();
     let hits = sampled.iter().filter(|&&hit| hit).count();
     (!sampled.is_empty()).then(|| rounded(hits as f64 / sampled.len() as f64))
-}
-
-/// Those that were in one commit and not in the next, with no fault on them. A label is here once for each time.
-fn healthy_removed(account: &Account, timeline: &Timeline, commits: &[Commit]) -> Vec<String> {
-    let mut removed = Vec::new();
-    for pair in commits.windows(2).filter(|pair| pair[0].epoch != pair[1].epoch) {
-        let [Some(before), Some(after)] = [0, 1].map(|side| timeline.rosters.get(&pair[side].epoch)) else { continue };
-        let (stayed, time) =
-            (after.iter().collect::<HashSet<_>>(), pair[0].at_us.saturating_sub(AFTERMATH_US)..pair[1].at_us);
-        let healthy = |label: &String| account.workers.get(label).is_some_and(|worker| worker.healthy(&time));
-        removed.extend(before.iter().filter(|label| !stayed.contains(label) && healthy(label)).cloned());
-    }
-    removed
 }
 
 pub fn mean_phases(commits: &[Commit]) -> Phases {

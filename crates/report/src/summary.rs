@@ -10,6 +10,7 @@ use serde::Serialize;
 use crate::Scores;
 use crate::account::Account;
 use crate::environment::{CpuSteal, SlowestHost, StoreUse};
+use crate::network::PerStep;
 
 /// How many of a list are printed, and how many are kept in the report.
 const SHOWN: usize = 8;
@@ -45,6 +46,8 @@ impl Summary {
             account.errors.iter().cloned().chain(mismatches_not_made(account, &verdict.timeline)).collect();
         if workload.as_ref().is_some_and(|workload| workload.fleet.store) && account.resume.is_none() {
             verdict.unchecked.insert(0, "the final resume from the store was not tried".to_owned());
+        } else if account.is_resume_interrupted {
+            verdict.unchecked.insert(0, "the final resume from the store was interrupted".to_owned());
         }
         Self {
             passed: verdict.passed() && errors.is_empty(),
@@ -151,6 +154,16 @@ impl fmt::Display for Scores {
                 f,
                 "stall     {what:26} {:3} x  median {:5.0} ms  worst {:5.0} ms",
                 it.count, it.median_ms, it.worst_ms
+            )?;
+        }
+        if self.leader_changes > 0 {
+            writeln!(f, "leader    {} changes", self.leader_changes)?;
+        }
+        if let Some(PerStep { leader_messages, host_messages, handshakes }) = self.per_step {
+            writeln!(
+                f,
+                "per step  {leader_messages:.0} messages at the leader, {host_messages:.0} at the hosts, \
+                 {handshakes:.1} handshakes"
             )?;
         }
         self.fmt_environment(f)?;

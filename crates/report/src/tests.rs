@@ -38,6 +38,7 @@ fn events(more: &[(f64, &str)]) -> Vec<Record> {
 fn score(more: &[(f64, &str)], commits: impl IntoIterator<Item = (f64, u64)>) -> Scores {
     let mut timeline = Timeline::default();
     timeline.admitted_us.extend(["a", "b"].map(|label| (label.to_owned(), us(-0.5))));
+    timeline.labels.insert("h1.1".to_owned(), "b".to_owned());
     for (step, (at_s, epoch)) in (1..).zip(commits) {
         let members = 1 + epoch as usize % 2;
         timeline.rosters.insert(epoch, ["a", "b"][..members].iter().map(|label| label.to_string()).collect());
@@ -89,6 +90,23 @@ fn a_gap_that_runs_to_the_end_counts() {
 fn a_removal_under_no_fault_is_counted_and_costs_goodput() {
     let scores = score(&[], every_half_second(0.0, 10.0, 1).chain(every_half_second(10.5, 20.0, 2)));
     assert_eq!((scores.healthy_removed_labels, scores.goodput), (vec!["b".to_owned()], Some(0.75)));
+}
+
+/// A status which says that `b` was removed by this epoch, at this time.
+fn removal_of_b(epoch: u64, at_s: f64) -> String {
+    let removal = format!(r#"{{"epoch":{epoch},"at_us":{},"workers":["h1.1"]}}"#, us(at_s));
+    let rest = r#""leader":"","committed":0,"members":1,"learners":0,"steps":[],"epochs":[]"#;
+    format!(r#""status","epoch":{epoch},{rest},"removals":[{removal}]"#)
+}
+
+#[test]
+fn removals_count_once_each_whether_or_not_their_epochs_commit_a_step() {
+    let (first, second, last) = (removal_of_b(2, 6.0), removal_of_b(4, 8.0), removal_of_b(6, 15.1));
+    let statuses = [(6.5, &*first), (8.5, &second), (15.5, &last)];
+    let until_the_last = || every_half_second(0.0, 5.0, 1).chain(every_half_second(10.0, 15.0, 5));
+    assert_eq!(score(&statuses, until_the_last()).healthy_removed, 3);
+    assert_eq!(score(&statuses, until_the_last().chain(every_half_second(16.0, 20.0, 6))).healthy_removed, 3);
+    assert_eq!(score(&[(5.0, PAUSE), (6.5, &first)], every_half_second(0.0, 5.0, 1)).healthy_removed, 0);
 }
 
 #[test]

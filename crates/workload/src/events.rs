@@ -98,6 +98,8 @@ pub enum Event {
     Resume {
         label: String,
     },
+    /// The drill was told to stop before that worker had a receipt, so the resume proves nothing either way.
+    ResumeInterrupted,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +176,34 @@ pub struct Status {
     pub steps: Vec<StepTimes>,
     /// Those not in an earlier sample.
     pub epochs: Vec<EpochChange>,
+    /// Those not in an earlier sample of this machine.
+    #[serde(default)]
+    pub removals: Vec<Removal>,
+    #[serde(default)]
+    pub term: u64,
+    /// Since the sample before, if there is one.
+    #[serde(default)]
+    pub network: Option<NetworkUse>,
+}
+
+/// The members that one epoch has removed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Removal {
+    /// The first epoch without them.
+    pub epoch: u64,
+    pub at_us: u64,
+    /// Worker strings, not labels.
+    pub workers: Vec<String>,
+}
+
+/// What some steps took on the job's own connections. A message counts at its sender and at its receiver.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NetworkUse {
+    pub steps: u64,
+    pub leader_messages: u64,
+    /// Of all hosts together.
+    pub host_messages: u64,
+    pub handshakes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

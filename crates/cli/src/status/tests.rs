@@ -14,6 +14,7 @@ fn fleet(hosts: usize, each: usize) -> Status {
         silent_ms: 20,
         disk_failing: false,
         cannot_reach: Vec::new(),
+        network: Default::default(),
         workers: (1..=each).map(|serial| (format!("{host:016x}.{serial}"), WorkerState::Waiting)).collect(),
     };
     let (hosts, members): (Vec<_>, _) = ((0..hosts).map(host).collect(), (hosts * each) as u32);

@@ -28,6 +28,7 @@ use self::election::{new_job, reading};
 use self::ending::finish;
 use self::fleet::Peer;
 use self::leader::Leader;
+use self::membership::removal_log::RemovalLog;
 use self::operator::{advancing, explain};
 use self::recovery::{Recovery, Start};
 use crate::clock::{AwakeClock, ms};
@@ -91,6 +92,7 @@ pub struct Coordinator {
     /// How many more pages must be read before a change in the ledger shows a live leader.
     stale_pages: u32,
     uptime_check: new_job::UptimeCheck,
+    removals: RemovalLog,
 }
 
 impl Coordinator {
@@ -116,6 +118,7 @@ impl Coordinator {
             own_claim: None,
             stale_pages: 0,
             uptime_check: Default::default(),
+            removals: RemovalLog::default(),
         }
     }
 
@@ -338,6 +341,7 @@ impl Coordinator {
         if self.cx.job.apply(&entry).is_err() {
             return self.step_down("our own entry doesn't follow our record".into());
         }
+        self.removals.handle_entry(self.cx.now, &entry.body, self.cx.job.epoch());
         match &mut self.role {
             Role::Claiming => {
                 let is_trusted = self.trusted.take() == Some(self.cx.job.commit.id);

@@ -23,10 +23,14 @@ pub enum Flow {
     Fetch,
     /// Not bytes, but the host's requests that the store has answered with SlowDown.
     SlowDowns,
+    /// Not bytes either: see [`crate::status::NetworkCounts`].
+    Messages,
+    Handshakes,
 }
 
 impl Flow {
-    pub const ALL: [Self; 5] = [Self::Store, Self::Disk, Self::Snapshot, Self::Fetch, Self::SlowDowns];
+    pub const ALL: [Self; 7] =
+        [Self::Store, Self::Disk, Self::Snapshot, Self::Fetch, Self::SlowDowns, Self::Messages, Self::Handshakes];
 
     /// The flow of all writes to this sink.
     pub fn of(sink: Sink) -> Self {

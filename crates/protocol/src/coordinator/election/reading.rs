@@ -71,7 +71,12 @@ impl Coordinator {
         let before = (!page.items.is_empty()).then(|| self.cx.job.clone());
         for (item, position) in page.items.iter().zip(page.first..) {
             match item {
-                Item::Entry(entry) => sound &= self.cx.job.apply(entry).is_ok(),
+                Item::Entry(entry) => match self.cx.job.apply(entry) {
+                    // The first read shows entries of any age.
+                    Ok(_) if from == 0 => {}
+                    Ok(_) => self.removals.handle_entry(self.cx.now, &entry.body, self.cx.job.epoch()),
+                    Err(_) => sound = false,
+                },
                 Item::Checkpoint(job) => {
                     let older = std::mem::replace(&mut self.cx.job, (**job).clone());
                     if older.commit.id > job.commit.id {

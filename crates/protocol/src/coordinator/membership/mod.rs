@@ -5,4 +5,5 @@ pub mod broken_links;
 pub mod failure_detector;
 pub mod failure_timeout;
 pub mod first_step;
+pub mod removal_log;
 pub mod stragglers;

@@ -14,7 +14,8 @@ use crate::coordinator::membership::{admission, failure_detector};
 use crate::coordinator::{Context, Coordinator, Role};
 use crate::message::{Holdup, Stage, ToHost};
 use crate::mismatch::spans;
-use crate::status::{HostStatus, Phase, Status, WorkerState};
+use crate::status::{HostStatus, NetworkCounts, Phase, Status, WorkerState};
+use crate::transfer::Flow;
 use crate::{HostId, Rank, WorkerId};
 
 impl Coordinator {
@@ -77,6 +78,8 @@ impl Coordinator {
             max_workers: Some(record.limits.max_workers).filter(|most| *most != u32::MAX),
             hosts,
             epochs: record.history.iter().cloned().collect(),
+            removals: self.removals.recent(self.cx.now),
+            network: NetworkCounts::default(),
             steps: leader.iter().flat_map(|leader| leader.steps.iter().cloned()).collect(),
         }
     }
@@ -352,6 +355,10 @@ fn hosts(cx: &Context, leader: &Leader) -> Vec<HostStatus> {
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
             cannot_reach: cannot_reach(cx, leader, info.id),
+            network: NetworkCounts {
+                messages: peer.activity.moved()[Flow::Messages],
+                handshakes: peer.activity.moved()[Flow::Handshakes],
+            },
             workers: roster
                 .alive
                 .iter()

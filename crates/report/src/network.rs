@@ -1,0 +1,29 @@
+//! The messages and handshakes that a step takes, by the counts of the runtime's own processes.
+
+use instep_workload::events::{NetworkUse, Status};
+use serde::Serialize;
+
+use crate::figures::rounded;
+
+/// Means over the run. A message counts at its sender and at its receiver, and a handshake counts once.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct PerStep {
+    pub leader_messages: f64,
+    /// Of all hosts together.
+    pub host_messages: f64,
+    pub handshakes: f64,
+}
+
+impl PerStep {
+    /// `None` if the samples span no step.
+    pub fn of<'a>(statuses: impl Iterator<Item = &'a Status>) -> Option<Self> {
+        let samples: Vec<NetworkUse> = statuses.filter_map(|status| status.network).collect();
+        let total = |part: fn(&NetworkUse) -> u64| samples.iter().map(part).sum::<u64>() as f64;
+        let steps = total(|used| used.steps);
+        (steps > 0.0).then(|| Self {
+            leader_messages: rounded(total(|used| used.leader_messages) / steps),
+            host_messages: rounded(total(|used| used.host_messages) / steps),
+            handshakes: rounded(total(|used| used.handshakes) / steps),
+        })
+    }
+}
