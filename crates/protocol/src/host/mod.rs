@@ -333,7 +333,7 @@ impl Host {
                 if let Some(open) = self.attempt.as_ref().filter(|open| open.id == attempt) {
                     self.cx.send(ToLeader::Report(
                         attempt,
-                        Report::Submissions(open.reported(|serial| self.tenure(serial))),
+                        Report::Submissions(open.submissions(|serial| self.tenure(serial))),
                     ));
                 }
             }

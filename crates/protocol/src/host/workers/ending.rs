@@ -1,6 +1,7 @@
 //! The end of a worker's loop: when it is told to end, and when it may leave. See journal/end-of-a-loop.md.
 
 use super::missed_end::MissedEnd;
+use super::phase::Phase;
 use super::{Worker, missed_end};
 use crate::host::integrity::state_checks::LastCheck;
 use crate::host::persist::saving::Saving;
@@ -15,14 +16,16 @@ impl Worker {
     /// One that has taken part in that step leaves the snapshot to members who go on. One that has replayed it can't
     /// know that any are alive.
     pub(super) fn stays_for_snapshot(&self, cx: &Context) -> bool {
-        let has_ended =
-            self.rest == Some(Rest::Ended) && !self.released && !self.going && self.reached == cx.job.agreed;
+        let has_ended = self.phase.rest() == Some(Rest::Ended)
+            && !self.phase.is_released()
+            && !self.going
+            && self.reached == cx.job.agreed;
         let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached)
             || cx.committed.may_store_lack_snapshot_of(self.reached)
             || self.awaits_listing(cx);
         has_ended
             && is_unsaved
-            && !self.skips_snapshot
+            && !self.phase.skips_snapshot()
             && self.is_sound()
             && (!cx.job.can_step() || self.checks.has_replayed())
     }
@@ -38,7 +41,7 @@ impl Worker {
     /// Whether its loop has ended short of the newest step of a job that has taken none since the worker came. Nobody else
     /// may be there to save that step, and the worker would hand on a state that the job has left behind.
     fn must_catch_up(&self, cx: &Context) -> bool {
-        let has_ended = self.rest == Some(Rest::Ended) && self.has_result && !self.released && !self.going;
+        let has_ended = self.phase.has_result() && !self.phase.is_released() && !self.going;
         let is_job_idle = self.agreed_at_start >= Some(cx.job.agreed);
         // The program may give `apply` other settings for its next loop, and only a saved hash would show that.
         let is_checked = self.reached < cx.job.agreed && cx.job.hash_after(self.reached.next()).is_some();
@@ -48,7 +51,7 @@ impl Worker {
 
     /// Whether it has ended or left its loop, and has waited for half of its `timeout` to be released.
     pub(super) fn is_end_overdue(&self, cx: &Context) -> bool {
-        self.is_done() && !self.released && cx.since(self.rested_at) >= self.introduction.timeout / 2
+        self.phase.awaits_release_since().is_some_and(|since| cx.since(since) >= self.introduction.timeout / 2)
     }
 
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
@@ -57,14 +60,14 @@ impl Worker {
     }
 
     pub(in crate::host) fn is_done(&self) -> bool {
-        matches!(self.rest, Some(Rest::Ended | Rest::Left))
+        matches!(self.phase, Phase::Done(_))
     }
 
     /// Whether a worker whose loop has ended may be released. If it has a result, this has it compared first.
     fn poll_last_check(&mut self, cx: &mut Context, serial: Serial) -> bool {
-        let has_result = self.has_result && self.sent.is_some();
+        let has_result = self.phase.has_result() && self.sent.is_some();
         match LastCheck::of(&cx.job, self.reached) {
-            _ if self.stays_for_snapshot(cx) || self.stay.is_some() => false,
+            _ if self.stays_for_snapshot(cx) || self.last_copy.stay().is_some() => false,
             LastCheck::Compare(hash) if has_result => self.checks.verify(cx, serial, self.reached, hash),
             LastCheck::Wait if has_result => self.going,
             _ => true,
@@ -73,7 +76,7 @@ impl Worker {
 
     /// Whether a notice or an eviction keeps it from waiting for the hash or the snapshot that would have checked its state.
     fn leaves_unchecked(&self, cx: &Context) -> bool {
-        let has_ended_last = self.rest == Some(Rest::Ended) && self.reached == cx.job.agreed;
+        let has_ended_last = self.phase.rest() == Some(Rest::Ended) && self.reached == cx.job.agreed;
         let awaits_others = has_ended_last && (cx.job.had_several_members() || self.checks.has_replayed());
         let is_unchecked = awaits_others || !self.checks.is_checked_at(self.reached);
         self.going && is_unchecked && cx.job.hash_after(self.reached).is_none()
@@ -87,7 +90,7 @@ impl Worker {
 
     /// Whether it waits for a finished job's state, to take further steps.
     pub fn is_resuming(&self) -> bool {
-        self.rest.is_none() && self.missed_end.resumes()
+        self.phase.rest().is_none() && self.missed_end.resumes()
     }
 
     /// The leader has given a reason to wait on, so the time until it is told of a missed end starts again.
@@ -104,9 +107,9 @@ impl Worker {
 
     /// The worker is in a loop again, if it was resting.
     pub(super) fn stop_resting(&mut self) {
-        if self.rest.take().is_some() {
-            (self.released, self.ended, self.finished_by) = (false, false, None);
-            (self.skips_snapshot, self.stay) = (false, None);
+        if self.phase.rest().is_some() {
+            (self.phase, self.ended, self.finished_by) = (Phase::Running, false, None);
+            self.last_copy.end_stay();
         }
     }
 
@@ -118,7 +121,8 @@ impl Worker {
         if let Some((attempt, since)) = attempt.zip(self.detained_since)
             && cx.since(since) >= crate::notice::patience(&cx.job)
         {
-            (self.opened, self.awaited, self.dropped, self.present) = (None, None, None, false);
+            (self.opened, self.awaited, self.dropped) = (None, None, None);
+            self.presence.leave_loop();
             self.ended = true;
             cx.tell(serial, ToWorker::End(Ending::Preempted));
             cx.tell(serial, ToWorker::Forgotten(attempt));
@@ -176,13 +180,15 @@ impl Host {
 
     pub(in crate::host) fn handle_skip_snapshot(&mut self, step: Step) {
         for worker in self.workers.values_mut() {
-            worker.skips_snapshot |= worker.is_done() && worker.reached == step;
+            if worker.reached == step {
+                worker.phase.skip_snapshot();
+            }
         }
     }
 
     pub(in crate::host) fn handle_take_offer(&mut self, attempt: AttemptId) {
         for (serial, worker) in &self.workers {
-            if worker.has_opened(attempt) && worker.rest.is_none() {
+            if worker.has_opened(attempt) && worker.phase.rest().is_none() {
                 self.cx.tell(*serial, ToWorker::TakeOffer(attempt));
             }
         }
@@ -195,8 +201,9 @@ impl Host {
             worker.was_removed = !member;
         }
         worker.remember_hash(cx);
-        let has_left_behind = worker.rest == Some(Rest::Left) && !worker.released && worker.reached < cx.job.agreed;
-        if !member && !worker.ended && (worker.rest.is_none() || has_left_behind) && worker.opened.is_none() {
+        let has_left_behind =
+            worker.phase.rest() == Some(Rest::Left) && !worker.phase.is_released() && worker.reached < cx.job.agreed;
+        if !member && !worker.ended && (worker.phase.rest().is_none() || has_left_behind) && worker.opened.is_none() {
             worker.begin_stay(cx);
         }
         worker.update_stay(cx, member, is_saving);
@@ -210,17 +217,18 @@ impl Host {
         }
         if worker.must_catch_up(cx) {
             // It needs no other answer until its loop has ended again.
-            (worker.catch_up_to, worker.released) = (Some(cx.job.agreed), true);
+            worker.catch_up_to = Some(cx.job.agreed);
+            worker.phase.release();
             cx.tell(serial, ToWorker::CatchUp(cx.job.agreed));
         } else if worker.is_done() {
-            if !worker.released && (!member || cx.job.finished) && worker.poll_last_check(cx, serial) {
-                worker.released = true;
+            if !worker.phase.is_released() && (!member || cx.job.finished) && worker.poll_last_check(cx, serial) {
+                worker.phase.release();
                 let is_unchecked = worker.leaves_unchecked(cx);
                 cx.tell(serial, if is_unchecked { ToWorker::ReleasedUnchecked } else { ToWorker::Released });
             }
         } else if worker.going
             && worker.opened.is_none()
-            && worker.stay.is_none()
+            && worker.last_copy.stay().is_none()
             && !(member && (cx.job.can_step() || worker.is_behind_with_last_copy(cx)))
         {
             worker.end(cx, serial, Ending::Preempted);
@@ -230,7 +238,7 @@ impl Host {
             // A stop may come after the last step, when a spare has already replayed that without hashing.
             worker.end(cx, serial, Ending::Stopped);
         }
-        let is_in_loop = worker.rest.is_none() && worker.silence(cx.now).is_none();
+        let is_in_loop = worker.phase.rest().is_none() && worker.silence(cx.now).is_none();
         worker.has_seen_job_run |= cx.job.can_step();
         let end = missed_end::find(cx, worker.sent, worker.introduction.pace, worker.has_seen_job_run);
         let end = end.filter(|end| !end.is_deserted || !worker.awaits_another_run(cx));

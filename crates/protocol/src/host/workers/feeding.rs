@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use super::phase::Presence;
+use super::second_opinion::Opinion;
 use super::{Awaited, Worker};
 use crate::audit::SavedHash;
 use crate::host::attempt::aborts::Aborts;
@@ -56,7 +58,7 @@ impl Worker {
         if record.veteran_count() == 0 {
             let may_be_contradicted =
                 record.dispute == Dispute::Open && self.outlived_members == Some(record.last_agreed);
-            return has_computed || may_be_contradicted || self.reported == Some(record.last_agreed);
+            return has_computed || may_be_contradicted || self.opinion.attempt() == Some(record.last_agreed);
         }
         let is_veteran = record.membership.contains(id) && !record.newcomers.contains(&id);
         has_computed && (is_veteran || self.waits_at(cx).is_some())
@@ -65,7 +67,7 @@ impl Worker {
     /// Whether it is to hash its state at the newest step, whatever that costs.
     fn must_hash(&self, cx: &Context, serial: Serial, step: Step) -> bool {
         let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
-        is_member || self.stay.is_some() || is_hash_wanted(cx, step)
+        is_member || self.last_copy.stay().is_some() || is_hash_wanted(cx, step)
     }
 
     fn last_to_replay(&self, cx: &Context, serial: Serial) -> Step {
@@ -89,8 +91,8 @@ impl Worker {
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds });
-        (self.computed, self.reported) = (took_part.then_some(attempt), reports.then_some(attempt));
-        self.has_reported = false;
+        self.computed = took_part.then_some(attempt);
+        self.opinion = if reports { Opinion::Asked(attempt) } else { Opinion::NotAsked };
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
         self.last_sent = Some(AppliedStep { step, attempt, cursor: commit.cursor.clone(), hash: None });
         if took_part {
@@ -132,10 +134,10 @@ impl Host {
             cx.tell(serial, ToWorker::Unconfirmed);
             cx.tell(serial, ToWorker::Drifted);
         }
-        let is_awaited = worker.sent.is_some_and(|sent| worker.reached < sent || !worker.present);
-        worker.catch_up.watch(cx.now, is_awaited && !member && worker.rest.is_none());
+        let is_awaited = worker.sent.is_some_and(|sent| worker.reached < sent || !worker.presence.is_in_loop());
+        worker.catch_up.watch(cx.now, is_awaited && !member && worker.phase.rest().is_none());
         let is_stalled = worker.catch_up.has_stalled(cx);
-        let away = worker.rest.is_some() || (worker.silence(cx.now).is_some() && !member) || is_stalled;
+        let away = worker.phase.rest().is_some() || (worker.silence(cx.now).is_some() && !member) || is_stalled;
         if worker.catch_up.is_working() && !away {
             supply.note_progress(cx.now);
         }
@@ -151,7 +153,8 @@ impl Host {
             let may_skip = worker.catch_up.is_losing_ground(cx, worker.reached);
             // A worker in a flush, or still in the step that it was removed from, applies nothing. If a step that it was
             // sent is given up, it must reload all the same.
-            let is_busy = worker.sent.is_some() && (worker.waits_for_commit() || worker.is_in_void_step);
+            let is_busy =
+                worker.sent.is_some() && (worker.waits_for_commit() || worker.presence == Presence::RemovedInStep);
             match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away && !is_busy) {
                 Some(Feed::Apply(commit)) if commit.step > worker.last_to_replay(cx, serial) => break,
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
@@ -160,7 +163,8 @@ impl Host {
                     worker.confirm(cx, serial, manifest.step);
                     worker.given = worker.given.max(Some(manifest.step));
                     cx.tell(serial, ToWorker::Load { step: manifest.step, model: manifest.model, image, healing });
-                    (worker.sent, worker.reached, worker.present) = (Some(manifest.step), manifest.step, false);
+                    (worker.sent, worker.reached) = (Some(manifest.step), manifest.step);
+                    worker.presence.leave_loop();
                     let Manifest { step, attempt, state_hash, .. } = *manifest;
                     let cursor = manifest.cursor.clone();
                     worker.last_sent = Some(AppliedStep { step, attempt, cursor, hash: Some(state_hash) });
@@ -182,7 +186,8 @@ impl Host {
         worker.is_stranded = supply.strands(cx, worker.sent) && !member && !away;
         // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
         let behind = worker.last_to_replay(cx, serial).0.saturating_sub(worker.reached.0);
-        let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
+        let keeps_up =
+            worker.presence.is_in_loop() && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
         // As a member of a job that stands still, it could neither take a step nor save its state.
         let must_save = worker.is_stranded && !cx.job.can_step() && cx.job.commit.store.is_none();
         worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended && !must_save;

@@ -27,6 +27,28 @@ const IDLE: Duration = ms(500);
 /// What a host hears this soon after a stay has begun, or after a silence, may have waited on the link since before the loss.
 const BACKLOG: Duration = ms(200);
 
+/// A spare that has had its notice may be kept, in case it has the only whole state. It stays only once, so that a notice is
+/// obeyed in time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) enum LastCopy {
+    #[default]
+    MayStay,
+    Staying(Stay),
+    HasStayed,
+}
+
+impl LastCopy {
+    pub fn stay(self) -> Option<Stay> {
+        if let Self::Staying(stay) = self { Some(stay) } else { None }
+    }
+
+    pub fn end_stay(&mut self) {
+        if let Self::Staying(_) = self {
+            *self = Self::HasStayed;
+        }
+    }
+}
+
 /// What the job was like when the stay began.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Stay {
@@ -40,10 +62,9 @@ pub(super) struct Stay {
 impl Worker {
     /// Begins the stay of a worker outside the membership, if one is due.
     pub(super) fn begin_stay(&mut self, cx: &Context) {
-        if self.going && !self.has_stayed && self.may_have_last_copy(cx) {
+        if self.going && matches!(self.last_copy, LastCopy::MayStay) && self.may_have_last_copy(cx) {
             let (agreed, snapshot) = (cx.job.agreed, cx.job.commit.snapshot_id());
-            self.stay = Some(Stay { since: cx.now, agreed, snapshot, replayed: cx.now });
-            self.has_stayed = true;
+            self.last_copy = LastCopy::Staying(Stay { since: cx.now, agreed, snapshot, replayed: cx.now });
         }
     }
 
@@ -51,7 +72,7 @@ impl Worker {
     pub(super) fn offers_last_copy(&self, cx: &Context) -> bool {
         let is_idle = |stay: Stay| self.is_done() || cx.since(stay.replayed) >= IDLE;
         let is_stranded = self.is_stranded && self.sent == Some(self.reached) && self.may_have_last_copy(cx);
-        is_stranded || self.stay.is_some_and(is_idle)
+        is_stranded || self.last_copy.stay().is_some_and(is_idle)
     }
 
     /// Whether it is a spare whose state this disk alone could not rebuild. A member that leaves with the newest step is kept by
@@ -100,13 +121,14 @@ impl Worker {
 
     /// How long a worker with a notice stays in a flush that stands still.
     pub(super) fn flush_patience(&self, cx: &Context) -> Duration {
-        patience(&cx.job) * if self.may_have_last_copy(cx) && !self.has_stayed { PATIENCES } else { 1 }
+        patience(&cx.job)
+            * if self.may_have_last_copy(cx) && matches!(self.last_copy, LastCopy::MayStay) { PATIENCES } else { 1 }
     }
 
     /// Ends the stay if one of the reasons above holds. `is_saving` says that slices are on their way to this disk.
     pub(super) fn update_stay(&mut self, cx: &Context, is_member: bool, is_saving: bool) {
         let is_replaying = self.sent > Some(self.reached) && !self.is_done();
-        let Some(stay) = &mut self.stay else { return };
+        let LastCopy::Staying(stay) = &mut self.last_copy else { return };
         if is_replaying {
             stay.replayed = cx.now;
         }
@@ -119,13 +141,13 @@ impl Worker {
         let is_writing = is_saving && !cx.disk.is_failing(cx.now);
         // The snapshot can be ordered only after the answer. A worker gives none for a step that it will never apply.
         if self.checks.step_being_verified().is_some_and(|step| !self.stops_before(step)) {
-            self.stay = Some(Stay { since: cx.now, ..stay });
+            self.last_copy = LastCopy::Staying(Stay { since: cx.now, ..stay });
             return;
         }
         let is_over = cx.since(stay.since) >= PATIENCES * patience(&cx.job) && !is_writing;
         let is_needless = cx.job.agreed > stay.agreed.next() || is_member || cx.job.finished;
         if is_needless || is_saved || is_over || self.sent.is_none() {
-            self.stay = None;
+            self.last_copy.end_stay();
         }
     }
 }

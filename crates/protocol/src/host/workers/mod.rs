@@ -8,6 +8,7 @@ mod feeding;
 pub(super) mod first_try;
 mod last_copy;
 pub mod missed_end;
+mod phase;
 pub mod refusals;
 mod roster;
 mod second_opinion;
@@ -16,9 +17,11 @@ mod verdicts;
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::last_copy::Stay;
+use self::last_copy::LastCopy;
 use self::missed_end::MissedEnd;
+use self::phase::{Phase, Presence};
 use self::refusals::Dropped;
+use self::second_opinion::Opinion;
 use super::attempt::aborts::Aborts;
 use super::attempt::{Attempt, Scribble};
 use super::integrity::state_checks::StateChecks;
@@ -51,10 +54,7 @@ pub struct Worker {
     has_lost_initial_state: bool,
     /// It has been asked to compare its own initial state with the job's.
     is_comparing: bool,
-    /// It is in its loop.
-    present: bool,
-    /// It was removed in the middle of a step, and has not said since that it is back.
-    is_in_void_step: bool,
+    presence: Presence,
     /// It has been told that an attempt is void, and has not asked for a step since.
     is_away: bool,
     healing: bool,
@@ -63,10 +63,7 @@ pub struct Worker {
     is_unjudged: bool,
     /// Its state is the result of this attempt, in which it took part.
     computed: Option<AttemptId>,
-    /// Its state is the result of this attempt, which it has replayed and been asked for the hash of.
-    reported: Option<AttemptId>,
-    /// The hash of that result has arrived.
-    has_reported: bool,
+    opinion: Opinion,
     /// Its state is the result of this attempt, and was so while none of that step's members was left and there was no
     /// dispute. A dispute that begins then may be about this state, whether or not its hash was reported.
     outlived_members: Option<AttemptId>,
@@ -90,18 +87,11 @@ pub struct Worker {
     is_flushing: bool,
     knows_members_of: Option<Epoch>,
     tenure: Option<Tenure>,
-    rest: Option<Rest>,
-    /// When it last began to rest.
-    rested_at: Time,
+    phase: Phase,
     /// Its loop has reached its end with the result of this attempt, and it has begun no other loop.
     finished_by: Option<AttemptId>,
     /// It has left its loop early as a member, with the result of this attempt.
     left_by: Option<AttemptId>,
-    /// Its loop has ended with a state that was not being replaced already. Otherwise it is about to go on.
-    has_result: bool,
-    released: bool,
-    /// The leader has said that it need not stay for the snapshot of the step at which its loop has ended.
-    skips_snapshot: bool,
     /// It is to leave at the next boundary; and has been told to end its loop.
     pub going: bool,
     ended: bool,
@@ -109,10 +99,7 @@ pub struct Worker {
     detained_since: Option<Time>,
     /// Since when it has been due to leave, and in a flush in which nothing has been committed or saved.
     flush_stalled_since: Option<Time>,
-    /// It is a spare that has had its notice, and is kept in case it has the only whole state.
-    stay: Option<Stay>,
-    /// Such a stay has begun. There is only one, so that a notice is obeyed in time.
-    has_stayed: bool,
+    last_copy: LastCopy,
     /// It has been outside the membership since before it was told to end its loop.
     was_removed: bool,
     /// It is a learner whose next step can be fetched from nowhere.
@@ -156,7 +143,7 @@ impl Worker {
 
     /// Whether it is awake, and neither rests nor has ended.
     pub fn is_in_a_loop(&self, now: Time) -> bool {
-        self.rest.is_none() && self.silence(now).is_none()
+        self.phase.rest().is_none() && self.silence(now).is_none()
     }
 
     /// Whether a verdict of the leader can be about its present state.
@@ -189,7 +176,7 @@ impl Worker {
 
     pub fn forget_state(&mut self) {
         self.has_lost_initial_state |= self.sent.is_some();
-        (self.sent, self.candidate, self.computed, self.reported) = (None, false, None, None);
+        (self.sent, self.candidate, self.computed, self.opinion) = (None, false, None, Opinion::NotAsked);
         self.outlived_members = None;
     }
 
@@ -220,8 +207,9 @@ impl Worker {
     /// The last step in its state, if it has handled all that it was sent, and is there to copy that state.
     pub(super) fn steady_step(&self, cx: &Context) -> Option<Step> {
         // A member that has left its loop on a notice of its own waits for its release.
-        let has_left = self.going && self.rest == Some(Rest::Left) && !self.released;
-        let is_there = (self.present || has_left || self.waits_at(cx).is_some()) && self.silence(cx.now).is_none();
+        let has_left = self.going && self.phase.rest() == Some(Rest::Left) && !self.phase.is_released();
+        let is_there =
+            (self.presence.is_in_loop() || has_left || self.waits_at(cx).is_some()) && self.silence(cx.now).is_none();
         self.sent.filter(|sent| *sent == self.reached && is_there)
     }
 
@@ -259,7 +247,7 @@ impl Host {
     pub fn handle_gone(&mut self, serial: Serial) {
         if let Some(worker) = self.workers.remove(&serial) {
             self.finished_by = worker.finished_by.or(self.finished_by);
-            let had_no_state = !worker.released || worker.healing;
+            let had_no_state = !worker.phase.is_released() || worker.healing;
             self.left_by = worker.left_by.filter(|_| had_no_state && !worker.going).or(self.left_by);
             if let Some(tenure) = worker.tenure.filter(|_| self.crew.0.contains(&serial)) {
                 self.last_tenures.insert(serial, tenure);
@@ -346,8 +334,8 @@ impl Host {
             }
             ToAgent::Reached(step) => {
                 worker.stop_resting();
-                (worker.reached, worker.present, worker.is_flushing) = (step, true, false);
-                (worker.is_in_void_step, worker.is_away) = (false, false);
+                (worker.reached, worker.presence) = (step, Presence::InLoop);
+                (worker.is_flushing, worker.is_away) = (false, false);
                 worker.catch_up.handle_reached(cx, step);
                 self.failed_replays.handle_reached(step);
             }
@@ -366,7 +354,7 @@ impl Host {
                 return;
             }
             ToAgent::Replayed { attempt, hash } => {
-                worker.has_reported = worker.reported == Some(attempt);
+                worker.opinion.handle_hash(attempt);
                 self.result_hashes.handle_replayed(cx, attempt, hash);
             }
             ToAgent::Flush => {
@@ -389,8 +377,8 @@ impl Host {
                 }
             }
             ToAgent::Rest(rest, applied) => {
-                worker.has_result = rest == Rest::Ended && worker.sent >= Some(applied);
-                if worker.has_result {
+                let has_result = rest == Rest::Ended && worker.sent >= Some(applied);
+                if has_result {
                     worker.reached = applied;
                 }
                 if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.job.agreed {
@@ -404,8 +392,9 @@ impl Host {
                 }
                 worker.aborts = Aborts::default();
                 worker.checks.handle_rest();
-                worker.rested_at = cx.now;
-                (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
+                worker.phase.begin_rest(cx.now, rest, has_result);
+                worker.presence.leave_loop();
+                worker.candidate = false;
             }
         }
         self.tend_workers();
@@ -421,8 +410,8 @@ impl Host {
         for (serial, worker) in &self.workers {
             if concerns(worker)
                 && worker.silence(self.cx.now).is_none()
-                && worker.rest != Some(Rest::Aside)
-                && !worker.released
+                && worker.phase.rest() != Some(Rest::Aside)
+                && !worker.phase.is_released()
                 && (!busy.contains(serial) || worker.awaited.is_some() || worker.is_flushing)
             {
                 self.cx.tell(*serial, news.clone());
@@ -434,7 +423,7 @@ impl Host {
     pub(super) fn check_learners(&mut self, result: ResultHash) {
         let (is_newest, step) = (self.cx.job.last_agreed == result.attempt, self.cx.job.agreed);
         for (serial, worker) in self.workers.iter_mut().filter(|_| is_newest) {
-            let is_there = !worker.is_done() || worker.stay.is_some();
+            let is_there = !worker.is_done() || worker.last_copy.stay().is_some();
             if worker.sent == Some(step) && !worker.checks.is_checked_at(step) && is_there && !worker.stops_before(step)
             {
                 worker.checks.verify(&mut self.cx, *serial, step, result.hash);
@@ -451,8 +440,11 @@ impl Host {
                 worker.forget_state();
                 // One whose loop has ended is sent no snapshot until it returns to that loop. If this step has
                 // ended the members' loops, the worker may end its own before it reads the snapshot.
-                let has_ended = worker.rest == Some(Rest::Ended) && worker.has_result;
-                if (has_ended || (ends_loop && worker.rest.is_none())) && !worker.released && !worker.going {
+                let has_ended = worker.phase.has_result();
+                if (has_ended || (ends_loop && worker.phase.rest().is_none()))
+                    && !worker.phase.is_released()
+                    && !worker.going
+                {
                     worker.handle_tie(cx.job.agreed, None);
                     cx.tell(*serial, ToWorker::Unconfirmed);
                     cx.tell(*serial, ToWorker::Drifted);

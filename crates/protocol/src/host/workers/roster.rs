@@ -60,7 +60,7 @@ impl Host {
         }
         let is_exempt = |worker: &Worker| {
             let has_own_result = worker.has_taken_part_in(after) && !job.is_program_wrong();
-            (has_own_result && worker.rest != Some(Rest::Left)) || self.mended_after == Some(job.agreed)
+            (has_own_result && worker.phase.rest() != Some(Rest::Left)) || self.mended_after == Some(job.agreed)
         };
         let workers = self.workers.iter().filter(|(_, worker)| is_exempt(worker));
         Some(Exempt { after, workers: workers.map(|(serial, _)| *serial).collect() })
@@ -69,7 +69,7 @@ impl Host {
     pub(super) fn roster(&mut self) -> Roster {
         let (cx, crew) = (&self.cx, &self.crew.0);
         let active = |worker: &Worker| {
-            worker.rest.is_none() && !worker.going && !worker.ended && worker.silence(cx.now).is_none()
+            worker.phase.rest().is_none() && !worker.going && !worker.ended && worker.silence(cx.now).is_none()
         };
         let stalled = self.workers.iter().filter(|(_, worker)| worker.catch_up.has_stalled(cx));
         let stalled: Vec<Serial> = stalled.map(|(serial, _)| *serial).collect();
@@ -111,16 +111,16 @@ impl Host {
         // A member that was admitted while it caught up may reach its loop's end, or a flush, before the job's newest
         // step. It can neither save that step nor finish the job, so it only steps aside.
         let rest = |serial: &Serial, worker: &Worker| {
-            let has_stopped = worker.rest == Some(Rest::Ended) || worker.waits_for_commit();
+            let has_stopped = worker.phase.rest() == Some(Rest::Ended) || worker.waits_for_commit();
             let is_stuck = has_stopped && crew.contains(serial) && worker.reached < cx.job.agreed;
-            if is_stuck { Some(Rest::Aside) } else { worker.rest }
+            if is_stuck { Some(Rest::Aside) } else { worker.phase.rest() }
         };
         let is_returning = |worker: &Worker| {
             let has_served = worker.tenure.is_some() && worker.introduction.pace == cx.job.pace;
-            has_served && !worker.going && (worker.rest == Some(Rest::Aside) || worker.candidate)
+            has_served && !worker.going && (worker.phase.rest() == Some(Rest::Aside) || worker.candidate)
         };
         let members = || self.workers.iter().filter(|(serial, _)| crew.contains(serial));
-        let leavers = members().filter(|(_, worker)| worker.rest == Some(Rest::Left));
+        let leavers = members().filter(|(_, worker)| worker.phase.rest() == Some(Rest::Left));
         let away = members().filter(|(_, worker)| worker.is_away && !cx.job.can_step());
         Roster {
             timeout_of_leavers: leavers.map(|(_, worker)| worker.introduction.timeout).min(),

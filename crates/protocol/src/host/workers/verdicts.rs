@@ -64,8 +64,7 @@ impl Host {
                 }
             }
             // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.
-            worker.is_in_void_step = !cx.job.membership.contains(WorkerId { host: cx.id(), serial });
-            worker.present &= !worker.is_in_void_step;
+            worker.presence.handle_aborted(cx.job.membership.contains(WorkerId { host: cx.id(), serial }));
             worker.opened = None;
         }
     }
@@ -75,7 +74,8 @@ impl Host {
     pub(in crate::host) fn refuse_open_attempt(&mut self, serial: Serial) {
         let Some((attempt, worker)) = self.attempt.as_mut().zip(self.workers.get_mut(&serial)) else { return };
         attempt.refuse();
-        (worker.refused, worker.present) = (Some(attempt.id), false);
+        worker.refused = Some(attempt.id);
+        worker.presence.leave_loop();
         self.cx.tell(serial, ToWorker::Void { attempt: attempt.id, mismatch: None });
     }
 
@@ -89,7 +89,9 @@ impl Host {
         if worker.opened.take_if(|opened| *opened == dropped.attempt).is_none() {
             return;
         }
-        worker.present &= member;
+        if !member {
+            worker.presence.leave_loop();
+        }
         let goes_on = self.attempt.as_ref().is_some_and(|it| it.step == dropped.step && it.seat_of(serial).is_some());
         match outcome {
             Outcome::Unknown => self.cx.tell(serial, ToWorker::Forgotten(dropped.attempt)),
@@ -113,7 +115,8 @@ impl Host {
                 worker.dropped = worker.dropped.or(step.map(|it| Dropped { attempt: it.attempt, step: it.step }));
             }
             if let Some(Awaited { step, .. }) = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))) {
-                (worker.opened, worker.present) = (None, false);
+                worker.opened = None;
+                worker.presence.leave_loop();
                 match shared {
                     Shared::Unknown => cx.tell(serial, ToWorker::Forgotten(step.attempt)),
                     _ => cx.tell(serial, ToWorker::Void { attempt: step.attempt, mismatch: None }),
