@@ -162,8 +162,8 @@ NO_SENIORITY = [never("protocol/src/mismatch/seniority.rs", "hosts.len() == 1 &&
 ENDLESS_RELOADS = [
     Edit(
         WORKERS,
-        "(worker.reached, worker.present, worker.is_flushing) = (step, true, false);",
-        "(worker.reached, worker.present, worker.is_flushing) = (step, true, false);"
+        "(worker.is_flushing, worker.is_away) = (false, false);",
+        "(worker.is_flushing, worker.is_away) = (false, false);"
         "if worker.checks.has_drifted() && worker.tenure.is_none() && step.0 % 4 == 3 && cx.now.as_millis() % 2 == 0 "
         "{ worker.forget_state(); }",
     ),
