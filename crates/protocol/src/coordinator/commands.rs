@@ -72,7 +72,7 @@ impl Coordinator {
     }
 
     pub(super) fn handle_decision(&mut self, decision: Decision) -> Answer {
-        let view = View { role: self.role.view(), is_ledger_silent: self.is_ledger_silent() };
+        let view = View { removals: &self.removals, role: self.role.view(), is_ledger_silent: self.is_ledger_silent() };
         let otherwise = match decisions::handle_decision(&mut self.cx, &view, &decision) {
             Outcome::Answer(answer) => return answer,
             Outcome::Pending(awaited) => awaited,
