@@ -5,6 +5,7 @@ full listing they are moved out of sight with `gc.freeze`, and later listings se
 just before the next full collection, so the garbage collector frees exactly what it would have freed.
 """
 
+import atexit
 import gc
 import itertools
 import operator
@@ -65,6 +66,13 @@ class Heap:
 def _before_collection(phase: str, details: dict[str, int]) -> None:
     if details["generation"] == _OLDEST_GENERATION and Heap._hiding is not None:
         Heap._hiding._reveal()
+
+
+@atexit.register
+def _at_exit() -> None:
+    """A job may never be closed, and a frozen object would not be finalized."""
+    if Heap._hiding is not None:
+        Heap._hiding.close()
 
 
 def _visible_objects() -> list[Any]:
