@@ -9,7 +9,6 @@ import instep.torch
 from harness import log
 from in_process import Killed, run_here
 
-pytestmark = pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
 
 
 class Noam:

@@ -71,6 +71,7 @@ class WrappingAPlateau(Program):
     def __init__(self):
         super().__init__()
         self.extra = {"plateau": PartlySaved(torch.optim.lr_scheduler.ReduceLROnPlateau(self.optimizer, patience=3))}
+        self.extra["inner"] = self.extra["plateau"].inner
 
     def on_apply(self, step):
         self.extra["plateau"].inner.step(1.0)
@@ -87,7 +88,11 @@ class PartlySaved:
         vars(self.inner).update(state)
 
 
-def test_a_scheduler_is_saved_if_its_wrapper_saves_only_a_part_of_it(cluster):
+def test_a_scheduler_whose_wrapper_saves_only_a_part_of_it_must_be_given_too(cluster):
+    program = WrappingAPlateau()
+    del program.extra["inner"]
+    with pytest.raises(instep.UsageError, match=r"inner.* not saved"):
+        run(program)
     check_resumed_and_replayed(cluster, WrappingAPlateau)
 
 
@@ -587,7 +592,7 @@ class SeedingByItself(Program):
 
 
 def test_an_on_apply_that_seeds_a_global_generator_is_left_alone():
-    assert run(SeedingByItself()) == SeedingByItself().plain_result()
+    assert run(SeedingByItself(), local=[np.random]) == SeedingByItself().plain_result()
 
 
 class Caches:
@@ -662,19 +667,17 @@ def train_alternating_by_a_counter(epochs, loop_end):
         log("ended", result=program.result())
 
 
-def resume_alternating_by_a_counter(cluster, loop_end):
-    for epochs in 2, 3:
-        args = {"epochs": epochs, "loop_end": loop_end}
-        run_here(cluster, train_alternating_by_a_counter, args)
-
-
-@pytest.mark.parametrize("loop_end", ["absolute", "relative", "break"])
+@pytest.mark.parametrize("loop_end", ["absolute", "relative"])
 def test_an_ambiguous_change_is_refused_also_if_the_epoch_comes_from_a_counter(cluster, loop_end):
-    resume_alternating_by_a_counter(cluster, loop_end)
-    # After a `break`, the first run is refused too.
-    refusals, results = (2, []) if loop_end == "break" else (1, [plain_alternating(False, 2)])
-    assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True] * refusals
-    assert [event.result for event in cluster.events("ended")] == results
+    for epochs in 2, 3:
+        run_here(cluster, train_alternating_by_a_counter, {"epochs": epochs, "loop_end": loop_end})
+    assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]
+    assert [event.result for event in cluster.events("ended")] == [plain_alternating(False, 2)]
+
+
+def test_a_change_after_a_break_is_refused_without_any_restart(cluster):
+    run_here(cluster, train_alternating_by_a_counter, {"epochs": 2, "loop_end": "break"})
+    assert ["run the loop of every epoch" in event.text for event in cluster.events("refused")] == [True]
 
 
 def train_after_a_line_that_changes_nothing(epochs, skips=True):
@@ -744,10 +747,10 @@ class FreezingInEvenSteps(Program):
         super().compute(step)
 
 
-def thaw_before_each_epoch(epochs):
+def thaw_before_each_epoch(epochs, skips=True):
     program = FreezingInEvenSteps()
     with program.join() as job:
-        for epoch in range(job.applied // 2, epochs):
+        for epoch in range(job.applied // 2 if skips else 0, epochs):
             program.model.requires_grad_(True)
             for step in job.steps(min(2 * epoch + 2, END)):
                 program.compute(step.number)
@@ -755,7 +758,7 @@ def thaw_before_each_epoch(epochs):
     log("ended", result=program.result())
 
 
-def test_a_change_before_the_first_loop_is_not_refused_if_the_next_step_makes_it_too(cluster):
-    for epochs in 2, 5:
-        run_here(cluster, thaw_before_each_epoch, {"epochs": epochs})
+def test_a_change_before_each_loop_may_be_one_that_the_next_step_makes_too(cluster):
+    run_here(cluster, thaw_before_each_epoch, {"epochs": 2})
+    check_refused_until_every_loop_is_run(cluster, thaw_before_each_epoch, {"epochs": 5})
     assert cluster.events("ended")[-1].result == FreezingInEvenSteps().plain_result()

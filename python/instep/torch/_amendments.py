@@ -37,7 +37,9 @@ class Amendment:
         header = json.dumps(asdict(replace(self, arrays=kinds))).encode()
         file = io.BytesIO()
         np.savez(file, *map(_as_array, self.arrays.values()), header=np.frombuffer(header, np.uint8))
-        return np.frombuffer(file.getbuffer(), np.uint8)
+        # Bytes can't be submitted. A zip file may have zeros after its end.
+        file.write(bytes(-file.tell() % 8))
+        return np.frombuffer(file.getbuffer(), np.int64)
 
     @classmethod
     def unpack(cls, data: Array) -> "Amendment":

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 import torch
 
 from .._errors import UsageError, changed_state
-from ._optimizers import inner_optimizers
+from ._optimizers import inner_optimizers, parameters_of
 
 T = TypeVar("T")
 
@@ -50,6 +50,9 @@ class Wrapper:
         self._has_stepped = not self._hooks
         self._optimizer.step()
         return self._has_stepped
+
+    def has_gradients(self) -> bool:
+        return any(each.grad is not None and each.grad.any() for each in parameters_of(self._optimizer))
 
     def skipping_error(self, step: int) -> UsageError:
         return changed_state(

@@ -159,7 +159,7 @@ class Encoder:
         pairs = list(fields.items())
         if isinstance(value, defaultdict) and all(id(key) in known.referred for key in fields):
             # One worker's loop may read `optimizer.state[parameter]`, which adds an empty entry.
-            pairs = [pair for pair in pairs if type(pair[1]) is not dict or pair[1]]
+            pairs = [(key, item) for key, item in pairs if type(item) is not dict or known.has_saved_items(item)]
             pairs.sort(key=lambda pair: known.referred[id(pair[0])].zfill(9))
         names = [(self._text(key) or "").replace("/", "|") for key, _ in pairs]
         if len(set(names) - {""}) < len(names):

@@ -78,6 +78,9 @@ class Known:
             fields = {name: value for name, value in fields.items() if name not in added}
         return fields
 
+    def has_saved_items(self, entries: dict[Any, Any]) -> bool:
+        return bool(self.saved_fields(entries, entries)) or id(entries) in self.retired
+
     def retired_fields(self, holder: object) -> dict[str, Any]:
         return self.retired[id(holder)][1] if id(holder) in self.retired else {}
 
