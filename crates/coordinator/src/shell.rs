@@ -178,13 +178,7 @@ impl Shell {
                     let error = instep_storage::Error::Version(format!("the ledger (entry {position})"));
                     Error::OtherVersion(error.to_string())
                 };
-                let entries = page.entries.iter().zip(page.first..);
-                let items =
-                    entries.map(|(bytes, position)| Item::from_saved(bytes).ok_or_else(|| unreadable(position)));
-                self.machine.handle_page(
-                    now,
-                    Page { first: page.first, items: items.collect::<Result<_, _>>()?, pulse: page.pulse },
-                );
+                self.machine.handle_page(now, Page::decode(page.first, page.entries, page.pulse).map_err(unreadable)?);
             }
             Event::Uptime(uptime) => self.machine.handle_uptime(now, uptime),
             Event::Appended(landed) => self.machine.handle_appended(now, landed),

@@ -94,7 +94,7 @@ impl Control {
                 }
                 Action::Append { position, after, item } => {
                     if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
-                        self.claim = Some(Page { first: position, items: vec![item.clone()], pulse: 0 });
+                        self.claim = Some(Page::decode(position, [item.to_saved()], 0).expect("our own item"));
                     }
                     outputs.push(Output::Append(position, after, Keyed::new(item)))
                 }

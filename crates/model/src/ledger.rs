@@ -55,5 +55,5 @@ pub fn fold(items: &[Keyed<Item>]) -> JobState {
 
 pub fn page(items: &[Keyed<Item>], from: u64, pulse: u64) -> Page {
     let first = from.min(items.len() as u64);
-    Page { first, items: items[first as usize..].iter().map(|item| Item::clone(item)).collect(), pulse }
+    Page::decode(first, items[first as usize..].iter().map(|item| item.to_saved()), pulse).expect("our own items")
 }

@@ -22,7 +22,7 @@ use tokio::net::TcpStream;
 use crate::{Error, Reader, Security, Writer, same_user};
 
 /// Raised whenever a message between machines changes its meaning or encoding.
-pub const VERSION: u16 = 4;
+pub const VERSION: u16 = 5;
 
 const MAGIC: &[u8; 6] = b"instep";
 const PROOF_BYTES: usize = 32;

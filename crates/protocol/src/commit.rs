@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::cursor::Cursor;
+use crate::format::Format;
 use crate::lineage::{Ballot, Fence, Lineage, Shared};
 use crate::piece::{Location, Owner, Replicas};
 use crate::saved::{AgreedStep, Manifest, Segment};
@@ -33,6 +34,9 @@ pub struct RecordId {
 pub struct CommitRecord {
     pub job: JobId,
     pub id: RecordId,
+    /// The format in which it is saved.
+    #[serde(default)]
+    pub format: Format,
     pub lineage: Lineage,
     /// The generation that the last accepted loss began. A change of the store also begins one, but gives nothing up.
     pub last_loss: Generation,
@@ -123,6 +127,9 @@ pub struct CommitUpdate {
     pub changed_after: Option<AttemptId>,
     pub ended_after: Option<AttemptId>,
     pub store: StoreChange,
+    /// The hash in the next record's id. `None` while the job is of format 4.
+    #[serde(default)]
+    pub hash: Option<u64>,
 }
 
 impl CommitUpdate {
@@ -298,7 +305,8 @@ impl CommitRecord {
     pub fn updated(&self, update: &CommitUpdate) -> Self {
         let mut next = self.clone();
         next.id.sequence = self.id.sequence.saturating_add(1);
-        next.id.hash = XxHash3_64::oneshot(&encode(&(self.id, update)));
+        next.id.hash = update.next_hash(self.id);
+        next.format = if update.hash.is_some() { Format::NEWEST } else { self.format };
         next.epoch_limit = update.epoch_limit;
         next.confirmed = update.confirmed;
         next.confirmed_samples = update.confirmed.and_then(|step| self.samples_after(step)).unwrap_or_default();

@@ -48,8 +48,9 @@ impl Descent {
     }
 }
 
+/// It is saved, so it must not change if a fence gets another field.
 fn id_of(fence: &Fence) -> u64 {
-    XxHash3_64::oneshot(&encode(fence))
+    XxHash3_64::oneshot(&encode(&(fence.ballot.term, fence.ballot.nonce, fence.sequence, fence.kept)))
 }
 
 /// A page's number.

@@ -9,17 +9,17 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_64;
 
 use crate::audit::Audit;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash};
 use crate::cursor::{Cursor, Pace, SampleAssignment};
+use crate::format::Format;
 use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
 use crate::mismatch::Mismatch;
 use crate::reserve::Reserve;
 use crate::saved::{AgreedStep, Extent, Finishes};
-use crate::{AttemptId, Epoch, HostId, JobId, SAVED_FORMAT, Step, Term, WorkerId, decode, encode};
+use crate::{AttemptId, Epoch, HostId, JobId, Step, Term, WorkerId};
 
 /// The oldest of [`JobState::opened`] are forgotten beyond this many, which can only make a starting leader wait.
 const MOST_OPENED: usize = 1_024;
@@ -40,6 +40,7 @@ const CLAIMS: usize = 256;
 
 /// What the ledger stores.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every item is an entry")]
 pub enum Item {
     Entry(Entry),
     /// The whole record, which lets all before it go.
@@ -51,6 +52,11 @@ pub struct Entry {
     /// The entry before, which chains them by hash.
     pub parent: AttemptId,
     pub body: Body,
+    #[serde(default)]
+    pub format: Format,
+    /// Of the parent and the body, as their author encoded them.
+    #[serde(default)]
+    pub(crate) hash: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -212,6 +218,9 @@ pub struct BrokenChain;
 pub struct JobState {
     /// `None` until a leader has created or adopted a job.
     pub job: Option<JobId>,
+    /// The format of its checkpoints, and of the commit records that follow.
+    #[serde(default)]
+    pub format: Format,
     /// The newest entry.
     pub head: AttemptId,
     pub term: Term,
@@ -453,11 +462,12 @@ impl JobState {
             state_hash,
             digest,
             finishes,
+            format: Format::NEWEST,
         }
     }
 
     pub fn entry(&self, body: Body) -> Entry {
-        Entry { parent: self.head, body }
+        Entry::after(self, body)
     }
 
     pub fn apply(&mut self, entry: &Entry) -> Result<(), BrokenChain> {
@@ -466,6 +476,7 @@ impl JobState {
             return Err(BrokenChain);
         }
         self.head = entry.id();
+        self.format = self.format.max(entry.format);
         match &entry.body {
             Body::Term { leader, nonce, limits } => {
                 self.term = self.term.next();
@@ -660,27 +671,10 @@ impl JobState {
     }
 }
 
-impl Item {
-    /// What the ledger holds: the format's version, and then the encoding. Before version 3 an item began with 0 or 1.
-    pub fn to_saved(&self) -> Vec<u8> {
-        encode(&(SAVED_FORMAT, self))
-    }
-
-    /// `None` if the bytes are not an item of this version.
-    pub fn from_saved(bytes: &[u8]) -> Option<Self> {
-        decode(bytes.strip_prefix(&[SAVED_FORMAT])?).ok()
-    }
-
-    /// The hash of what the ledger holds, by which the next append names it.
-    pub fn mark(&self) -> u64 {
-        XxHash3_64::oneshot(&self.to_saved())
-    }
-}
-
 impl Entry {
     /// The record's head once this entry is applied.
     pub fn id(&self) -> AttemptId {
-        AttemptId { index: self.parent.index.saturating_add(1), hash: XxHash3_64::oneshot(&encode(self)) }
+        AttemptId { index: self.parent.index.saturating_add(1), hash: self.hash }
     }
 }
 

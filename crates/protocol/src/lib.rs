@@ -8,6 +8,7 @@ pub mod commit;
 pub mod coordinator;
 pub mod cursor;
 pub mod demand;
+pub mod format;
 pub mod frame;
 pub mod hash_archive;
 pub mod host;
@@ -32,11 +33,7 @@ pub mod worker;
 
 pub use ids::*;
 
-/// The version of everything that is saved: the ledger's items, commit records, promises, and what those name. The
-/// encoding is positional, so raise this with every change to any of them. Data of any other version is refused.
-pub const SAVED_FORMAT: u8 = 4;
-
-/// The one encoding of everything that is sent or saved.
+/// The positional encoding of messages, and of the tables inside steps and snapshots. Other saved data has a [`mod@format`].
 pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types encode into memory without fail")
 }

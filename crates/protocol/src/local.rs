@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Duty, Hashes, SavedHash};
 use crate::cursor::{Cursor, Pace, Samples};
+use crate::format::Format;
 use crate::message::{Holdup, Rest};
 use crate::mismatch::Mismatch;
 use crate::tensor::Key;
@@ -185,6 +186,7 @@ pub enum ToWorker<B> {
         attempt: AttemptId,
         step: Step,
         epoch: Epoch,
+        format: Format,
         saved: SavedHash,
         /// A worker that replays the step compares its state with `saved`.
         hash_now: bool,
@@ -314,9 +316,9 @@ impl<B> ToWorker<B> {
     pub fn resolve<C>(self, mut find: impl FnMut(B) -> Option<C>) -> Option<ToWorker<C>> {
         Some(match self {
             Self::Load { step, model, image, healing } => ToWorker::Load { step, model, image: find(image)?, healing },
-            Self::Apply { attempt, step, epoch, saved, hash_now, reports, rounds } => {
+            Self::Apply { attempt, step, epoch, format, saved, hash_now, reports, rounds } => {
                 let rounds = rounds.into_iter().map(find).collect::<Option<_>>()?;
-                ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds }
+                ToWorker::Apply { attempt, step, epoch, format, saved, hash_now, reports, rounds }
             }
             Self::Result { attempt, round } => ToWorker::Result { attempt, round: find(round)? },
             Self::Open(opening) => ToWorker::Open(opening),

@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::audit::BLOCK_BYTES;
 use crate::commit::ResultHash;
 use crate::cursor::{Cursor, Pace};
+use crate::format::Format;
 use crate::job_state::JobState;
 use crate::local::Finish;
 use crate::piece::{
@@ -105,6 +106,9 @@ pub struct AgreedStep {
     /// The sum of the hashes of all its shards.
     pub digest: u64,
     pub finishes: Finishes,
+    /// That of the release which agreed it. The layout of the state after it, and so its hash, may depend on that.
+    #[serde(default)]
+    pub format: Format,
 }
 
 /// How the members of an attempt have ended it.

@@ -9,6 +9,10 @@ use instep_protocol::lineage::Ballot;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Command, Decision, DecisionKind, Hello, Inventory, ToHost, ToLeader};
 
+fn page(first: u64, items: &[Item]) -> Page {
+    Page::decode(first, items.iter().map(Item::to_saved), 0).unwrap()
+}
+
 #[test]
 fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
     let mut coordinator = Coordinator::new(Config { address: "a".into(), shared_ledger: true, ..Config::default() });
@@ -37,12 +41,12 @@ fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
             }
         }
         if let Some(from) = read.take_if(|_| items.len() == 1) {
-            coordinator.handle_page(now, Page { first: from, items: items[from as usize..].to_vec(), pulse: 0 });
+            coordinator.handle_page(now, page(from, &items[from as usize..]));
         }
     }
     assert!(matches!(&items[..], [Item::Entry(_), Item::Checkpoint(own)] if own.term > coordinator.record().term));
     assert!(read.is_some(), "no read is in flight, so the page would be ignored");
-    coordinator.handle_page(now, Page { first: 0, items, pulse: 0 });
+    coordinator.handle_page(now, page(0, &items));
     coordinator.handle_appended(now, true);
     assert!(coordinator.is_leader());
 }
@@ -61,7 +65,7 @@ fn a_standby_whose_ledger_has_its_length_but_another_history_reads_it_anew() {
         match coordinator.poll() {
             Some(Action::Read { from }) => {
                 let items = Vec::from_iter((from == 0).then(|| ledger.clone()));
-                coordinator.handle_page(now, Page { first: from, items, pulse: 0 });
+                coordinator.handle_page(now, page(from, &items));
                 ledger = history(2);
             }
             Some(Action::Append { position, after, .. }) => {

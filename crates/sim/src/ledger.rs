@@ -130,7 +130,7 @@ impl Ledger {
 
     fn read(&self, from: u64) -> Page {
         let first = (from as usize).clamp(self.first, self.items.len());
-        Page { first: first as u64, items: self.items[first..].to_vec(), pulse: self.pulse }
+        Page::decode(first as u64, self.items[first..].iter().map(Item::to_saved), self.pulse).expect("our own items")
     }
 }
 

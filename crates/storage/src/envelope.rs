@@ -1,12 +1,9 @@
-//! The envelope around a saved commit record or promise: a format version, a number and a checksum.
+//! The envelope around a saved commit record or promise: a format version, a number and a checksum. It never changes.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use instep_protocol::format::{Format, Saved};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"instepcr");
-/// The envelope itself never changes.
-const VERSION: u64 = instep_protocol::SAVED_FORMAT as u64;
 /// Five little-endian words: magic, the checksum of all that follows it, version, number, the body's length.
 const HEADER: usize = 40;
 const CHECKED_FROM: usize = 16;
@@ -23,8 +20,9 @@ pub enum Contents<T> {
     Damaged,
 }
 
-pub fn encode(number: u64, value: &impl Serialize) -> Vec<u8> {
-    wrap(VERSION, number, &instep_protocol::encode(value))
+pub fn encode(format: Format, number: u64, value: &impl Saved) -> Vec<u8> {
+    let (format, body) = format.encode(value);
+    wrap(format as u64, number, &body)
 }
 
 fn wrap(version: u64, number: u64, body: &[u8]) -> Vec<u8> {
@@ -36,7 +34,7 @@ fn wrap(version: u64, number: u64, body: &[u8]) -> Vec<u8> {
 }
 
 /// Reads the envelope at the start of `bytes`, which may be anything.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Contents<T> {
+pub fn decode<T: Saved>(bytes: &[u8]) -> Contents<T> {
     let Some(&words) = bytes.as_chunks::<8>().0.first_chunk() else { return Contents::Damaged };
     let [magic, checksum, version, number, len] = words.map(u64::from_le_bytes);
     if magic != MAGIC || len > (bytes.len() - HEADER) as u64 {
@@ -46,9 +44,9 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Contents<T> {
     if xxh3_64(&bytes[CHECKED_FROM..]) != checksum {
         return Contents::Damaged;
     }
-    match instep_protocol::decode(&bytes[HEADER..]) {
-        Ok(value) if version == VERSION => Contents::Sound { number, value },
-        _ => Contents::OtherVersion,
+    match Format::from_number(version).and_then(|format| format.decode(&bytes[HEADER..])) {
+        Some(value) => Contents::Sound { number, value },
+        None => Contents::OtherVersion,
     }
 }
 
@@ -61,7 +59,7 @@ mod tests {
     #[test]
     fn every_flipped_bit_and_every_cut_is_damage_but_another_version_is_not() {
         let decode = decode::<CommitRecord>;
-        let sound = encode(7, &CommitRecord::default());
+        let sound = encode(Format::NEWEST, 7, &CommitRecord::default());
         assert!(matches!(decode(&sound), Contents::Sound { number: 7, .. }));
         for bit in 0..sound.len() * 8 {
             let mut bytes = sound.clone();
@@ -69,6 +67,6 @@ mod tests {
             assert!(matches!(decode(&bytes), Contents::Damaged), "bit {bit}");
             assert!(matches!(decode(&sound[..bit / 8]), Contents::Damaged), "cut at {}", bit / 8);
         }
-        assert!(matches!(decode(&wrap(VERSION + 1, 7, &sound[HEADER..])), Contents::OtherVersion));
+        assert!(matches!(decode(&wrap(Format::NEWEST as u64 + 1, 7, &sound[HEADER..])), Contents::OtherVersion));
     }
 }

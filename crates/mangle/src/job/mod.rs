@@ -238,7 +238,8 @@ impl Job {
                 let items = self.ledger[first as usize..].iter().map(|item| self.mangler.pass(Channel::Saved, item));
                 // The shell stops at an item that it can't decode.
                 if let Some(items) = items.collect() {
-                    self.coordinator.handle_page(self.now, Page { first, items, pulse: 0 });
+                    let marks = self.ledger[first as usize..].iter().map(Item::mark).collect();
+                    self.coordinator.handle_page(self.now, Page { first, items, marks, pulse: 0 });
                 }
             }
             _ => {}

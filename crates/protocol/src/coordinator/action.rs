@@ -135,7 +135,21 @@ pub enum StoreAnswer {
 pub struct Page {
     pub first: u64,
     pub items: Vec<Item>,
+    /// The hash of each item's bytes. Another release may have written them, so they can't be derived from the item.
+    pub marks: Vec<u64>,
     pub pulse: u64,
+}
+
+impl Page {
+    /// Decodes what the ledger holds. The error is the position of an item that this release can't read.
+    pub fn decode(first: u64, saved: impl IntoIterator<Item = Vec<u8>>, pulse: u64) -> Result<Self, u64> {
+        let mut page = Self { first, pulse, ..Self::default() };
+        for (bytes, position) in saved.into_iter().zip(first..) {
+            page.items.push(Item::from_saved(&bytes).ok_or(position)?);
+            page.marks.push(twox_hash::XxHash3_64::oneshot(&bytes));
+        }
+        Ok(page)
+    }
 }
 
 /// For how long the ledger has run without being restored.

@@ -486,9 +486,11 @@ impl<B> Worker<B> {
                 self.receipts.handle_loaded();
                 self.has_drifted = false;
             }
-            ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds } if !self.replica.is_wrong() => {
+            ToWorker::Apply { attempt, step, epoch, format, saved, hash_now, reports, rounds }
+                if !self.replica.is_wrong() =>
+            {
                 self.offer = None;
-                let results = StepResults { attempt, step, epoch, rounds, replayed: true };
+                let results = StepResults { attempt, step, epoch, format, rounds, replayed: true };
                 // The state at the end of the loop is the user's result, whatever steps the job has taken since.
                 let compares = hash_now || self.until == Some(step) || self.catch_up_to == Some(step);
                 let is_beyond_loop = self.until.is_some_and(|until| until < step);

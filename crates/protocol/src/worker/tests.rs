@@ -228,7 +228,16 @@ fn apply(attempt: u64, step: u64, before: u64) -> ToWorker<Key> {
 
 fn apply_with(attempt: u64, step: u64, saved: SavedHash, hash_now: bool) -> ToWorker<Key> {
     let rounds = vec![Key(step.into())];
-    ToWorker::Apply { attempt: id(attempt), step: Step(step), epoch: Epoch(1), saved, hash_now, reports: false, rounds }
+    ToWorker::Apply {
+        attempt: id(attempt),
+        step: Step(step),
+        epoch: Epoch(1),
+        format: crate::format::Format::NEWEST,
+        saved,
+        hash_now,
+        reports: false,
+        rounds,
+    }
 }
 
 fn committed(step: u64) -> ToWorker<Key> {

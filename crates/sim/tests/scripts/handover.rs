@@ -12,7 +12,7 @@ use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
 fn first_claim(seed: u64, items: Vec<Item>) -> Option<Item> {
     let config = Config { address: "control:7000".into(), shared_ledger: true, seed, ..Config::default() };
     let mut coordinator = Coordinator::new(config);
-    coordinator.handle_page(Duration::ZERO, Page { first: 0, items, pulse: 0 });
+    coordinator.handle_page(Duration::ZERO, Page::decode(0, items.iter().map(Item::to_saved), 0).unwrap());
     std::iter::from_fn(|| coordinator.poll()).find_map(|action| match action {
         Action::Append { item, .. } => Some(item),
         _ => None,

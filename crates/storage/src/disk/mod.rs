@@ -22,6 +22,7 @@ use bytes::Bytes;
 use end::End;
 use index::Index;
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::format::Format;
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::PieceList;
 use instep_protocol::piece::{PieceKey, PieceKind};
@@ -70,6 +71,8 @@ pub struct Disk {
     pins: Pins,
     /// A full disk can put that off until the first write.
     is_id_saved: Mutex<bool>,
+    /// It has a lock of its own, so that a promise doesn't wait for the write of a record.
+    format: Mutex<Format>,
     /// Each is held for a whole write, sync included.
     record: Mutex<Slots<Arc<CommitRecord>>>,
     promise: Mutex<Slots<Ballot>>,
@@ -126,7 +129,7 @@ impl Disk {
 
     /// Also returns the segments that hold nothing.
     fn load(dir: &Arc<LockedDir>, names: &[String], sync: bool, pins: Pins) -> Result<(Self, Vec<Name>)> {
-        let record = Slots::load(dir, "record", RECORD_SLOT_BYTES, sync)?;
+        let record = Slots::<Arc<CommitRecord>>::load(dir, "record", RECORD_SLOT_BYTES, sync)?;
         let promise = Slots::load(dir, "promise", PROMISE_SLOT_BYTES, sync)?;
         let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
         segments.sort();
@@ -165,6 +168,7 @@ impl Disk {
             is_id_saved: Mutex::default(),
             promise: Mutex::new(promise),
             reserve: Mutex::new(Slots::load(dir, "reserve", RECORD_SLOT_BYTES, sync)?),
+            format: Mutex::new(record.newest().map_or(Format::V4, |record| record.format)),
             record: Mutex::new(record),
         };
         Ok((disk, empty))
@@ -194,7 +198,13 @@ impl Disk {
     /// before. It never waits for a write of pieces.
     pub fn save_record(&self, record: &Arc<CommitRecord>) -> Result<()> {
         self.writable()?;
-        self.with_all_space(|| lock(&self.record).save(record))
+        *lock(&self.format) = record.format;
+        self.with_all_space(|| lock(&self.record).save(record.format, record))
+    }
+
+    /// The format of the newest commit record. A disk without one may be about to join a job of format 4.
+    fn format(&self) -> Format {
+        *lock(&self.format)
     }
 
     /// The promise that was saved last.
@@ -205,7 +215,7 @@ impl Disk {
     /// As [`Self::save_record`], for the ballot that the host has promised.
     pub fn save_promise(&self, ballot: Ballot) -> Result<()> {
         self.writable()?;
-        self.with_all_space(|| lock(&self.promise).save(&ballot))
+        self.with_all_space(|| lock(&self.promise).save(self.format(), &ballot))
     }
 
     /// The description of the last snapshot that the host has saved without a leader. Its slices may be gone.
@@ -216,7 +226,7 @@ impl Disk {
     /// As [`Self::save_record`], for such a description. No room is set aside for it.
     pub fn save_reserve(&self, reserve: &KeptReserve) -> Result<()> {
         self.writable()?;
-        self.with_all_space(|| lock(&self.reserve).save(reserve))
+        self.with_all_space(|| lock(&self.reserve).save(self.format(), reserve))
     }
 
     /// Marks that the job of the saved commit record has ended after `step`, in place of any earlier mark.

@@ -9,9 +9,8 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use instep_protocol::format::{Format, Saved};
 use rustix::fs::OFlags;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::reader::SkippingReader;
 use super::segment::PAGE;
@@ -41,7 +40,7 @@ struct Slot {
     file: Option<File>,
 }
 
-impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
+impl<T: Clone + Saved> Slots<T> {
     /// Reads the files `NAME-0` and `NAME-1`. A slot that can't be read is left out.
     pub fn load(dir: &Arc<LockedDir>, name: &str, min_bytes: u64, sync: bool) -> Result<Self> {
         let slots = [0, 1].map(|index| Slot { name: format!("{name}-{index}"), is_read: false, file: None });
@@ -99,13 +98,13 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
         Ok(())
     }
 
-    pub fn save(&mut self, value: &T) -> Result<()> {
+    pub fn save(&mut self, format: Format, value: &T) -> Result<()> {
         self.prepare()?;
         let path = self.dir.join(&self.slots[self.next].name);
         // A write that fails may still land, so its count is never used again.
         let next = self.writes.checked_add(1).ok_or_else(|| io::Error::other("its write count is at the limit"));
         self.writes = next.doing("write", &path)?;
-        let mut bytes = envelope::encode(self.writes, value);
+        let mut bytes = envelope::encode(format, self.writes, value);
         bytes.resize(bytes.len().next_multiple_of(PAGE as usize), 0);
         bytes.extend_from_within(..);
 

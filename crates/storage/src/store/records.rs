@@ -221,7 +221,7 @@ fn record_path(sequence: u64) -> String {
 
 /// A record with a long log takes too long to encode on a thread that carries heartbeats.
 async fn encode(sequence: u64, record: Arc<CommitRecord>) -> Result<Bytes> {
-    unblock(move || Ok(envelope::encode(sequence, &record).into())).await
+    unblock(move || Ok(envelope::encode(record.format, sequence, &record).into())).await
 }
 
 fn missing(folder: &str) -> Failure {

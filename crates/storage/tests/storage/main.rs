@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use instep_protocol::Step;
 use instep_protocol::commit::{CommitRecord, RecordId};
+use instep_protocol::format::Format;
 use instep_protocol::piece::{PieceKey, PieceKind};
 
 fn key(kind: PieceKind, step: u64) -> PieceKey {
@@ -35,7 +36,11 @@ fn shard(step: u64) -> PieceKey {
 
 /// Rivals for one sequence number differ in their `hash`.
 fn record(sequence: u64, hash: u64) -> Arc<CommitRecord> {
-    Arc::new(CommitRecord { id: RecordId { sequence, hash, ..RecordId::default() }, ..CommitRecord::default() })
+    Arc::new(CommitRecord {
+        id: RecordId { sequence, hash, ..RecordId::default() },
+        format: Format::NEWEST,
+        ..CommitRecord::default()
+    })
 }
 
 /// Bytes that differ from one `seed` to the next, and along their length.

@@ -216,6 +216,7 @@ impl RecordWriter {
             update.quorums = Some(quorums).filter(|it| !it.witnesses.is_empty() && *it != commit.quorums);
             let has_state = commit.snapshot.is_some() || update.snapshot.is_some();
             update.confirmed = has_state.then(|| update.last_step(&commit));
+            update.set_hash(&cx.job);
             let record = Arc::new(commit.updated(&update));
             cx.call_store(&url, StoreRequest::CreateRecord { sequence: record.id.sequence, record });
             self.flight = Flight::Storing(Box::new(update));
@@ -244,6 +245,7 @@ impl RecordWriter {
         }
         update.quorums = Some(quorums).filter(|it| *it != commit.quorums);
         update.confirmed = commit.confirmed.max(cx.committed.state());
+        update.set_hash(&cx.job);
         self.flight = Flight::Stored(Box::new(update));
         true
     }

@@ -42,15 +42,15 @@ impl Coordinator {
             Item::Checkpoint(record) => record.term != self.cx.job.term,
         };
         // A read may overtake the answer to our own append, and recovery's checkpoint begins a term.
-        let ours = |item: &Item| self.appending.as_ref().is_some_and(|(own, _)| own == item);
+        let ours = |mark: &u64| self.appending.as_ref().is_some_and(|(own, _)| own.mark() == *mark);
         let last =
             self.position.checked_sub(1).filter(|last| matches!(self.role, Role::Recovering(_)) && *last == from);
-        let is_replaced = last == Some(page.first) && page.items.first().map(Item::mark) != self.newest;
+        let is_replaced = last == Some(page.first) && page.marks.first().copied() != self.newest;
         if is_replaced && self.appending.is_none() {
             self.step_down("the ledger has lost our claim".into());
             return self.start_over();
         }
-        if page.first < from || page.items.iter().any(|item| foreign(item) && !ours(item)) {
+        if page.first < from || page.items.iter().zip(&page.marks).any(|(item, mark)| foreign(item) && !ours(mark)) {
             self.step_down("the ledger has another leader, or has gone back".into());
             return;
         }
@@ -82,7 +82,7 @@ impl Coordinator {
             }
         }
         self.position = page.first + page.items.len() as u64;
-        self.newest = page.items.last().map(Item::mark).or(self.newest);
+        self.newest = page.marks.last().copied().or(self.newest);
         if !sound && from > 0 {
             *watch = Watch::default();
             self.cx.job = before.unwrap_or_else(|| self.cx.job.clone());

@@ -8,6 +8,7 @@ use super::plan::{Plan, wait};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::store::scan::Listing;
+use crate::format::Format;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};
 use crate::transfer::STALL;
 use crate::{Epoch, JobId, Step};
@@ -208,7 +209,7 @@ impl Recovery {
         }
         self.check_store_has_no_data(cx)?;
         self.outbid(cx, job)?;
-        let commit = CommitRecord { job, epoch_limit: Epoch(1), ..CommitRecord::default() };
+        let commit = CommitRecord { job, format: Format::NEWEST, epoch_limit: Epoch(1), ..CommitRecord::default() };
         Ok(Plan::Begin(Box::new(self.start(cx, commit, store, None, true))))
     }
 

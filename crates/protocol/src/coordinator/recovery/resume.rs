@@ -70,6 +70,7 @@ pub fn resume(
     let changed_after = ledger.changed_after.filter(|it| *it == state.last_agreed).or(state.changed_after);
     JobState {
         job: Some(commit.job),
+        format: ledger.format.max(state.format).max(commit.format),
         head: ledger.head,
         term: ledger.term,
         leader: ledger.leader.clone(),

@@ -74,7 +74,7 @@ impl Worker {
     }
 
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
-        let AgreedStep { attempt, step, epoch, state_hash, .. } = *commit;
+        let AgreedStep { attempt, step, epoch, state_hash, format, .. } = *commit;
         let took_part = self.opened.take() == Some(attempt);
         let saved = cx.job.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
         let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
@@ -88,7 +88,7 @@ impl Worker {
         };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
-        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds });
+        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, format, saved, hash_now, reports, rounds });
         (self.computed, self.reported) = (took_part.then_some(attempt), reports.then_some(attempt));
         self.has_reported = false;
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
