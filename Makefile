@@ -70,6 +70,11 @@ bench: build tools
 	benchmarks/peers/install.sh
 	PYTHONPATH=benchmarks $(BIN)/python -m peers $(ARGS)
 
+.PHONY: golden
+# Brings the golden bytes up to date after a deliberate change to a saved type or a message.
+golden:
+	INSTEP_UPDATE_GOLDEN=1 cargo test --workspace --exclude instep-python --test golden
+
 .PHONY: planted
 # Do the simulator and the checker catch real bugs? For example ARGS='--only reshape'.
 planted: tools

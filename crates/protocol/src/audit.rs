@@ -95,6 +95,7 @@ fn veterans(job: &JobState) -> impl Iterator<Item = WorkerId> + '_ {
 
 /// Part `index` of the blocks, cut in `count` parts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Share {
     count: u32,
     index: u32,
@@ -142,6 +143,7 @@ impl Plan {
 
 /// One member's hashes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Hashes {
     state_bytes: u64,
     window: u64,
@@ -184,6 +186,7 @@ impl Hashes {
 
 /// Many members' hashes of one state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Audit {
     by_worker: BTreeMap<WorkerId, Hashes>,
 }

@@ -21,6 +21,7 @@ pub type Witnesses = BTreeSet<DiskId>;
 
 /// Names a commit record. A newer record has a greater id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RecordId {
     pub generation: Generation,
     pub term: Term,
@@ -31,6 +32,7 @@ pub struct RecordId {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CommitRecord {
     pub job: JobId,
     pub id: RecordId,
@@ -70,6 +72,7 @@ pub struct CommitRecord {
 
 /// The hash of the whole state after an agreed attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ResultHash {
     pub attempt: AttemptId,
     pub hash: u64,
@@ -77,6 +80,7 @@ pub struct ResultHash {
 
 /// The hosts that a starting leader must hear from when no store can say where the job stands.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Quorums {
     /// Without a store, the record is committed once all of these have synced it.
     pub witnesses: Witnesses,
@@ -115,6 +119,7 @@ impl Quorums {
 
 /// How a commit record differs from the one before. The ledger and the hosts are sent only this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CommitUpdate {
     /// Oldest first. One whose steps are committed already is named again, with further replica hosts.
     pub segments: Vec<Arc<Segment>>,
@@ -140,6 +145,7 @@ impl CommitUpdate {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NewSnapshot {
     pub manifest: Arc<Manifest>,
     pub keep_from: Step,

@@ -75,6 +75,7 @@ impl FromIterator<Range<u64>> for Samples {
 
 /// How a job consumes samples. Without a global batch, each member takes its own batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Pace {
     pub global_batch: Option<u64>,
     /// The job ends once this many are consumed.
@@ -108,6 +109,7 @@ pub fn total(counts: &[u64]) -> u64 {
 
 /// The consumed samples are exactly `0..next` less `owed`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Cursor {
     pub next: u64,
     /// Samples of lost workers. They are handed out before fresh ones.
@@ -165,6 +167,7 @@ impl Cursor {
 
 /// The samples of one attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct SampleAssignment {
     /// By rank.
     pub by_rank: Vec<Samples>,

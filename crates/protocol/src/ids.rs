@@ -51,6 +51,7 @@ counter!(
 /// The entry's hash covers the whole ledger before it, so it stands for the term, the epoch, the step and every
 /// member's samples, and stays unique even if a ledger comes back old and uses an index again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct AttemptId {
     pub index: u64,
     pub hash: u64,
@@ -71,6 +72,7 @@ pub type DiskId = u32;
 
 /// One run of one agent. `disk` stays with the directory; `boot` is drawn anew by every process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct HostId {
     pub disk: DiskId,
     pub boot: u32,
@@ -87,6 +89,7 @@ pub type Serial = u32;
 
 /// One worker process. Its `Display` form is the `job.worker` string.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct WorkerId {
     pub host: HostId,
     pub serial: Serial,

@@ -48,6 +48,7 @@ pub enum Item {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Entry {
     /// The entry before, which chains them by hash.
     pub parent: AttemptId,
@@ -60,6 +61,7 @@ pub struct Entry {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum Body {
     /// A coordinator claims the office. Its term begins with the checkpoint that ends its recovery.
     Term {
@@ -110,6 +112,7 @@ pub enum Body {
 
 /// Hashes of the last agreed step's result that differ, while no replay can show which is right.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Contest {
     /// The members' reports right after `apply`.
     pub reports: Audit,
@@ -191,6 +194,7 @@ impl fmt::Display for Cause {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct EpochNote {
     pub epoch: Epoch,
     /// Its first step.
@@ -215,6 +219,7 @@ pub struct BrokenChain;
 
 /// All that has been agreed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct JobState {
     /// `None` until a leader has created or adopted a job.
     pub job: Option<JobId>,

@@ -14,6 +14,7 @@ pub(crate) const MOST_TERMS: usize = 128;
 
 /// One leader's claim. The nonce tells apart two leaders that chose the same term on different ledgers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Ballot {
     pub term: Term,
     pub nonce: u64,
@@ -28,6 +29,7 @@ impl Ballot {
 
 /// The first commit record of a term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Fence {
     pub ballot: Ballot,
     pub sequence: u64,

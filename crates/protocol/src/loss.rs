@@ -20,6 +20,7 @@ pub enum Doubt {
 
 /// What going on would cost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Loss {
     /// The newest step that is known to be committed. `None` if the job has no state yet.
     pub had: Option<Step>,
@@ -54,6 +55,7 @@ impl Loss {
 /// The ledger keeps that of the last dry run, for a command from any machine. The operator's machine keeps it too, and
 /// sends it as [`Decision::bound`](crate::message::Decision::bound), since the ledger may be lost in between.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Forecast {
     /// The job that it is about.
     pub job: JobId,
@@ -63,6 +65,7 @@ pub struct Forecast {
 
 /// How far a log can be replayed, when workers keep failing to reach its end with the saved hashes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ReplayLimit {
     /// The id of the snapshot that the replays began with.
     snapshot: Option<u64>,

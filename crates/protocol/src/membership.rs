@@ -11,6 +11,7 @@ use crate::{Epoch, HostId, Serial, WorkerId};
 
 /// How to name and reach a host.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct HostInfo {
     pub id: HostId,
     /// `HOST:PORT`, for its peers.
@@ -31,6 +32,7 @@ impl HostInfo {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Member {
     pub serial: Serial,
     pub pid: u32,
@@ -39,6 +41,7 @@ pub struct Member {
 
 /// A host and its members, which have consecutive ranks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct HostMembers {
     pub host: HostInfo,
     pub members: Vec<Member>,
@@ -52,6 +55,7 @@ impl HostMembers {
 
 /// What an operator may set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Limits {
     pub min_workers: u32,
     pub max_workers: u32,
@@ -65,6 +69,7 @@ impl Default for Limits {
 
 /// A change to one epoch. Once it is in the ledger it is the next epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Proposal {
     pub changes: Epoch,
     pub leave: BTreeSet<WorkerId>,
@@ -97,6 +102,7 @@ impl Proposal {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Membership {
     pub epoch: Epoch,
     /// In rank order; none is empty.

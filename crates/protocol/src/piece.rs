@@ -52,6 +52,7 @@ impl PieceKey {
 
 /// The leader that had an object written. No leader deletes the objects of another job or of a later term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Owner {
     pub job: JobId,
     pub generation: Generation,

@@ -39,6 +39,7 @@ impl AppliedStep {
 
 /// A saved and proved snapshot that no commit record names.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Reserve {
     pub snapshot: Arc<Manifest>,
     /// Under `advance` it may be of a step that is only agreed. These are the attempts of the steps before that one, from
@@ -50,6 +51,7 @@ pub struct Reserve {
 
 /// A reserve as its host keeps it on the disk, for a ledger that doesn't name it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct KeptReserve {
     pub reserve: Reserve,
     /// The history that the host had followed.

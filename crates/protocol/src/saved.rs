@@ -44,6 +44,7 @@ pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
 /// The results are the tensors end to end, then a table of their encoded signatures. They look the same in shared
 /// memory and in the log, so a replayed step needs no catalogue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Extent {
     pub payload: u64,
     pub table: u64,
@@ -94,6 +95,7 @@ pub struct Shard {
 
 /// A step whose results every member host has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct AgreedStep {
     pub step: Step,
     pub epoch: Epoch,
@@ -113,6 +115,7 @@ pub struct AgreedStep {
 
 /// How the members of an attempt have ended it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Finishes {
     /// Some apply the step as soon as it is agreed. So learners may too.
     pub advance: bool,
@@ -173,6 +176,7 @@ impl AgreedStep {
 /// Their shards are laid end to end and cut into parts of about the same size. Each part is one object in the store,
 /// and has its own replica hosts. So the place of every shard can be derived, and none is listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Segment {
     pub owner: Owner,
     pub id: u64,
@@ -251,6 +255,7 @@ impl Segment {
 
 /// A snapshot: the state after `step`, cut into slices, and the cursor to go on with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Manifest {
     pub owner: Owner,
     pub id: u64,

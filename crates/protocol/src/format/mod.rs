@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | a new field | mark it `#[serde(default)]`, where the default means what earlier releases did |
 //! | a new variant | nothing |
+//! | a new type | mark it `#[serde(deny_unknown_fields)]` |
 //! | a new name | keep the saved name with `#[serde(rename)]` |
 //!
 //! Then run `make golden`. A release that meets a field or a variant which it doesn't know refuses the data as another
@@ -112,7 +113,7 @@ fn from_v4<Old: Serialize + DeserializeOwned, T: DeserializeOwned>(bytes: &[u8])
 
 /// `None` if the value has a variant that format 4 lacks.
 fn to_v4<Old: Serialize + DeserializeOwned>(value: &impl Serialize) -> Option<Vec<u8>> {
-    Some(crate::encode(&tagged::decode_known_fields::<Old>(&tagged::encode(value))?))
+    Some(crate::encode(&tagged::decode::<Old>(&tagged::encode(value))?))
 }
 
 impl Entry {

@@ -12,16 +12,8 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     rmp_serde::to_vec_named(value).expect("our types encode into memory without fail")
 }
 
-/// `None` also if the bytes have a field that `T` lacks.
+/// The present types refuse a field that they lack, and those of format 4 skip it.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let mut has_unknown_field = false;
-    let mut reader = rmp_serde::Deserializer::from_read_ref(bytes);
-    let value = serde_ignored::deserialize(&mut reader, |_| has_unknown_field = true).ok()?;
-    (!has_unknown_field).then_some(value)
-}
-
-/// Skips the fields that `T` lacks.
-pub fn decode_known_fields<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     rmp_serde::from_slice(bytes).ok()
 }
 
