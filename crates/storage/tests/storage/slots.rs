@@ -10,9 +10,11 @@ use rustix::fs::{CWD, Mode, mkfifoat};
 use crate::disk::write;
 use crate::{edit, files, record, shard};
 
-/// A record of about so many bytes.
+/// A record of about so many bytes, however it is compressed.
 pub fn sized(sequence: u64, bytes: usize) -> Arc<CommitRecord> {
-    Arc::new(CommitRecord { store: Some("s".repeat(bytes)), ..(*record(sequence, 0)).clone() })
+    let mut random = fastrand::Rng::with_seed(sequence);
+    let noise = (0..bytes).map(|_| random.alphanumeric()).collect();
+    Arc::new(CommitRecord { store: Some(noise), ..(*record(sequence, 0)).clone() })
 }
 
 fn found(dir: &Path) -> Option<Arc<CommitRecord>> {
