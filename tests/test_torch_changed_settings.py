@@ -10,7 +10,6 @@ from harness import log
 from in_process import Killed, run_here
 
 
-
 class Noam:
     def __init__(self, optimizer, steps):
         self.optimizer, self.warmup, self.count = optimizer, steps, 0

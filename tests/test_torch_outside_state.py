@@ -497,7 +497,10 @@ def test_a_worker_that_has_loaded_the_state_reaches_that_of_one_that_has_not(kin
     assert state == resumed(kind.__name__, 0, 5)[1]
 
 
-@pytest.mark.parametrize("kind", [*UPGRADES, CountingInAGlobalForItsBase, InALibrarysObject])
+@pytest.mark.parametrize(
+    "kind",
+    [*UPGRADES, CountingInAGlobalForItsBase, InALibrarysObject, KeepingAStartInAHelper, KeepingAStartFromALibrary],
+)
 def test_without_its_upgrade_it_is_refused_in_the_first_step(kind):
     model, optimizers = build([kind.__name__])
     with pytest.raises(instep.UsageError, match=r"local=\["):
@@ -513,14 +516,12 @@ def test_a_time_that_steers_the_steps_is_refused_at_once():
     "kind",
     [
         KeepingAStartInTheState,
-        KeepingAStartInAHelper,
         KeepingAStartFromARenamedModule,
         KeepingAStartInPlaceOfNone,
         KeepingAStartThatWasAssignedNone,
         KeepingAStartWhoseKeywordWasNone,
         KeepingAStartAsADefault,
         KeepingAStartWhoseNameIsAKeyword,
-        KeepingAStartFromALibrary,
     ],
 )
 def test_so_is_one_that_is_not_in_an_attribute_of_the_optimizer(kind):

@@ -58,7 +58,7 @@ def submit(step: Step, amendment: Amendment, steps_since_load: int, what: str) -
     try:
         counts = step.all_gather(f"{AMENDMENT}/steps", np.array([steps_since_load])).wait()
         is_chosen = counts.argmax() == step.membership.rank
-        step.all_gather(AMENDMENT, amendment.pack() if is_chosen else np.empty(0, np.uint8))
+        step.all_gather(AMENDMENT, amendment.pack() if is_chosen else np.empty(0, np.int64))
     except Refused:
         return False
     except MismatchError:

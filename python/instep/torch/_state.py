@@ -9,7 +9,6 @@
 | `amended` | whether the job saves other things now than it began with (`_amendments.py`) |
 """
 
-import contextlib
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -246,9 +245,7 @@ class State:
 
     def places(self) -> Places:
         """Every container, object and array that a step may change."""
-        with self.objects.with_additions() if self.objects.additions() else contextlib.nullcontext():
-            saved = self.objects.save()
-        return places(self.read_by_state_dict()) | {(path,): it for path, it in (saved.holders | saved.arrays).items()}
+        return places(self.read_by_state_dict()) | self.objects.places()
 
 
 def _has_settings(path: str, holder: object, schedulers: Sequence[str]) -> bool:

@@ -11,7 +11,7 @@ from ..._classes import find_member
 from ..._errors import StateMismatch
 from ..._names import find_named
 from ..._objects import load_generator, refill, set_attributes
-from .known import Known, own_attributes
+from .known import Known, Missing, own_attributes
 from .values import BASES, VALUES
 
 
@@ -53,8 +53,7 @@ class Decoder:
                 old = self._known.by_path.get(origin)
                 return self._note(load_generator(kind, self._decode(state), old), path, origin)
             case ["holder", path, origin, maker, attributes, items]:
-                is_new = maker is not None and origin not in self._known.by_path
-                holder = self._note(self._make(*maker) if is_new else self._find(origin), path, origin)
+                holder = self._note(self._empty(origin, maker, items), path, origin)
                 self._fill(holder, attributes, items)
                 return holder
         return node
@@ -63,6 +62,14 @@ class Decoder:
         if path not in self._known.by_path:
             raise missing_object(path)
         return self._known.by_path[path]
+
+    def _empty(self, origin: str | None, maker: list[Any] | None, items: list[Any] | None) -> object:
+        """The holder to fill. The job's first worker may have had one at `join` that this one lacks."""
+        if origin is not None and origin in self._known.by_path:
+            return self._known.by_path[origin]
+        if maker is not None:
+            return self._make(*maker)
+        return Missing() if items is None else self._find(str(origin))
 
     def _note(self, holder: object, path: str, origin: str | None) -> Any:
         self._made[path] = holder

@@ -7,7 +7,7 @@ import enum
 import functools
 import json
 import types
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
@@ -136,8 +136,8 @@ class Encoder:
         has_own_new = base is object and any("__new__" in vars(each) for each in kind.__mro__[:-1])
         if base not in BASES.values() or has_own_new or isinstance(value, torch.nn.Module):
             return _refuse(path, value) if is_needed else None
-        code = [each for each in (kind, argument) if callable(each)]
-        if not is_needed and not all(each is base or name_of(each, _STABLE_MODULES) for each in code):
+        if not is_needed and (kind not in (base, Counter) or (callable(argument) and not _is_stable_code(argument))):
+            # Every worker has this one, perhaps under another name of its class or its module.
             return None
         own = None if kind is base else self._encode(kind, f"{path}/class")
         return [base.__name__, own, self._encode(argument, f"{path}/default")]

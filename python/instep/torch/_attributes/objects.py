@@ -12,6 +12,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from ..._local import Local
 from ..._native import Watch
 from ..._objects import generator_state
+from ..._places import Places
 from .._optimizers import is_stock
 from .decode import Decoder, missing_object
 from .encode import CONTAINERS, SCALARS, Encoder, JoiningEncoder, Saved
@@ -83,6 +84,13 @@ class Objects:
         self._last = saved if is_watched else None
         return saved
 
+    def places(self) -> Places:
+        """Everything that is saved, or will be after an amendment. What existed at `join` keeps its path of then."""
+        with self.with_additions() if self.additions() else contextlib.nullcontext():
+            saved, origins = self.save(), self._known.containers
+        holders = {(origins[id(it)],) if id(it) in origins else (path, ""): it for path, it in saved.holders.items()}
+        return {**holders, **{(path,): array for path, array in saved.arrays.items()}}
+
     def forget(self) -> None:
         """Called after a step, which may also have changed the form of a tensor."""
         self._last = None
@@ -118,8 +126,8 @@ class Objects:
     def check_none_is_missing(self) -> None:
         """Raises `StateMismatch` if the loaded state refers to an object that this worker lacks."""
         retired = {id(value) for _, fields in self._known.retired.values() for value in fields.values()}
-        for path in self._jobs.referred:
-            if isinstance(value := self._known.by_path[path], Missing) and id(value) not in retired:
+        for path in *self._jobs.referred, *self._jobs.containers:
+            if isinstance(value := self._known.by_path.get(path), Missing) and id(value) not in retired:
                 raise missing_object(path)
 
     @contextlib.contextmanager

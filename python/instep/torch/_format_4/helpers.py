@@ -10,11 +10,12 @@ the part of `extra_state` that the variable holds or is called like, or an attri
 import ast
 import contextlib
 import enum
+import inspect
 import itertools
 import sys
 import types
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -75,11 +76,13 @@ class Helpers:
         model: torch.nn.Module,
         parts: Iterable[object],
         named: Mapping[str, object],
+        local_names: Container[str],
     ) -> None:
         """`parts` were saved elsewhere. `named` is the part of `extra_state` that the upgrade has added."""
         self._optimizer = optimizer
         self._model = model
         self._named = named
+        self._local_names = local_names
         self._packages = {kind.__module__.partition(".")[0] for kind in type(optimizer).__mro__} - {"torch", "builtins"}
         self._known: dict[str, Any] = {}
         self._paths: dict[int, str] = {}
@@ -141,7 +144,9 @@ class Helpers:
     def end_step(self) -> None:
         after = self._signatures()
         for slot in self._before.keys() | after.keys():
-            if self._before.get(slot) == after.get(slot):
+            # Of variables, only those that steer the optimizer were saved.
+            is_reported = slot[0] not in self._known and self._place(slot).key in self._local_names
+            if is_reported or self._before.get(slot) == after.get(slot):
                 continue
             value = self._place(slot).get()
             is_plain = self._was_plain.get(slot[1], True) and (value is _ABSENT or self._plain().can_encode(value))
@@ -202,17 +207,36 @@ class Helpers:
         return _Identity(value)
 
     def _bind_variables(self) -> None:
-        """Finds the global variables and the attributes of classes that hold a part which the program names."""
-        named = {id(part) for part in self._named.values()} - self._paths.keys()
+        """Finds the variables of modules, classes and functions that hold a part which the program names."""
+        items = [it for part in self._named.values() if isinstance(part, list | tuple) for it in part]
+        named = {id(it) for it in (*self._named.values(), *items) if not isinstance(it, _SCALARS)} - self._paths.keys()
         kinds = [(at, it) for at, it in enumerate(type(self._optimizer).__mro__) if self._is_own(it.__module__)]
         modules = dict.fromkeys([*(kind.__module__ for _, kind in kinds), *filter(self._is_own, list(sys.modules))])
-        owners: dict[str, Any] = {f"{ROOT}.__class__.__mro__[{at}]": vars(kind) for at, kind in kinds}
-        owners |= {f"module {name}": getattr(sys.modules.get(name), "__dict__", {}) for name in modules}
-        for path, variables in owners.items():
-            for name, value in sorted(item for item in variables.items() if id(item[1]) in named):
-                if id(value) in named:
-                    named.remove(id(value))
-                    self._bind_variable(path, name, value)
+        spaces: dict[str, Any] = {f"{ROOT}.__class__.__mro__[{at}]": vars(kind) for at, kind in kinds}
+        spaces |= {f"module {name}": getattr(sys.modules.get(name), "__dict__", {}) for name in modules}
+        inside = {f"{path}.{name}": value for path, space in spaces.items() for name, value in space.items()}
+        for path, variables in (self._of_functions(self._known) | spaces | self._of_functions(inside)).items():
+            for name in sorted(name for name, value in variables.items() if id(value) in named):
+                if id(variables[name]) in named:
+                    self._bind_variable(path, name, variables[name])
+                # An array is saved under each of its names.
+                if not isinstance(variables[name], torch.Tensor | np.ndarray):
+                    named.discard(id(variables[name]))
+            if path.startswith("module "):
+                named -= set(map(id, variables.values()))
+
+    def _of_functions(self, values: Mapping[str, Any]) -> dict[str, dict[str, Any]]:
+        """For each function among them, its default arguments and what its closure has besides watched cells."""
+        found: dict[str, dict[str, Any]] = {}
+        for path, function in values.items():
+            if type(function) is types.FunctionType:
+                code, parameters = function.__code__, inspect.signature(function, follow_wrapped=False).parameters
+                found[path] = {f"the default of {code.co_name}({name})": it.default for name, it in parameters.items()}
+                for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+                    held = _attributes(cell).get("cell_contents")
+                    if id(cell) not in self._paths or self._is_helper(held):
+                        found[path][name] = held
+        return found
 
     def _bind_variable(self, owner: str, name: str, value: object) -> None:
         if isinstance(value, dict):
@@ -301,9 +325,6 @@ class Helpers:
                 if self._is_own(value.__module__ or "builtins") and id(cell) not in self._paths:
                     self._note(f"{path}.__closure__[{number}]", cell)
                     self._holders[self._paths[id(cell)]] = cell
-                    held = _attributes(cell).get("cell_contents")
-                    if self._is_helper(held) and any(held is part for part in self._named.values()):
-                        self._bind_variable(path, value.__code__.co_freevars[number], held)
         elif self._is_helper(value):
             self._holders[path] = value
             if self._is_trainer(value):

@@ -87,7 +87,7 @@ class Attributes:
         self._local = local
         self._inner = inner_optimizers(optimizer)
         self._parts = {name: value for name, value in sorted(vars(optimizer).items()) if _is_part(value)}
-        self.helpers = Helpers(optimizer, model, [*parts, *self._parts.values()], named)
+        self.helpers = Helpers(optimizer, model, [*parts, *self._parts.values()], named, local.names)
         self._unsaved: set[str] = set()
         """Those that the upgrade has added as each worker's own."""
         saved = self._parts.keys() | self._read(Values(parameters_of(optimizer))).keys()
