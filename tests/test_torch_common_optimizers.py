@@ -331,7 +331,8 @@ def train(names, until, killed_in=None):
     ours = Program(kinds)
     # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
     extra = {"ballast": nn.Linear(1024, 1024), "average": ours.average}
-    with instep.torch.join(ours.model, ours.optimizers, batch=1, extra_state=extra, shared_losses=False) as job:
+    options = {"extra_state": extra, "local": [_EYES, _EQUATIONS], "shared_losses": False}
+    with instep.torch.join(ours.model, ours.optimizers, batch=1, **options) as job:
         for step in job.steps(until):
             if step.number == killed_in:
                 log("waiting")

@@ -9,6 +9,7 @@ import instep.torch
 from harness import first_to, flagged, log, wait_until
 from in_process import run_here
 from instep.torch._buffers import Buffers
+from instep.torch._modules import ModuleTree
 
 
 def line():
@@ -84,9 +85,8 @@ def thaw_the_bias_in_step_two(until):
 
 
 def test_what_on_apply_thawed_stays_so_for_a_worker_that_loads_a_later_snapshot(cluster):
-    first = cluster.host(thaw_the_bias_in_step_two, args={"until": 3})
-    cluster.finish(first)
-    cluster.finish(cluster.host(thaw_the_bias_in_step_two, args={"until": 5}, dir=first.dir))
+    for until in 3, 5:
+        run_here(cluster, thaw_the_bias_in_step_two, {"until": until})
     assert [(event.step, event.moved) for event in cluster.events("bias")] == [(step, step > 2) for step in range(1, 6)]
 
 
@@ -170,7 +170,7 @@ def test_extra_state_is_saved_with_the_model(cluster):
 
 def test_a_forward_pass_leaves_alone_the_state_that_the_runtime_reads_in_the_background():
     model = torch.nn.BatchNorm1d(3)
-    state = Buffers(model).model_state()
+    state = Buffers(ModuleTree(model)).model_state()
     model(torch.ones(2, 3))
     assert model.running_mean.all() and not state["running_mean"].any()
 

@@ -10,6 +10,7 @@ from torch import nn
 import instep
 import instep.torch
 from harness import log
+from in_process import run_here
 from test_torch_surprises import backward, join, network, weights
 
 STEPS = 6
@@ -82,13 +83,10 @@ class FreezingAndThawingAfterBackward(Loop):
 
 
 class FreezingOnlyOnce(Loop):
-    is_frozen = False
-
     def compute(self, step):
         super().compute(step)
-        if step >= 2 and not self.is_frozen:
+        if step >= 2:
             self.model[2].requires_grad_(False)
-            self.is_frozen = True
 
 
 class PerturbingWeightsAndAssigningTheBackup(Loop):
@@ -236,9 +234,8 @@ def train_with_a_wrapper(until):
 
 
 def test_a_wrapper_goes_on_from_a_snapshot_as_if_it_had_never_stopped(cluster):
-    first = cluster.host(train_with_a_wrapper, args={"until": 2})
-    cluster.finish(first)
-    cluster.finish(cluster.host(train_with_a_wrapper, args={"until": 4}, dir=first.dir))
+    for until in 2, 4:
+        run_here(cluster, train_with_a_wrapper, {"until": until})
     model = network()
     optimizer = Scheduled(torch.optim.SGD(model.parameters(), lr=0.1))
     for _ in range(4):

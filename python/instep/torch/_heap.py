@@ -87,7 +87,11 @@ def _visible_objects() -> list[Any]:
     filling = map(objects.extend, itertools.starmap(gc.get_objects, [()]))
     wanted = itertools.compress(objects, map(operator.is_not, map(type, objects), itertools.repeat(tuple)))
     clearing = itertools.starmap(objects.clear, [()])
-    return list(itertools.chain(filling, wanted, clearing))
+    found = list(itertools.chain(filling, wanted, clearing))
+    # It has found itself too, and that cycle would keep every object alive.
+    for position in list(itertools.compress(itertools.count(), map(operator.is_, found, itertools.repeat(found)))):
+        found[position] = None
+    return found
 
 
 def _has(objects: list[Any], wanted: object) -> bool:
