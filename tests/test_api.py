@@ -37,7 +37,7 @@ def test_steps_are_applied_in_order_and_receipts_follow_the_cursor():
         state["w"] += update["w"]
         seen.append((update.step, update.replayed, job.applied, job.worker))
 
-    with instep.join(state, apply, batch=2, on_resize=resizes.append) as job:
+    with instep.join(state, apply, batch=2, on_resize=resizes.append, local=[seen]) as job:
         for step in job.steps(until=3):
             first = 2 * step.number - 2
             assert (job.applied, step.samples) == (step.number - 1, [first, first + 1])
@@ -127,23 +127,23 @@ def test_a_buffer_is_filled_in_place_and_submitted_once(job):
 
 
 def test_an_update_is_a_sorted_read_only_mapping_that_expires():
-    kept = []
+    kept = {}
 
     def apply(update):
         assert (list(update), len(update), "a" in update, update.get(3)) == (["a", "b"], 2, True, None)
         assert update["b"].dtype == ml_dtypes.bfloat16
         with pytest.raises(ValueError, match="WRITEABLE"):
             update["a"].flags.writeable = True
-        kept.append(update)
+        kept[update.step] = update
 
     one_step({}, apply, b=ONES.astype(ml_dtypes.bfloat16), a=ONES)
     with pytest.raises(instep.UsageError, match="only during"):
-        kept[0]["a"]
+        kept[1]["a"]
 
 
 def test_a_result_that_apply_keeps_becomes_a_copy():
     kept = []
-    with instep.join({}, lambda update: kept.append(update["t"]), batch=1) as job:
+    with instep.join({}, lambda update: kept.append(update["t"]), batch=1, local=[kept]) as job:
         for step in job.steps(until=20):
             step.submit("t", ONES * step.number)
             step.commit()
@@ -253,7 +253,7 @@ def test_a_job_gives_back_its_address_space_but_for_what_it_lent():
     mappings, size = held()
     stale = []
     for _ in range(3):
-        with instep.join({}, lambda update: stale.append(update["w"][1:]), batch=1) as job:
+        with instep.join({}, lambda update: stale.append(update["w"][1:]), batch=1, local=[stale]) as job:
             for step in job.steps(until=1):
                 buffer = step.buffer("w", 5000)
                 buffer.array[:] = 1
@@ -271,7 +271,7 @@ def test_a_job_gives_back_its_address_space_but_for_what_it_lent():
 
 def test_threads_submit_at_once():
     sums = []
-    with instep.join({}, lambda update: sums.append(sum(t[-1] for t in update.values())), batch=1) as job:
+    with instep.join({}, lambda update: sums.append(sum(t[-1] for t in update.values())), batch=1, local=[sums]) as job:
         for step in job.steps(until=3):
             with ThreadPoolExecutor(8) as pool:
                 # Every tenth is large enough for its copy to run without the interpreter lock.

@@ -20,7 +20,7 @@ def train(dtype="float32", flips=False, first_step_s=0, aside_after=None, until=
             state["w"] += shared_steps % 10 == 0
 
     try:
-        with instep.join(state, apply, batch=1) as job:
+        with instep.join(state, apply, batch=1, local=["shared_steps"]) as job:
             for step in job.steps(until):
                 time.sleep(0.01 + first_step_s * (local_rank() + 1) * (step.number == 1))
                 step.submit("members", np.ones(1, dtype), "sum")

@@ -13,7 +13,9 @@ from harness import INSTEP, local_rank, log
 
 def test_a_buffer_of_an_earlier_try_shares_no_memory_with_a_later_one():
     results, kept = [], []
-    with instep.join({}, lambda update: results.append([update[name].tolist() for name in "ab"]), batch=1) as job:
+    with instep.join(
+        {}, lambda update: results.append([update[name].tolist() for name in "ab"]), batch=1, local=[results]
+    ) as job:
         for step in job.steps(until=2):
             step.submit("a", np.ones(2))
             buffer = step.buffer("b", 2)

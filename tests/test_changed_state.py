@@ -77,7 +77,7 @@ def change_after_a_dispute():
         has_replayed |= update.replayed
         state["w"] += state["rate"] + (update.step == 3 and local_rank() == 1 and not update.replayed)
 
-    with instep.join(state, apply, batch=1) as job:
+    with instep.join(state, apply, batch=1, local=["has_replayed"]) as job:
         for step in job.steps(until=8):
             if step.number == 4 and has_replayed:
                 state["rate"] = 0.5

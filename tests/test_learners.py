@@ -180,7 +180,7 @@ def with_a_random_apply():
     advance = chronicle.advance
     chronicle.advance = lambda state, gradient: advance(state, gradient + np.random.randint(1, 1 << 30))
     chronicle.log = lambda event, **fields: log(f"stranger's {event}", **fields)
-    train()
+    train(local=[np.random])
 
 
 def test_a_joiner_whose_apply_gives_other_bits_never_gets_a_receipt(cluster):
