@@ -310,3 +310,4 @@ def test_a_hidden_counter_stops_the_job_and_the_mended_program_goes_on(cluster):
     mended = cluster.host(count_calls, 2, {"is_mended": True}, mended=3, **options)
     cluster.finish(mended)
     assert [event.total for event in cluster.events("left")] == [5.0, 5.0]
+    assert "resumes after" not in host.output() and mended.output().count("resumes after step 3,") == 2

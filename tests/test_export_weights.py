@@ -4,6 +4,7 @@ import numpy as np
 from safetensors import safe_open
 
 import instep
+from test_released_jobs import unpack
 
 
 def gpt2():
@@ -86,3 +87,22 @@ def test_no_weights_are_guessed_in_another_state(cluster):
     refused = export(cluster, "model.safetensors", "--weights")
     assert refused.returncode != 0 and "doesn't say which of its arrays" in refused.stderr and "--all" in refused.stderr
     assert not (cluster.dir / "model.safetensors").exists()
+
+
+def test_the_weights_of_a_job_that_the_released_version_saved(cluster):
+    import torch
+    from safetensors.torch import load_file
+
+    unpack(cluster, "torch")
+    for flag in "weights", "all":
+        assert (
+            cluster.command(
+                "export", "--dir", cluster.dir / "host-0", "--out", cluster.dir / flag, f"--{flag}"
+            ).returncode
+            == 0
+        )
+    model = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.ReLU(), torch.nn.Linear(4, 4), torch.nn.Linear(4, 1))
+    model[2].weight = model[0].weight
+    model.load_state_dict(load_file(cluster.dir / "weights"))
+    whole = load_file(cluster.dir / "all")
+    assert all(torch.equal(tensor, whole[f"model/{name}"]) for name, tensor in model.state_dict().items())

@@ -290,28 +290,28 @@ def copies_of_constants():
     return state, apply, [zeros]
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        untied,
-        untied_in_the_other_order,
-        untied_while_equal,
-        replaced_together,
-        tied_later,
-        tied_just_before_the_snapshot,
-        tied_long_after_it_was_made,
-        constant_in_many_places,
-        tied_in_an_object,
-        made_for_two_places,
-        tied_later_in_an_object,
-        tied_in_an_object_just_before_the_snapshot,
-        tie_that_an_object_does_not_load,
-        first_value_from_a_cache,
-        copies_of_constants,
-        read_only,
-        padding,
-    ],
-)
+SOUND = [
+    untied,
+    untied_in_the_other_order,
+    untied_while_equal,
+    replaced_together,
+    tied_later,
+    tied_just_before_the_snapshot,
+    tied_long_after_it_was_made,
+    constant_in_many_places,
+    tied_in_an_object,
+    made_for_two_places,
+    tied_later_in_an_object,
+    tied_in_an_object_just_before_the_snapshot,
+    tie_that_an_object_does_not_load,
+    first_value_from_a_cache,
+    copies_of_constants,
+    read_only,
+    padding,
+]
+
+
+@pytest.mark.parametrize("case", SOUND)
 def test_a_load_of_any_step_ends_like_a_plain_loop(case):
     check_exact(case)
 
