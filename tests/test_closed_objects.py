@@ -191,3 +191,21 @@ class WithoutScheduler(Training):
 def test_pytorchs_own_objects_may_make_up_a_state_if_none_is_left_out():
     check_exact(program_of(Training))
     assert refusal_of(program_of(WithoutScheduler)).startswith("step 1 has changed `self.scheduler.")
+
+
+@pytest.mark.parametrize(
+    ("index", "through_data", "found_in"), [(0, False, 3), (0, True, 3), (99, False, 3), (99, True, 4)]
+)
+def test_a_write_to_one_of_many_tensors_beside_the_state_is_refused(index, through_data, found_in):
+    """PyTorch counts no write through `data`. Among many tensors, such a write is found in steps 1, 2, 4 and so on."""
+    import torch
+
+    teacher = [torch.zeros(3) for _ in range(100)]
+
+    def apply(step):
+        for tensor in teacher[:99]:
+            tensor.copy_(tensor.clone())
+        if step > 2:
+            (teacher[index].data if through_data else teacher[index]).add_(1)
+
+    assert refusal_of(lambda: ({}, apply)).startswith(f"step {found_in} has changed `teacher[{index}]`")

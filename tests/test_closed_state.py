@@ -183,11 +183,11 @@ def test_logging_and_equal_values_are_no_change():
 
 
 def test_what_the_loop_changes_is_no_change_and_is_watched_from_then_on():
-    trainer = types.SimpleNamespace(batch=None)
+    trainer = types.SimpleNamespace(batch=None, loader=([row] for row in range(9) for kept in [[row]]))
     worker = Worker(lambda: ({}, lambda step: step == 6 and trainer.batch["seen"].append(step)))
     batches = []
     for step in range(1, 6):
-        trainer.batch = {"x": np.full(3, step), "seen": []}
+        trainer.batch = {"x": np.full(3, next(trainer.loader)), "seen": []}
         batches.append(weakref.ref(trainer.batch["x"]))
         worker.apply(step)
     assert [batch() is None for batch in batches] == [True] * 4 + [False]
@@ -248,6 +248,16 @@ def test_an_outside_array_may_not_be_stored(stored, is_local, at):
     )
     assert error.startswith(f"step {at} has put {'an object of local=[...]' if is_local else '`zeros`'}")
     assert "store a copy" in error
+
+
+def test_a_view_that_gets_the_address_of_the_entry_that_it_replaces_is_seen():
+    state, zeros = {"w": np.ones(3)}, np.zeros(3)
+
+    def apply(step):
+        state["w"] = None
+        state["w"] = zeros[:] if step == 5 else np.ones(3)
+
+    assert refusal_of(lambda: (state, apply)).startswith("step 5 has put `zeros`")
 
 
 def test_an_array_that_apply_replaces_is_freed_at_once():

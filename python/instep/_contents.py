@@ -1,12 +1,15 @@
 """Compares what is not made of Python objects: the elements of arrays, and the states of generators and iterators."""
 
 import array
+import ctypes
 import math
 import mmap
 import operator
 import pickle
+import random
 import sys
-from collections.abc import Iterable
+import types
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -14,12 +17,15 @@ import numpy as np
 from . import _native
 from ._nodes import is_native
 from ._objects import generator_state
-from ._places import Footprint, extent_of, is_array
+from ._places import Extent, Footprint, extent_of, is_array
 from ._tensors import is_torch
 
 _BYTES_IN_EVERY_STEP, _BYTES_IN_A_SURVEY = 1 << 20, 1 << 28
 """So much is read in full. Further arrays are sampled, so a write to a few of their elements may be found late."""
-_SAMPLED_ELEMENTS = 4096
+_ARRAYS_IN_EVERY_STEP = 32
+"""Further tensors, and all on an accelerator, are read between surveys only if PyTorch has counted a write to them."""
+_SAMPLED_ELEMENTS, _BYTES_OF_A_COUNTED_TENSOR = 4096, 1 << 14
+_MT19937_BYTES = 624 * 4 + 4
 _ALL_BYTES = sys.maxsize
 
 Marks = dict[int, object]
@@ -31,51 +37,66 @@ class Contents:
 
     def __init__(self) -> None:
         self._arrays: dict[int, Any] = {}
-        self._others: dict[int, Any] = {}
+        self._counted: dict[int, Any] = {}
         self._gaps: dict[int, list[Any]] = {}
         """For a buffer of which the state has only parts, views of the rest."""
-        self._samples: dict[int, tuple[int, object]] = {}
-        """The last sample of a tensor, with the count of writes that PyTorch then had for it."""
+        self._others: dict[int, Callable[[], object]] = {}
+        self._writes: dict[int, int] = {}
+        """PyTorch's count of writes to each counted tensor, when its mark was taken."""
+        self._counted_marks: Marks = {}
 
     def add(self, value: Any) -> None:
         if not is_array(value):
-            if _mark(value) is not None:
-                self._others[id(value)] = value
+            if marker := _marker_of(value):
+                self._others[id(value)] = marker
+        elif _has_counter(value) and (len(self._arrays) >= _ARRAYS_IN_EVERY_STEP or not value.is_cpu):
+            self._counted[id(value)] = value
         elif not _is_in_a_file(value):
             self._arrays[id(value)] = value
 
     def remove(self, key: int) -> None:
-        for table in self._arrays, self._others, self._gaps, self._samples:
+        for table in self._arrays, self._counted, self._gaps, self._others, self._writes, self._counted_marks:
             table.pop(key, None)
 
     def leave_out(self, state: Footprint) -> None:
         """Stops comparing the parts of arrays that belong to the state."""
-        for key, value in list(self._arrays.items()):
+        for key, value in (self._arrays | self._counted).items():
             extent = extent_of(value)
             if extent and state.touches(value) and (whole := _as_bytes(value)) is not None:
-                self._gaps[key] = [
-                    whole[gap.start - extent.start : gap.end - extent.start] for gap in state.gaps(extent)
-                ]
-                del self._arrays[key]
+                self.remove(key)
+                offsets = ((gap.start - extent.start, gap.end - extent.start) for gap in state.gaps(extent))
+                self._gaps[key] = [whole[start:end] for start, end in offsets]
 
     def read(self, *, is_survey: bool) -> Marks:
         budget = _BYTES_IN_A_SURVEY if is_survey else _BYTES_IN_EVERY_STEP
         if is_survey:
-            self._samples.clear()
-            self._arrays = dict(sorted(self._arrays.items(), key=lambda item: _size(item[1])))
-        marks: Marks = dict(zip(self._arrays, _native.checksums(list(self._arrays.values()), budget), strict=True))
-        if None in marks.values():
-            marks |= self._sample([key for key, mark in marks.items() if mark is None])
+            self._writes.clear()
+            self._arrays = _smallest_first(self._arrays)
+            marks = _marks_of(_smallest_first(self._arrays | self._counted), budget)
+        else:
+            marks = _marks_of(self._arrays, budget) | self._read_counted()
         marks |= {key: _native.checksums(views, budget) for key, views in self._gaps.items()}
-        return marks | {key: _mark(value) for key, value in self._others.items()}
+        return marks | {key: marker() for key, marker in self._others.items()}
 
-    def _sample(self, keys: list[int]) -> Marks:
-        """An accelerator is asked only about the tensors that have been written."""
-        writes = {key: _count_of_writes(self._arrays[key]) for key in keys}
-        stale = [key for key in keys if writes[key] < 0 or self._samples.get(key, (None,))[0] != writes[key]]
-        for key, sample in zip(stale, samples_of(self._arrays[key] for key in stale), strict=True):
-            self._samples[key] = writes[key], sample or writes[key]
-        return {key: self._samples[key][1] for key in keys}
+    def _read_counted(self) -> Marks:
+        writes = {key: tensor._version for key, tensor in self._counted.items()}
+        if writes != self._writes:
+            written = {key: self._counted[key] for key, count in writes.items() if count != self._writes.get(key)}
+            # Each has a budget of its own, so that its mark does not depend on which others were written.
+            marks: Marks = {key: _native.checksums([it], _BYTES_OF_A_COUNTED_TENSOR)[0] for key, it in written.items()}
+            self._counted_marks |= _with_samples(marks, written)
+            self._writes = writes
+        return self._counted_marks
+
+
+def _marks_of(arrays: dict[int, Any], budget: int) -> Marks:
+    return _with_samples(dict(zip(arrays, _native.checksums(list(arrays.values()), budget), strict=True)), arrays)
+
+
+def _with_samples(checksums: Marks, arrays: dict[int, Any]) -> Marks:
+    """An array that is strided, or on an accelerator, has no checksum."""
+    keys = [key for key, checksum in checksums.items() if checksum is None]
+    return checksums | dict(zip(keys, samples_of(arrays[key] for key in keys), strict=True)) if keys else checksums
 
 
 def checksum_of(value: Any) -> object:
@@ -124,14 +145,13 @@ def _as_bytes(value: Any) -> Any:
     return value.data.as_strided([value.numel()], [1]).view(sys.modules["torch"].uint8)
 
 
-def _size(value: Any) -> int:
-    extent = extent_of(value)
-    return extent.end - extent.start if extent else 0
+def _smallest_first(arrays: dict[int, Any]) -> dict[int, Any]:
+    extents = {key: extent_of(value) or Extent("", 0, 0) for key, value in arrays.items()}
+    return {key: arrays[key] for key in sorted(arrays, key=lambda key: extents[key].end - extents[key].start)}
 
 
-def _count_of_writes(value: Any) -> int:
-    """It is negative if nobody counts them."""
-    return value._version if is_torch(value) and not value.is_inference() else -1
+def _has_counter(value: Any) -> bool:
+    return is_torch(value) and not value.is_inference()
 
 
 def _is_in_a_file(value: Any) -> bool:
@@ -141,20 +161,29 @@ def _is_in_a_file(value: Any) -> bool:
     return isinstance(value, mmap.mmap)
 
 
-def _mark(value: Any) -> object:
-    """Returns `None` for an object that is wholly made of others."""
+def _marker_of(value: Any) -> Callable[[], object] | None:
+    """What reads an object's mark, or `None` if it is wholly made of other objects."""
     kind = type(value)
     # PyTorch's global generator is seeded for each step.
     if value is getattr(sys.modules.get("torch"), "default_generator", None):
         return None
-    if generator := generator_state(value):
-        name, state = generator
-        return state if name == "python" else state.numpy().tobytes() if is_torch(state) else pickle.dumps(state)
+    if issubclass(kind, np.random.Generator | np.random.RandomState):
+        return _marker_of(value._bit_generator)
+    if kind is np.random.MT19937:
+        # This is NumPy's global generator, whose `state` would be the slowest part of a step's checks.
+        return lambda: ctypes.string_at(value.ctypes.state_address, _MT19937_BYTES)
     if issubclass(kind, np.random.BitGenerator | np.random.SeedSequence):
-        return pickle.dumps(value.state)
+        return lambda: pickle.dumps(value.state)
+    if issubclass(kind, random.Random):
+        # The state is inside the object. `getstate` would make 625 integers of it.
+        start, end = object.__basicsize__, random.Random.__mro__[1].__basicsize__
+        return lambda: ctypes.string_at(id(value) + start, end - start)
+    if generator_state(value):
+        return lambda: value.get_state().numpy().tobytes()
     if issubclass(kind, bytearray | array.array):
-        return _native.checksums([np.frombuffer(value, np.uint8)], _BYTES_IN_EVERY_STEP)
+        return lambda: _native.checksums([np.frombuffer(value, np.uint8)], _BYTES_IN_EVERY_STEP)
+    if kind is types.GeneratorType:
+        return lambda: value.gi_frame and value.gi_frame.f_lasti
     if hasattr(kind, "__next__") and is_native(kind):
-        frame = getattr(value, "gi_frame", None)
-        return operator.length_hint(value), repr(value), frame and frame.f_lasti
+        return lambda: (operator.length_hint(value), repr(value))
     return None

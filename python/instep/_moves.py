@@ -4,6 +4,8 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from . import _native
 from ._nodes import Reader
 from ._places import is_array
@@ -40,7 +42,7 @@ class Moves:
         for key, old in changed.items():
             new = self._read(self._containers[key])
             lost += [address for slot, address in old.items() if id(new.get(slot)) != address]
-            gained += [child for slot, child in new.items() if id(child) != old.get(slot)]
+            gained += [child for slot, child in new.items() if id(child) != old.get(slot) or _is_view(child)]
         all_lost = set()
         for address in lost:
             if address not in all_lost:
@@ -70,6 +72,11 @@ class Moves:
         slots = self._slots[id(container)] = {slot: id(child) for slot, child in children.items()}
         self._watch.put(id(container), node.holders, list(slots.values()))
         return children
+
+
+def _is_view(value: Any) -> bool:
+    """A new view may have got the identity of the array that it replaces."""
+    return issubclass(type(value), np.ndarray) and value.base is not None
 
 
 def is_plain(value: Any) -> bool:

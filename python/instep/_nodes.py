@@ -157,7 +157,7 @@ class _InstanceReader:
         self._is_holder = can_change_items or bool(slots_of(kind))
 
     def __call__(self, value: Any) -> Node:
-        node = Node(value, attributes_of(value), holders=[value] if self._is_holder else [])
+        node = Node(value, attributes_of(value), holders=[value, *_frames_of(value)] if self._is_holder else [])
         node.links = [type(value)]
         if issubclass(type(value), weakref.ref):
             node.links.append(weakref.ref.__call__(value))
@@ -185,11 +185,15 @@ def _has_hidden_references(kind: type) -> bool:
 
 
 def _hidden_references(value: Any) -> list[Any]:
-    own = dict_of(value)
-    # Up to Python 3.10, a generator's variables are in a frame.
-    found = gc.get_referents(value)
-    found += [each for frame in found if type(frame) is types.FrameType for each in frame.f_locals.values()]
-    return [each for each in found if each is not own and type(each) is not types.FrameType]
+    frames = _frames_of(value)
+    left_out = {id(each) for frame in frames for each in (frame, frame.f_globals, frame.f_builtins)}
+    left_out.add(id(dict_of(value)))
+    return [each for each in gc.get_referents(value, *frames) if id(each) not in left_out]
+
+
+def _frames_of(value: Any) -> list[types.FrameType]:
+    """Up to Python 3.10, a generator's variables are in its frame."""
+    return [value.gi_frame] if type(value) is types.GeneratorType and value.gi_frame else []
 
 
 def _is_closed(kind: type) -> bool:
@@ -201,7 +205,7 @@ def _bookkeeping(kind: type) -> list[str]:
     """The attributes in which PyTorch keeps notes of its own, and a module's tables of hooks."""
     torch = sys.modules.get("torch")
     if torch and issubclass(kind, torch.nn.Module):
-        return [name for name in vars(torch.nn.Module()) if "hook" in name]
+        return [name for name in vars(torch.nn.Module()) if "hook" in name] + ["_non_persistent_buffers_set"]
     if torch and issubclass(kind, torch.optim.Optimizer):
         return ["_opt_called", "_zero_grad_profile_name", "_warned_capturable_if_run_uncaptured"]
     return ["_per_optimizer_states"] if torch and issubclass(kind, torch.amp.GradScaler) else []

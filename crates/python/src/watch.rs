@@ -4,7 +4,9 @@
 //! `python/instep/_changes.py` decides what a change means.
 
 use std::ffi::{c_int, c_void};
+use std::sync::OnceLock;
 
+use numpy::PyUntypedArray;
 use pyo3::ffi::{self, PyObject};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFloat, PyInt, PyString, PyTuple};
@@ -29,6 +31,40 @@ struct Entry {
     children: Vec<usize>,
 }
 
+/// The version that an entry's only holder, a dict, had when it was last found unchanged.
+///
+/// CPython up to 3.12 gives a dict a new version at each write (PEP 509). Comparing that reads one cache line, where
+/// comparing the items of a module's `__dict__` reads ten. Later releases have no such field, and so no stamps.
+#[derive(Clone, Copy)]
+struct Stamp {
+    /// The address of the dict, which its entry keeps alive.
+    dict: usize,
+    version: u64,
+}
+
+/// The start of `PyDictObject` in those releases.
+#[repr(C)]
+struct VersionedDict {
+    base: PyObject,
+    used: ffi::Py_ssize_t,
+    version: u64,
+}
+
+impl Stamp {
+    fn of(py: Python<'_>, holders: &[Holder]) -> Option<Self> {
+        static HAS_VERSIONS: OnceLock<bool> = OnceLock::new();
+        let [Holder::Whole(holder)] = holders else { return None };
+        let has_versions = *HAS_VERSIONS.get_or_init(|| py.version_info() < (3, 13));
+        let stamp = Self { dict: holder.as_ptr() as usize, version: 0 };
+        (has_versions && holder.bind(py).is_exact_instance_of::<PyDict>()).then(|| stamp.renewed(py))
+    }
+
+    fn renewed(self, _: Python<'_>) -> Self {
+        // SAFETY: a stamp is made only for a live dict of that layout, and this thread has the interpreter lock.
+        Self { version: unsafe { (*(self.dict as *const VersionedDict)).version }, ..self }
+    }
+}
+
 /// A set of entries, each with some holders. The entries may form a graph, whose garbage `sweep` removes.
 #[pyclass(module = "instep._native")]
 pub struct Watch {
@@ -36,6 +72,8 @@ pub struct Watch {
     pins: bool,
     /// In the order of their arrival, which is roughly that of the objects in memory.
     entries: Vec<Entry>,
+    /// One for each entry. They are kept apart, since most passes read nothing else.
+    stamps: Vec<Option<Stamp>>,
     index_of: FxHashMap<usize, usize>,
 }
 
@@ -44,7 +82,7 @@ impl Watch {
     #[new]
     #[pyo3(signature = (*, ignores_numbers = false, pins = true))]
     fn new(ignores_numbers: bool, pins: bool) -> Self {
-        Self { ignores_numbers, pins, entries: Vec::new(), index_of: FxHashMap::default() }
+        Self { ignores_numbers, pins, entries: Vec::new(), stamps: Vec::new(), index_of: FxHashMap::default() }
     }
 
     #[pyo3(signature = (key, holders, children = Vec::new()))]
@@ -62,21 +100,29 @@ impl Watch {
                 holder.visit(py, &mut |held| pinned.push(held.to_owned().unbind()))?;
             }
         }
+        let stamp = Stamp::of(py, &holders);
         let entry = Entry { key, fingerprint: self.fingerprint(py, &holders)?, holders, pinned, children };
         match self.index_of.get(&key) {
-            Some(&index) => self.entries[index] = entry,
+            Some(&index) => (self.stamps[index], self.entries[index]) = (stamp, entry),
             None => {
                 self.index_of.insert(key, self.entries.len());
                 self.entries.push(entry);
+                self.stamps.push(stamp);
             }
         }
         Ok(())
     }
 
-    fn changed(&self, py: Python<'_>) -> PyResult<Vec<usize>> {
+    fn changed(&mut self, py: Python<'_>) -> PyResult<Vec<usize>> {
         let mut keys = Vec::new();
-        for entry in &self.entries {
-            if self.fingerprint(py, &entry.holders)? != entry.fingerprint {
+        for (index, entry) in self.entries.iter().enumerate() {
+            let stamp = self.stamps[index];
+            if stamp.is_some_and(|stamp| stamp.renewed(py).version == stamp.version) {
+                continue;
+            }
+            if self.fingerprint(py, &entry.holders)? == entry.fingerprint {
+                self.stamps[index] = stamp.map(|stamp| stamp.renewed(py));
+            } else {
                 keys.push(entry.key);
             }
         }
@@ -91,6 +137,8 @@ impl Watch {
                 pending.extend(self.entries[index].children.iter().filter(|&&child| reached.insert(child)));
             }
         }
+        let mut is_reached = self.entries.iter().map(|entry| reached.contains(&entry.key));
+        self.stamps.retain(|_| is_reached.next() == Some(true));
         let garbage = self.entries.extract_if(.., |entry| !reached.contains(&entry.key));
         let removed: Vec<usize> = garbage.map(|entry| entry.key).collect();
         if !removed.is_empty() {
@@ -115,6 +163,7 @@ impl Watch {
 
     fn __clear__(&mut self) {
         self.index_of.clear();
+        self.stamps.clear();
         self.entries.clear();
     }
 }
@@ -126,6 +175,12 @@ impl Watch {
             holder.visit(py, &mut |held| {
                 let is_ignored = self.ignores_numbers && is_scalar(&held);
                 hash = mix(hash, if is_ignored { 1 } else { held.as_ptr() as u64 });
+                // An array that is not pinned may be replaced by one at the same address.
+                if !self.pins
+                    && let Ok(array) = held.cast::<PyUntypedArray>()
+                {
+                    hash = mix(hash, crate::array::address(&array) as u64);
+                }
             })?;
             hash = mix(hash, 2);
         }
