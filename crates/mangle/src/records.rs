@@ -12,7 +12,7 @@ use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey,
 use instep_protocol::{Step, Term, decode, encode};
 use instep_storage::{ChunkReference, Disk, Error, Store};
 use tempfile::TempDir;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::block_on;
 use crate::edit::Edit;
@@ -29,7 +29,7 @@ fn damage_envelope(bytes: &mut [u8], edits: impl Iterator<Item = Edit>, forge: b
     edits.for_each(|edit| edit.apply(&mut envelope));
     bytes.iter_mut().zip(envelope).for_each(|(byte, new)| *byte = new);
     if forge && let Some(checked) = bytes.get(16..ENVELOPE.saturating_add(body_len(bytes) as usize)) {
-        let checksum = xxh3_64(checked);
+        let checksum = XxHash3_64::oneshot(checked);
         bytes[8..16].copy_from_slice(&checksum.to_le_bytes());
     }
 }

@@ -1,7 +1,7 @@
 //! The envelope around a saved commit record or promise: a format version, a number and a checksum. It never changes.
 
 use instep_protocol::format::{Format, Saved};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"instepcr");
 /// Five little-endian words: magic, the checksum of all that follows it, version, number, the body's length.
@@ -28,7 +28,7 @@ pub fn encode(format: Format, number: u64, value: &impl Saved) -> Vec<u8> {
 fn wrap(version: u64, number: u64, body: &[u8]) -> Vec<u8> {
     let header = [MAGIC, 0, version, number, body.len() as u64].map(u64::to_le_bytes);
     let mut bytes = [header.as_flattened(), body].concat();
-    let checksum = xxh3_64(&bytes[CHECKED_FROM..]);
+    let checksum = XxHash3_64::oneshot(&bytes[CHECKED_FROM..]);
     bytes[8..CHECKED_FROM].copy_from_slice(&checksum.to_le_bytes());
     bytes
 }
@@ -41,7 +41,7 @@ pub fn decode<T: Saved>(bytes: &[u8]) -> Contents<T> {
         return Contents::Damaged;
     }
     let bytes = &bytes[..HEADER + len as usize];
-    if xxh3_64(&bytes[CHECKED_FROM..]) != checksum {
+    if XxHash3_64::oneshot(&bytes[CHECKED_FROM..]) != checksum {
         return Contents::Damaged;
     }
     match Format::from_number(version).and_then(|format| format.decode(&bytes[HEADER..])) {

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use instep_protocol::commit::ResultHash;
 use instep_protocol::{AttemptId, JobId};
 use rustix::fs::OFlags;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::Disk;
 use crate::error::{Doing, Result};
@@ -19,7 +19,7 @@ const ENTRY_BYTES: usize = 32;
 
 fn encode(job: JobId, result: ResultHash) -> Vec<u8> {
     let mut entry = [result.attempt.index, result.attempt.hash, result.hash].map(u64::to_le_bytes).concat();
-    entry.extend(xxh3_64_with_seed(&entry, job.0).to_le_bytes());
+    entry.extend(XxHash3_64::oneshot_with_seed(job.0, &entry).to_le_bytes());
     entry
 }
 

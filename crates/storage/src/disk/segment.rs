@@ -5,11 +5,12 @@
 //! number in the file's name, so renaming a file empties it, and nothing inside a body can pass for a record. The
 //! name also says whose job the pieces are, so that can't be lost without them.
 
+use std::hash::Hasher;
 use std::io::{self, BufRead, Read};
 
 use instep_protocol::JobId;
 use instep_protocol::piece::{PieceKey, PieceKind};
-use xxhash_rust::xxh3::Xxh3Default;
+use twox_hash::XxHash3_64;
 
 use crate::record::{HEADER, Header};
 
@@ -137,9 +138,9 @@ fn scan_into(salvage: &mut Salvage, input: &mut impl BufRead, segment: Name) -> 
         input.read_exact(&mut bytes)?;
         let mut len = 0;
         if let Some(header) = Header::decode(&bytes, segment.salt_at(offset)) {
-            let mut hasher = Xxh3Default::new();
-            len = consume(input.take(header.len), |chunk| hasher.update(chunk))?;
-            if (len, hasher.digest()) == (header.len, header.checksum) {
+            let mut hasher = XxHash3_64::new();
+            len = consume(input.take(header.len), |chunk| hasher.write(chunk))?;
+            if (len, hasher.finish()) == (header.len, header.checksum) {
                 salvage.pieces.push((header.key, Place { segment, offset, len }));
             } else {
                 salvage.damaged += 1;

@@ -4,7 +4,7 @@
 //! then gets only a reference to them. So rivals for one slot never touch each other's chunks, and compaction deletes
 //! the losers' along with the winner's.
 
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 /// Larger entries go in chunks. This also bounds the answer to a read of many slots.
 const MAX_INLINE_BYTES: usize = 64 << 10;
@@ -22,7 +22,7 @@ impl Reference {
     /// `None` if the entry goes in its slot as it is. One that could pass for a reference never does.
     pub fn to(entry: &[u8]) -> Option<Self> {
         let is_chunked = entry.len() > MAX_INLINE_BYTES || entry.starts_with(MAGIC);
-        is_chunked.then(|| Self { hash: xxh3_64(entry), chunks: entry.len().div_ceil(CHUNK_BYTES) as u64 })
+        is_chunked.then(|| Self { hash: XxHash3_64::oneshot(entry), chunks: entry.len().div_ceil(CHUNK_BYTES) as u64 })
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -37,5 +37,5 @@ impl Reference {
 
 /// The hash of the entry that a slot holds or refers to.
 pub fn entry_hash(slot: &[u8]) -> u64 {
-    Reference::decode(slot).map_or_else(|| xxh3_64(slot), |reference| reference.hash)
+    Reference::decode(slot).map_or_else(|| XxHash3_64::oneshot(slot), |reference| reference.hash)
 }

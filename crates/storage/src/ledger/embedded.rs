@@ -10,7 +10,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use redb::backends::FileBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use rustix::fs::OFlags;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{Appended, Page};
 use crate::error::{Doing, Error, Result};
@@ -60,7 +60,7 @@ impl Embedded {
             {
                 let (mut end, mut entries) = (change.open_table(END)?, change.open_table(ENTRIES)?);
                 // A compacted entry can't be compared. A coordinator never compacts its last.
-                let last = entries.last()?.map(|(_, held)| xxh3_64(held.value()));
+                let last = entries.last()?.map(|(_, held)| XxHash3_64::oneshot(held.value()));
                 let forked = after.zip(last).is_some_and(|(after, last)| after != last);
                 if forked || end.get(())?.map_or(0, |end| end.value()) != position {
                     let landed = entries.get(position)?.is_some_and(|held| held.value() == entry);
@@ -77,7 +77,7 @@ impl Embedded {
     pub fn compact(&self, before: u64, kept: Option<u64>) -> Result<()> {
         self.with(|database| {
             let change = database.begin_write()?;
-            let held = change.open_table(ENTRIES)?.get(before)?.map(|held| xxh3_64(held.value()));
+            let held = change.open_table(ENTRIES)?.get(before)?.map(|held| XxHash3_64::oneshot(held.value()));
             let forked = kept.is_some() && kept != held;
             if !forked && change.open_table(END)?.get(())?.is_some_and(|end| before <= end.value()) {
                 change.open_table(ENTRIES)?.retain_in(..before, |_, _| false)?;

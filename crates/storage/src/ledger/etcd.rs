@@ -15,7 +15,7 @@ use std::time::Duration;
 use etcd_client::{
     Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, PutOptions, Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::chunks::{self, CHUNK_BYTES, Reference};
 use super::endpoints::{Endpoints, Pace};
@@ -97,7 +97,7 @@ impl Etcd {
             }
             rows.iter().for_each(|row| entry.extend_from_slice(row.value()));
         }
-        Ok((xxh3_64(&entry) == reference.hash).then_some(entry))
+        Ok((XxHash3_64::oneshot(&entry) == reference.hash).then_some(entry))
     }
 
     /// As [`Self::read_some`], but with references in the place of large entries.
@@ -137,7 +137,10 @@ impl Etcd {
         let slot = reference.map_or_else(|| entry.to_vec(), |reference| reference.encode());
         let txn = Txn::new()
             .when(conditions)
-            .and_then([TxnOp::put(self.entry_key(position), &*slot, None), TxnOp::put(end, text(xxh3_64(entry)), None)])
+            .and_then([
+                TxnOp::put(self.entry_key(position), &*slot, None),
+                TxnOp::put(end, text(XxHash3_64::oneshot(entry)), None),
+            ])
             .or_else(on_failure);
         let response = self.run(Pace::Write, txn).await?;
         if response.succeeded() {

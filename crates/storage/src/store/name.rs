@@ -2,7 +2,7 @@
 
 use instep_protocol::piece::{ObjectName, Owner};
 use instep_protocol::{Generation, JobId, Step, Term};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 pub const RECORDS: &str = "records";
 /// One flat folder, so that a put never has to make one.
@@ -22,7 +22,7 @@ pub fn parse_record(name: &str) -> Option<u64> {
 /// S3 limits the rate of requests for each prefix, so the name starts with a hash of the rest.
 pub fn of_object(object: &ObjectName) -> String {
     let rest = object.to_string();
-    format!("{:04x}-{rest}", xxh3_64(rest.as_bytes()) as u16)
+    format!("{:04x}-{rest}", XxHash3_64::oneshot(rest.as_bytes()) as u16)
 }
 
 pub fn parse_object(name: &str) -> Option<ObjectName> {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use instep_protocol::coordinator::FILLERS;
 use instep_protocol::transfer::Kind;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::backend::{Answer, Listed};
 use super::{Store, compute};
@@ -43,5 +43,7 @@ fn names() -> impl Iterator<Item = String> {
 /// Zeros would take no room on a file system that compresses, and equal files little on one that deduplicates.
 fn noise(bytes: u64) -> Bytes {
     let seed = files::random();
-    (0..bytes.div_ceil(8)).flat_map(|word| xxh3_64_with_seed(&word.to_le_bytes(), seed).to_le_bytes()).collect()
+    (0..bytes.div_ceil(8))
+        .flat_map(|word| XxHash3_64::oneshot_with_seed(seed, &word.to_le_bytes()).to_le_bytes())
+        .collect()
 }

@@ -3,7 +3,7 @@
 use futures_util::future::join_all;
 use instep_storage::Appended::{Conflict, Yes};
 use instep_storage::{Ledger, Page};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::body;
 use crate::cluster::Etcd;
@@ -44,10 +44,10 @@ async fn keeps_its_promises(ledger: Ledger) {
     ledger.compact(0).await.unwrap();
     // These come from a leader of another history, which had a checkpoint in that slot.
     for position in [290, 300] {
-        ledger.compact_before(position, Some(xxh3_64(b"a checkpoint"))).await.unwrap();
+        ledger.compact_before(position, Some(XxHash3_64::oneshot(b"a checkpoint"))).await.unwrap();
     }
     assert_holds(&ledger, 0, 0..300).await;
-    ledger.compact_before(280, Some(xxh3_64(&entry(280)))).await.unwrap();
+    ledger.compact_before(280, Some(XxHash3_64::oneshot(&entry(280)))).await.unwrap();
     assert_holds(&ledger, 0, 280..300).await;
     ledger.compact(290).await.unwrap();
     assert_holds(&ledger, 0, 290..300).await;
@@ -79,7 +79,7 @@ async fn keeps_its_promises(ledger: Ledger) {
     assert!(ledger.read(320).await.unwrap().entries == big);
 
     fill(&ledger, 327..328).await;
-    let [ours, another] = [327, 326].map(|position| Some(xxh3_64(&entry(position))));
+    let [ours, another] = [327, 326].map(|position| Some(XxHash3_64::oneshot(&entry(position))));
     assert_eq!(ledger.append_after(328, another, b"next").await.unwrap(), Conflict);
     assert_eq!(ledger.append_after(329, ours, b"next").await.unwrap(), Conflict);
     for _retry in 0..2 {
@@ -90,20 +90,20 @@ async fn keeps_its_promises(ledger: Ledger) {
 /// Several times etcd's limit on a request, and more than one call reads back.
 async fn takes_entries_of_any_size(ledger: Ledger) {
     let [big, rival] = [0, 1].map(|seed| body(seed, (9 << 20) + 1));
-    let lookalike = format!("instep-chunks {:016x} 19", xxh3_64(&big)).into_bytes();
+    let lookalike = format!("instep-chunks {:016x} 19", XxHash3_64::oneshot(&big)).into_bytes();
     for _retry in 0..2 {
         assert_eq!(ledger.append(0, &big).await.unwrap(), Yes);
     }
     for loser in [&rival, &lookalike] {
         assert_eq!(ledger.append(0, loser).await.unwrap(), Conflict);
     }
-    assert_eq!(ledger.append_after(1, Some(xxh3_64(&rival)), &big).await.unwrap(), Conflict);
-    assert_eq!(ledger.append_after(1, Some(xxh3_64(&big)), &lookalike).await.unwrap(), Yes);
+    assert_eq!(ledger.append_after(1, Some(XxHash3_64::oneshot(&rival)), &big).await.unwrap(), Conflict);
+    assert_eq!(ledger.append_after(1, Some(XxHash3_64::oneshot(&big)), &lookalike).await.unwrap(), Yes);
     assert_eq!(ledger.append(2, &rival).await.unwrap(), Yes);
-    ledger.compact_before(2, Some(xxh3_64(&big))).await.unwrap();
+    ledger.compact_before(2, Some(XxHash3_64::oneshot(&big))).await.unwrap();
     assert!(ledger.read(0).await.unwrap().entries == [big.clone(), lookalike, rival.clone()]);
 
-    ledger.compact_before(2, Some(xxh3_64(&rival))).await.unwrap();
+    ledger.compact_before(2, Some(XxHash3_64::oneshot(&rival))).await.unwrap();
     assert_eq!(ledger.append(0, &big).await.unwrap(), Conflict);
     assert!(ledger.read(0).await.unwrap().entries == [rival]);
 }
