@@ -6,7 +6,7 @@ set -eu
 cd "$(dirname "$0")/.."
 export DURATION="${1:?how many seconds for each target?}"
 shift
-[ $# -gt 0 ] || set -- $(sed -n 's/.*Target { name: "\([a-z-]*\)".*/\1/p' crates/mangle/src/lib.rs)
+[ $# -gt 0 ] || set -- $(sed -n 's/.*Target { name: "\([a-z0-9-]*\)".*/\1/p' crates/mangle/src/lib.rs)
 cargo fuzz build --sanitizer none --debug-assertions --codegen-units 16 --target-dir fuzz/target mangle
 
 printf '%s\n' "$@" | xargs -P "${JOBS:-4}" -n 1 sh -c '

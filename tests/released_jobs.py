@@ -24,6 +24,7 @@ ENVIRONMENT = {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE"}
 
 
 def train(job, compute: Callable, until: int, hang: bool) -> None:
+    log("joined")
     with job:
         for step in job.steps(until + 1 if hang else until):
             log("offered", step=step.number)

@@ -18,6 +18,8 @@ pub(crate) enum Event {
     Hello(Hello, Link),
     Message(HostId, u64, ToLeader),
     Closed(HostId, u64),
+    /// A process of an earlier release has dialled from there.
+    EarlierRelease(std::net::IpAddr),
     Command(Command, oneshot::Sender<Answer>),
     Identify(oneshot::Sender<Identity>),
     Page(instep_storage::Page),

@@ -12,6 +12,8 @@ use crate::event_sender::{Event, EventSender, Link};
 const GREETING: Duration = Duration::from_secs(10);
 
 pub async fn accept(mut listener: Listener, event_sender: EventSender) {
+    let reporter = event_sender.clone();
+    listener.on_earlier_version(move |peer| reporter.post(Event::EarlierRelease(peer.ip())));
     for number in 0.. {
         let (reader, writer, _) = listener.accept().await;
         tokio::spawn(serve(number, reader, writer, event_sender.clone()));

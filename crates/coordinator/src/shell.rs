@@ -155,6 +155,7 @@ impl Shell {
                 self.machine.handle_closed(now, host);
             }
             Event::Message(..) | Event::Closed(..) => {}
+            Event::EarlierRelease(address) => self.machine.handle_earlier_release(now, address.to_string()),
             Event::Identify(reply) => {
                 let (record, is_leader) = (self.machine.record(), self.machine.is_leader());
                 reply.send(Identity { instance: self.instance, job: record.job, term: record.term, is_leader }).ok();

@@ -4,6 +4,7 @@
 
 mod edit;
 mod files;
+mod formats;
 mod job;
 mod records;
 mod wire;
@@ -27,6 +28,8 @@ pub const TARGETS: &[Target] = &[
     Target { name: "socket", attack: |input| job::attack(Channel::Socket, input), specimens: Vec::new },
     Target { name: "queue", attack: |input| job::attack(Channel::Queue, input), specimens: Vec::new },
     Target { name: "saved", attack: |input| job::attack(Channel::Saved, input), specimens: Vec::new },
+    Target { name: "format-4", attack: formats::format_4, specimens: formats::sound_format_4 },
+    Target { name: "format-5", attack: formats::format_5, specimens: formats::sound_format_5 },
     Target { name: "segment", attack: files::segment, specimens: Vec::new },
     Target { name: "ledger", attack: files::ledger, specimens: Vec::new },
     Target { name: "slots", attack: records::slots, specimens: Vec::new },

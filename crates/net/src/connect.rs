@@ -100,6 +100,7 @@ pub struct Listener {
     room: usize,
     paused_until: Option<Instant>,
     complaints: Complaints,
+    on_earlier_version: Box<dyn Fn(SocketAddr) + Send + Sync>,
 }
 
 type Arrival = (Instant, SocketAddr);
@@ -126,7 +127,13 @@ impl Listener {
             room: (descriptors / 4).clamp(1, MAX_HANDSHAKES) as usize,
             paused_until: None,
             complaints: Complaints::default(),
+            on_earlier_version: Box::new(drop),
         })
+    }
+
+    /// Has [`Self::accept`] report each peer that it turns away for speaking an earlier version of the protocol.
+    pub fn on_earlier_version(&mut self, report: impl Fn(SocketAddr) + Send + Sync + 'static) {
+        self.on_earlier_version = Box::new(report);
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -140,23 +147,26 @@ impl Listener {
             // An evicted handshake keeps its descriptor until its thread gets round to it.
             let may_accept = wait.is_none() && self.handshakes.len() < self.room + MOST_EVICTIONS;
             tokio::select! {
-                biased;
-                Some(ended) = self.handshakes.join_next() => {
-                    let Ok((arrival @ (_, peer), outcome)) = ended else { continue };
-                    self.pending.remove(&arrival);
-                    match outcome {
-                        Ok((reader, writer)) => return (reader, writer, peer),
-                        // Port probes and diallers that gave up are routine.
-                        Err(Error::Closed) => tracing::debug!("{peer} hung up during the handshake"),
-                        Err(error) => self.complaints.turned_away(peer, &error),
-                    }
-                }
-                () = async { if let Some(at) = wait { sleep_until(at).await } }, if wait.is_some() => {}
-                accepted = self.socket.accept(), if may_accept => match accepted {
-                    Ok((tcp, peer)) => self.begin(tcp, peer),
-                    Err(error) => self.back_off(&error),
-                },
+                            biased;
+                            Some(ended) = self.handshakes.join_next() => {
+                                let Ok((arrival @ (_, peer), outcome)) = ended else { continue };
+                                self.pending.remove(&arrival);
+                                match outcome {
+                                    Ok((reader, writer)) => return (reader, writer, peer),
+                                    // Port probes and diallers that gave up are routine.
+                                    Err(Error::Closed) => tracing::debug!("{peer} hung up during the handshake"),
+                                    Err(error) => {
+            if matches!(error, Error::Version { ours, theirs } if theirs < ours) { (self.on_earlier_version)(peer); }
+            self.complaints.turned_away(peer, &error);
             }
+                                }
+                            }
+                            () = async { if let Some(at) = wait { sleep_until(at).await } }, if wait.is_some() => {}
+                            accepted = self.socket.accept(), if may_accept => match accepted {
+                                Ok((tcp, peer)) => self.begin(tcp, peer),
+                                Err(error) => self.back_off(&error),
+                            },
+                        }
         }
     }
 

@@ -219,6 +219,12 @@ impl CommitRecord {
         step == self.step || self.logged(step.next()).is_some()
     }
 
+    /// Whether a worker that loads the snapshot must then replay steps that the release of format 4 has agreed.
+    pub fn replays_format_4(&self) -> bool {
+        let first = self.snapshot.as_ref().and_then(|snapshot| self.logged(snapshot.step.next()));
+        first.is_some_and(|step| step.format == Format::V4)
+    }
+
     /// The segments with steps that the snapshot doesn't cover, oldest first.
     pub fn log_since_snapshot(&self) -> impl DoubleEndedIterator<Item = &Arc<Segment>> {
         let covered = self.snapshot.as_ref().map_or(Step(0), |snapshot| snapshot.step);

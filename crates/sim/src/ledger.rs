@@ -117,6 +117,18 @@ impl Ledger {
         self.rewind(end);
     }
 
+    /// Appends a checkpoint, and lets all before it go.
+    pub fn compact_to(&mut self, checkpoint: Item) {
+        self.first = self.items.len();
+        fold(&mut self.state, &checkpoint);
+        self.items.push(checkpoint);
+    }
+
+    /// The bytes of the items that it has not let go.
+    pub fn saved(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.items[self.first..].iter().map(Item::to_saved)
+    }
+
     /// Becomes what it was when it had this length.
     fn rewind(&mut self, end: usize) {
         self.items.truncate(end);

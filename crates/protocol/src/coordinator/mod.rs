@@ -72,6 +72,8 @@ pub struct Coordinator {
     /// Where an append of ours was last refused.
     refused_at: Option<u64>,
     checkpoint: u64,
+    /// The job has migrated since then, so the ledger may lack what format 4 has no room for.
+    has_migrated: bool,
     appending: Option<(Item, Time)>,
     /// The position that is being read from.
     reading: Option<u64>,
@@ -104,6 +106,7 @@ impl Coordinator {
             newest: None,
             refused_at: None,
             checkpoint: 0,
+            has_migrated: false,
             appending: None,
             reading: Some(0),
             last_read: Time::ZERO,
@@ -142,6 +145,12 @@ impl Coordinator {
             Role::Leading(_) => self.welcome(vec![host], true),
             Role::Standby(_) | Role::Claiming => {}
         }
+    }
+
+    /// A process of an earlier release has dialled from this address, and was turned away.
+    pub fn handle_earlier_release(&mut self, now: Time, address: String) {
+        self.advance_clock(now);
+        self.cx.migration.handle_earlier_release(self.cx.now, address);
     }
 
     pub fn handle_closed(&mut self, now: Time, host: HostId) {
@@ -287,6 +296,7 @@ impl Coordinator {
             Item::Checkpoint(record) => {
                 self.cx.job = *record;
                 self.checkpoint = self.position - 1;
+                self.has_migrated = false;
                 self.cx.out.push_back(Action::Compact { before: self.checkpoint, kept: self.newest });
                 if let Role::Recovering(recovery) = &mut self.role
                     && let Some(start) = recovery.finish()
@@ -300,6 +310,12 @@ impl Coordinator {
     }
 
     fn enact(&mut self, entry: Entry) {
+        if entry.format > self.cx.job.format && self.cx.job.job.is_some() {
+            self.has_migrated = true;
+            self.cx.note(
+                "a worker has the job's state, so the job moves to a format that earlier releases can't read".into(),
+            );
+        }
         if self.cx.job.apply(&entry).is_err() {
             return self.step_down("our own entry doesn't follow our record".into());
         }
@@ -381,7 +397,7 @@ impl Coordinator {
                 None => recovery.take_entry(&self.cx).map(|body| Item::Entry(self.cx.job.entry(body))),
             },
             Role::Leading(_) if self.handover.is_making_way(self.cx.now) => None,
-            Role::Leading(_) if self.position - self.checkpoint >= CHECKPOINT_EVERY => {
+            Role::Leading(_) if self.has_migrated || self.position - self.checkpoint >= CHECKPOINT_EVERY => {
                 Some(Item::Checkpoint(Box::new(self.cx.job.clone())))
             }
             Role::Leading(leader) => leader.decide(&mut self.cx, tick).map(|body| Item::Entry(self.cx.job.entry(body))),

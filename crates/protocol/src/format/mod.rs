@@ -15,6 +15,8 @@
 //! A job of format 4 goes on being saved in that format until its first worker is admitted: see [`Format::of_entry`].
 
 mod tagged;
+#[cfg(test)]
+mod tests;
 mod v4;
 
 use serde::de::DeserializeOwned;
@@ -85,6 +87,15 @@ impl Format {
         match self {
             Self::V4 => from_v4::<T::V4, T>(bytes),
             Self::V5 => tagged::decode(&tagged::decompress(bytes)?),
+        }
+    }
+
+    /// The end of an error about a failed replay of a job in this format.
+    pub(crate) fn way_back(self) -> &'static str {
+        if self == Self::NEWEST {
+            ""
+        } else {
+            ". The job has not been migrated, so the earlier release can still go on with it"
         }
     }
 

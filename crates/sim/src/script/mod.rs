@@ -21,6 +21,7 @@
 
 mod commands;
 mod data;
+mod earlier_release;
 mod faults;
 mod requests;
 mod setup;

@@ -23,6 +23,7 @@ mod lost_data;
 mod lost_records;
 mod lost_store;
 mod membership;
+mod migration;
 mod missed_ends;
 mod needless_reloads;
 mod new_job;

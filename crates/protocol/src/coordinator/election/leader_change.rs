@@ -16,6 +16,7 @@ use crate::coordinator::leader::Leader;
 use crate::coordinator::shared::quorum;
 use crate::coordinator::shared::quorum::Heard;
 use crate::coordinator::{Context, Coordinator, Role, StoreRequest};
+use crate::format::Format;
 use crate::message::Reachable;
 use crate::{DiskId, Step, Time};
 
@@ -74,6 +75,10 @@ impl Handover {
 fn is_better_placed(cx: &Context) -> bool {
     let record = &cx.job;
     if record.job.is_none() || record.recovering || record.is_over() || record.has_ended() {
+        return false;
+    }
+    // The leader may be of the earlier release, and the job must not migrate while that one is alive.
+    if record.format < Format::NEWEST {
         return false;
     }
     let recent = cx

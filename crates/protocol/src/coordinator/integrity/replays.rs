@@ -86,10 +86,11 @@ impl Replays {
 pub fn describe(limit: ReplayLimit, cx: &Context) -> String {
     format!(
         "a worker that can replay steps {} to {}: none has got the saved hashes. Start one with the program, settings and \
-         kind of machine that took them, or run `instep recover` to go on after step {}",
+         kind of machine that took them, or run `instep recover` to go on after step {}{}",
         limit.step.next(),
         cx.job.commit.step,
         limit.step,
+        cx.job.format.way_back(),
     )
 }
 

@@ -286,6 +286,9 @@ impl Admission {
         let mut count = job.membership.len() - proposal.leave.len();
         let most = proposal.limits.unwrap_or(job.limits).max_workers as usize;
         let mut pace = binding_pace(cx);
+        if cx.migration.holdup(cx.now, &cx.job).is_some() {
+            return;
+        }
         let is_for_exempt_only = changed_state::is_blocking(cx);
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
             let over = job.stopped || proposal.stop || job.cursor.is_exhausted(roster.pace);

@@ -97,6 +97,9 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
             Some(reason) => Some(Holdup { reason, data_lost: false }),
             None => Some(recovery.holdup.clone()),
         },
+        RoleView::Leading(_) if let Some(reason) = cx.migration.holdup(cx.now, &cx.job) => {
+            Some(Holdup { reason, data_lost: false })
+        }
         RoleView::Leading(_) if !finish::needs_its_hosts(cx) => None,
         // Another worker may be downloading what it is about to replay.
         RoleView::Leading(leader)

@@ -11,6 +11,7 @@ use super::decisions::Decisions;
 use super::fleet::{Fleet, Peer};
 use super::holds::Holds;
 use super::lone_disk::LoneDisk;
+use super::migration::Migration;
 use super::room::Room;
 use super::store_calls::{OnFailure, StoreCalls};
 use crate::clock::ms;
@@ -32,6 +33,7 @@ pub struct Context {
     pub committed: Arc<CommitRecord>,
     pub store_health: StoreHealth,
     pub store_calls: StoreCalls,
+    pub migration: Migration,
     pub holds: Holds,
     pub room: Room,
     pub lone_disk: LoneDisk,

@@ -9,6 +9,7 @@ pub mod holds;
 pub mod lateness;
 pub mod lone_disk;
 pub mod members;
+pub mod migration;
 pub mod moving;
 pub mod names;
 pub mod quorum;

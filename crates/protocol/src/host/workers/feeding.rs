@@ -116,7 +116,7 @@ impl Host {
         if let Some(why) = worker.checks.verdict() {
             if !std::mem::replace(&mut worker.given_up, true) {
                 cx.out.push_back(Action::GiveUp { launch: worker.introduction.launch });
-                cx.tell(serial, ToWorker::Incompatible(why));
+                cx.tell(serial, ToWorker::Incompatible(why + cx.job.format.way_back()));
             }
             worker.ended = true;
             return;

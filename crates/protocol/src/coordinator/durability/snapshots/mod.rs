@@ -202,7 +202,7 @@ impl Snapshots {
             || protection.log_description >= USUAL_LOG_DESCRIPTION
             || cx.job.commit.log_since_snapshot().count() >= USUAL_SEGMENTS;
         // One that was given up is still due.
-        if long || self.failures > 0 || self.needs_repair(cx, protection) {
+        if long || cx.job.commit.replays_format_4() || self.failures > 0 || self.needs_repair(cx, protection) {
             self.order_from_members(cx);
         }
     }

@@ -1,0 +1,59 @@
+use super::*;
+use crate::coordinator::Page;
+use crate::membership::{HostInfo, HostMembers, Proposal};
+use crate::{Epoch, JobId};
+
+fn released_job() -> JobState {
+    JobState { job: Some(JobId(1)), ..JobState::default() }
+}
+
+fn commit() -> Body {
+    Body::Commit(Box::new(CommitUpdate { epoch_limit: Epoch(300), ..CommitUpdate::default() }))
+}
+
+#[test]
+fn an_entry_of_format_4_has_the_bytes_and_hashes_that_759261fb_gives_it() {
+    let mut job = released_job();
+    let entry = job.entry(commit());
+    job.apply(&entry).unwrap();
+    assert_eq!((job.head.hash, job.commit.id.hash), (7_059_459_695_714_720_808, 9_323_191_193_715_947_258));
+    let bytes = [4, 0, 0, 0, 4, 0, 0, 0, 172, 2, 0, 0, 0, 0, 0];
+    assert_eq!(Item::Entry(entry.clone()).to_saved(), bytes);
+    assert_eq!(Item::from_saved(&bytes), Some(Item::Entry(entry)));
+}
+
+#[test]
+fn each_case_gets_its_format() {
+    let join = vec![HostMembers { host: HostInfo::default(), members: Vec::new() }];
+    let agree = Body::Agree { step: Default::default(), proposal: None, listeners: Vec::new(), typical_ms: 0 };
+    let newer = || Body::Commit(Box::new(CommitUpdate { hash: Some(7), ..CommitUpdate::default() }));
+    let rows = [
+        (JobState { format: Format::V5, ..released_job() }, Body::Finish, 5),
+        (released_job(), Body::Propose(Proposal { join, ..Proposal::default() }), 5),
+        (released_job(), agree, 5),
+        (JobState::default(), commit(), 4),
+        (JobState::default(), newer(), 5),
+        (released_job(), Body::Propose(Proposal::default()), 4),
+        (released_job(), newer(), 4),
+    ];
+    for (mut job, body, format) in rows {
+        let entry = job.entry(body);
+        job.apply(&entry).unwrap();
+        let saved = [Item::Entry(entry.clone()), Item::Checkpoint(job.into())].map(|item| item.to_saved()[0]);
+        assert_eq!(saved, [format; 2], "{entry:?}");
+    }
+}
+
+#[test]
+fn an_entry_that_lacks_a_later_field_keeps_its_id_and_its_mark() {
+    #[derive(Serialize)]
+    enum Earlier {
+        Entry { parent: crate::AttemptId, body: Body, hash: u64 },
+    }
+    let earlier = Earlier::Entry { parent: Default::default(), body: Body::Finish, hash: 77 };
+    let bytes = [vec![5], tagged::compress(&tagged::encode(&earlier))].concat();
+    let page = Page::decode(0, [bytes.clone()], 0).unwrap();
+    assert!(matches!(&page.items[..], [Item::Entry(entry)] if entry.id().hash == 77));
+    assert_eq!(page.marks, [XxHash3_64::oneshot(&bytes)]);
+    assert_ne!(page.marks, [page.items[0].mark()]);
+}
