@@ -13,6 +13,7 @@ pub mod frame;
 pub mod hash_archive;
 pub mod host;
 pub mod ids;
+mod invariants;
 pub mod job_state;
 pub mod lineage;
 pub mod local;

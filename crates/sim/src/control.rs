@@ -172,6 +172,7 @@ impl Control {
         if record.job.is_some() && remembered.as_ref().is_none_or(is_newer) {
             *remembered = Some(record.commit.clone());
         }
+        self.machine.assert_invariants();
         while let Some(action) = self.machine.poll() {
             if let Action::Append { item: Item::Entry(entry), .. } = &action
                 && let Body::Commit(update) = &entry.body

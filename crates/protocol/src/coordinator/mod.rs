@@ -8,6 +8,7 @@ mod durability;
 mod election;
 mod ending;
 mod integrity;
+mod invariants;
 mod leader;
 mod membership;
 mod operator;

@@ -6,6 +6,7 @@
 mod ending;
 mod feeding;
 pub(super) mod first_try;
+mod invariants;
 mod last_copy;
 pub mod missed_end;
 mod phase;

@@ -1,0 +1,22 @@
+//! What holds of a coordinator after every event.
+
+use super::{Context, Coordinator, Role};
+
+impl Coordinator {
+    /// Panics if the machine has a bug. It is for the simulator.
+    pub fn assert_invariants(&self) {
+        let Context { job, committed, .. } = &self.cx;
+        job.assert_invariants();
+        assert!(self.checkpoint <= self.position, "the checkpoint is in the ledger");
+        match &self.role {
+            Role::Leading(leader) => {
+                assert!(!job.recovering, "a leader's fence is in the ledger");
+                assert!(committed.id <= job.commit.id, "a record is in the ledger before it is committed");
+                assert!(committed.step <= job.commit.step, "a later record has every committed step");
+                assert!(leader.negotiation.is_some() || !job.can_step(), "the open attempt is being negotiated");
+            }
+            Role::Claiming => assert!(self.appending.is_some(), "a claim is on its way to the ledger"),
+            Role::Standby(_) | Role::Recovering(_) => assert!(committed.snapshot.is_none(), "only a leader commits"),
+        }
+    }
+}

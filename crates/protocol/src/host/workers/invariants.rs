@@ -1,0 +1,23 @@
+//! What holds of a host and its workers after every event.
+
+use crate::host::Host;
+
+impl Host {
+    /// Panics if the machine has a bug. It is for the simulator.
+    pub fn assert_invariants(&self) {
+        self.cx.job.assert_invariants();
+        assert!(
+            self.open_attempt().is_none_or(|open| open == self.cx.job.attempt),
+            "only the ledger's attempt is open"
+        );
+        for worker in self.workers.values() {
+            assert!(
+                worker.awaited.is_none() || worker.opened.is_some(),
+                "a worker awaits only a step that it was offered"
+            );
+            assert!(worker.computed.is_none() || worker.sent.is_some(), "a worker with a result has a state");
+            assert!(!worker.candidate || worker.sent.is_some(), "a candidate has a state");
+            assert!(!worker.candidate || !worker.is_done(), "a candidate is in its loop");
+        }
+    }
+}
