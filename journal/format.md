@@ -38,7 +38,7 @@ The mark of a checkpoint takes the leader's loop 0.7 ms more, once in 512 entrie
 The author of an entry or of a commit update hashes it once, and the hash is saved in it. A page of the ledger comes with the marks of the bytes that were read.
 
 The alternative was a canonical encoding that leaves out default values, as protobuf does. `skip_serializing_if` can't be used with postcard, and a removed field would still break the chain.
-The price of saved hashes is that the chain no longer shows a changed entry. Damage to the ledger is left to the checksums of redb and etcd.
+The price of saved hashes is that the chain no longer shows a changed entry. Finding damage to the ledger is left to redb and etcd.
 
 ## Unknown fields
 A release refuses data with a field or variant that it doesn't know, as another version's. Skipping such a field could, for example, delete a snapshot that it says to keep.
