@@ -40,7 +40,7 @@ class MismatchError(Error):
     ) -> None:
         super().__init__(message, kind, tensor, ranks, groups, step, epoch, workers, raised_on_all)
         self.kind = kind
-        """`shape`, `dtype`, `op`, `name`, `missing`, `extra`, `twice`, `cycle`, `overflow` or `results`."""
+        """`shape`, `dtype`, `op`, `name`, `missing`, `extra`, `twice`, `cycle`, `overflow`, `results`, `nonfinite`."""
         self.tensor = tensor
         self.ranks = ranks
         """Those that differ from the leading group; on a tie, all involved.

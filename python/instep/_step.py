@@ -1,7 +1,9 @@
 """One try at one step: what a worker submits to it, and how it learns the verdict."""
 
+import contextlib
+import reprlib
 from collections.abc import Mapping, Sequence
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, SupportsFloat, TypeVar
 
 import numpy as np
 
@@ -40,7 +42,7 @@ class Buffer:
 class Step(_native.Submitter):
     """What `Job.steps` yields. Any thread may submit to it."""
 
-    __slots__ = ("_callbacks", "_membership", "_refusal", "number", "samples")
+    __slots__ = ("_callbacks", "_membership", "_refusal", "_weight", "number", "samples")
 
     def __new__(cls, job: _native.Job, ticket: int, *_: object) -> "Step":
         return super().__new__(cls, job, ticket)
@@ -49,12 +51,28 @@ class Step(_native.Submitter):
         self._callbacks = callbacks
         self._membership: Membership | None = None
         self._refusal: Refused | MismatchError | None = None
+        self._weight: float = len(samples)
         self.number = number
         self.samples = samples
         """This worker's sample positions."""
 
     def __repr__(self) -> str:
         return f"<instep.Step {self.number}, {len(self.samples)} samples>"
+
+    @property
+    def weight(self) -> float:
+        """This worker's weight in `sample_mean`, such as its number of tokens. Unless set, it is its number of samples.
+
+        Set it before the step's first submission. That doesn't tie the step. At zero this worker's tensors are left
+        out, even if they hold NaN. If every member's weight is zero, the result is zeros.
+        """
+        return self._weight
+
+    @weight.setter
+    def weight(self, value: SupportsFloat) -> None:
+        weight = _real_number("weight", value)
+        self._job.set_weight(self._ticket, weight)
+        self._weight = int(weight) if weight.is_integer() else weight
 
     @property
     def membership(self) -> Membership:
@@ -158,6 +176,15 @@ class Step(_native.Submitter):
         fields = self._job.commit(self._ticket)
         self._callbacks.report_resizes()
         return None if fields is None else receipt_from(fields)
+
+
+def _real_number(name: str, value: Any) -> float:
+    """It may come as an array or a tensor with one element."""
+    with contextlib.suppress(TypeError, ValueError, RuntimeError, OverflowError):
+        number = value.item() if hasattr(value, "item") else value
+        if hasattr(number, "__float__"):
+            return float(number)
+    raise UnsupportedType(f"{name} must be one real number that a float can hold, not {reprlib.repr(value)}")
 
 
 def _check_name(name: str) -> None:

@@ -24,7 +24,7 @@ FEEDING = "protocol/src/host/workers/feeding.rs"
 ENDING = "protocol/src/host/workers/ending.rs"
 
 # Only the second worker of a host, and only in the first tensor of a round.
-DROPPED = [Edit(SUM, "|&(_, weight)| weight > 0", "|&(who, weight)| weight > 0 && (who, tensor) != (1, 0)")]
+DROPPED = [Edit(SUM, "|&(_, weight)| weight >", "|&(who, weight)| (who, tensor) != (1, 0) && weight >")]
 # The second host's partial.
 TWICE = [Edit(SUM, "sources.extend(partials.iter()", "sources.extend(partials.iter().chain(partials.get(1))")]
 

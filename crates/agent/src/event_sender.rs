@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use instep_net::{Frame, Outbox};
 use instep_protocol::commit::RecordId;
-use instep_protocol::host::{Link, Wanted, WriteId};
+use instep_protocol::host::{Link, NonFinitePart, Wanted, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::message::{CopyId, Sink, ToHost};
@@ -37,6 +37,7 @@ pub enum Event {
     },
     PeerTrouble(AttemptId, HostId),
     Overflow(AttemptId, Arc<Signature>),
+    NonFinite(AttemptId, Vec<NonFinitePart>),
     PeerReached(HostId),
     Written(WriteId, Sink, Result<(), Failure>),
     WriteDropped(WriteId),

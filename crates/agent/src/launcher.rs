@@ -44,8 +44,11 @@ pub enum Tiding {
     /// The worker of this launch has taken part in committed steps for long enough.
     Healthy(u32),
     Job(JobStage),
-    /// The worker of this launch has drifted too often. It is not restarted, and the run has failed.
-    GivenUp(Option<u32>),
+    /// The worker of this launch is given up. It is not restarted, and the run has failed.
+    GivenUp {
+        reason: &'static str,
+        launch: Option<u32>,
+    },
     Exit(Option<String>),
 }
 
@@ -282,8 +285,8 @@ pub async fn supervise(
                         children.pending.iter_mut().for_each(|restart| restart.due = Instant::now());
                     }
                 }
-                Some(Tiding::GivenUp(launch)) => {
-                    children.fail("a worker's state has drifted from the job's again and again, so this run has failed");
+                Some(Tiding::GivenUp { reason, launch }) => {
+                    children.fail(&format!("{reason}, so this run has failed"));
                     if let Some(child) = launch.and_then(|launch| children.children.get_mut(&launch)) {
                         child.given_up = true;
                     }

@@ -9,6 +9,7 @@ use instep_net::{Frame, Outbox};
 use instep_protocol::host::Host;
 use instep_protocol::local::{ToAgent, ToWorker};
 use instep_protocol::piece::Buffer;
+use instep_protocol::weight::Weight;
 use instep_protocol::{AttemptId, Serial};
 use instep_worker::heap::Region;
 use instep_worker::shm::{Arena, split_submission};
@@ -70,6 +71,9 @@ impl Local {
         self.arena.read_queue(attempt.hash, self.read.1, scratch)?;
         if scratch.is_empty() {
             return Some(());
+        }
+        if let Some(weight) = self.arena.weight() {
+            machine.handle_weight(serial, Weight::new(weight)?);
         }
         self.read.1 += scratch.len() as u64;
         let mut rest = &scratch[..];

@@ -92,7 +92,14 @@ pub fn messages(input: &[u8]) {
 
 /// What a job's hosts and leader say, and what hosts say to each other about a line that stands still.
 pub fn sound_messages() -> Vec<Vec<u8>> {
-    let head = ChunkHead { attempt: AttemptId::default(), round: 1, shard: 2, level: 0, kind: ChunkKind::Result };
+    let head = ChunkHead {
+        attempt: AttemptId::default(),
+        round: 1,
+        shard: 2,
+        level: 0,
+        kind: ChunkKind::Result,
+        summary: Default::default(),
+    };
     let host = HostId { disk: 3, boot: 4 };
     let detours = [
         ToPeer::Missing(vec![head; 2]),
@@ -115,7 +122,7 @@ pub fn chunks(input: &[u8]) {
     while let Some((me, action)) = (0..hosts).find_map(|me| Some((me, exchanges[me].poll()?))) {
         match action {
             Action::SumLocal { round, shard, range, totals } => {
-                let alone = [Contributor { rank: Rank(me as u32), weight: 1 }];
+                let alone = [Contributor { rank: Rank(me as u32), weight: 1.into() }];
                 exchanges[me].handle_local(round, shard, sum_local(&layout, range, &alone, totals, |_, _| &[1; 168]));
             }
             Action::Compute(task) => exchanges[me].handle_done(task.run()),

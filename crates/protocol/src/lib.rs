@@ -29,6 +29,7 @@ pub mod status;
 pub mod tensor;
 pub mod trace;
 pub mod transfer;
+pub mod weight;
 pub mod worker;
 
 pub use ids::*;

@@ -229,6 +229,8 @@ pub enum ToWorker<B> {
     Drifted,
     /// The job can't use it, for this reason.
     Incompatible(String),
+    /// See [`crate::message::ToHost::Faulty`].
+    Faulty(String),
     /// It has given up this many attempts in a row, and has failed.
     KeptGivingUp {
         times: u32,
@@ -346,6 +348,7 @@ impl<B> ToWorker<B> {
             Self::Unconfirmed => ToWorker::Unconfirmed,
             Self::SnapshotFailed { is_unproved } => ToWorker::SnapshotFailed { is_unproved },
             Self::StateChanged { after } => ToWorker::StateChanged { after },
+            Self::Faulty(why) => ToWorker::Faulty(why),
             Self::Incompatible(why) => ToWorker::Incompatible(why),
         })
     }

@@ -50,6 +50,8 @@ pub enum Kind {
     Overflow,
     /// Hosts keep holding different results for the same submissions.
     Results,
+    /// Too many steps in a row have had gradients that are not finite.
+    NonFinite,
 }
 
 impl fmt::Display for Kind {

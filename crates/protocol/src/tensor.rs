@@ -31,6 +31,10 @@ impl DType {
         }
     }
 
+    pub fn is_integer(self) -> bool {
+        matches!(self, Self::I32 | Self::I64)
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::F16 => "f16",
@@ -48,7 +52,7 @@ impl DType {
 pub enum Op {
     /// Over members; integers round down.
     Mean,
-    /// Weighted by each member's samples. A member with none is left out, whatever it sent.
+    /// Weighted by each member's [`crate::weight::Weight`]. A member of weight zero is left out, whatever it sent.
     SampleMean,
     Sum,
     Min,
@@ -98,6 +102,32 @@ impl<Name> Signature<Name> {
     /// Type and shape, as in `f32[8192, 2048]`.
     pub fn form(&self) -> String {
         format!("{}{:?}", self.dtype.name(), self.shape.as_slice())
+    }
+}
+
+/// What suggests that a floating-point sum or mean is a gradient, from the weakest sign to the strongest.
+///
+/// A step's gradients are those of its tensors that have the strongest sign. The rest may be metrics, or a model's
+/// buffers, which need not be finite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GradientSign {
+    OneElement,
+    SeveralElements,
+    /// Its name begins with `grad/`, or has `/grad/` in it.
+    Name,
+}
+
+impl Signature {
+    pub fn gradient_sign(&self) -> Option<GradientSign> {
+        if self.dtype.is_integer() || !matches!(self.op, Op::Mean | Op::SampleMean | Op::Sum) {
+            None
+        } else if self.name.starts_with("grad/") || self.name.contains("/grad/") {
+            Some(GradientSign::Name)
+        } else if self.bytes() > self.dtype.size() as u64 {
+            Some(GradientSign::SeveralElements)
+        } else {
+            Some(GradientSign::OneElement)
+        }
     }
 }
 

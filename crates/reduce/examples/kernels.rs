@@ -30,7 +30,7 @@ fn measure(pool: &[u8], dtype: DType, op: Op, workers: usize, tensors: usize, by
     let shape = [bytes / tensors as u64 / 16 * 16 / dtype.size() as u64].into_iter().collect();
     let signature = Arc::new(Signature { name: String::new(), dtype, op, shape });
     let layout = Arc::new(Layout::new(vec![signature; tensors]));
-    let members: Vec<_> = (0..workers as u32).map(|rank| Contributor { rank: Rank(rank), weight: 8 }).collect();
+    let members: Vec<_> = (0..workers as u32).map(|rank| Contributor { rank: Rank(rank), weight: 8.into() }).collect();
     let (attempt, count) = (AttemptId::default(), workers as u64);
     let team = Team { attempt, hosts: 1, me: 0, members: count, total_weight: 8 * count, tuning: Tuning::default() };
     let (mut sums, mut finishes) = (Vec::new(), Vec::new());

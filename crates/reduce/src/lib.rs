@@ -11,6 +11,7 @@ mod layout;
 mod sum;
 
 pub use exchange::{Action, BadChunk, ChunkHead, ChunkKind, Done, Exchange, Overdue, Place, Task, Team, Tuning};
+pub use instep_protocol::host::Contributor;
 pub use instep_protocol::piece::SHARD_BYTES;
 pub use layout::Layout;
-pub use sum::{Contributor, Totals, sum_local};
+pub use sum::{Chunk, Summary, Totals, find_non_finite, sum_local};

@@ -3,48 +3,76 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use instep_protocol::Rank;
+use instep_protocol::host::{Contributor, NonFinitePart};
 use instep_protocol::tensor::{Op, Signature};
+use instep_protocol::weight::Weight;
+use serde::{Deserialize, Serialize};
 
 use crate::Layout;
 use crate::kernel::rescaled::{self, Partial, SCALE};
-use crate::kernel::{self, Block, OverflowAt, Source};
+use crate::kernel::{self, Block, Factor, OverflowAt, Source, non_finite};
 
-/// One of a host's members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Contributor {
-    pub rank: Rank,
-    /// Its samples in this step.
-    pub weight: u64,
-}
+/// An f32 holds every count up to this.
+const EXACT_WEIGHTS: u64 = 1 << 24;
 
-impl Contributor {
-    /// How many times its tensor counts under `op`. At 0 the tensor is not read, so even a NaN in it does no harm.
-    fn weight_in(&self, op: Op) -> u64 {
-        match op {
-            Op::SampleMean => self.weight,
-            Op::Broadcast(root) => (self.rank == root).into(),
-            _ => 1,
-        }
+/// How many times a member's tensor counts under `op`. At 0 the tensor is not read, so even a NaN in it does no harm.
+fn weight_in(contributor: &Contributor, op: Op) -> Weight {
+    match op {
+        Op::SampleMean => contributor.weight,
+        Op::Broadcast(root) if contributor.rank != root => Weight::ZERO,
+        _ => Weight::ONE,
     }
 }
 
-/// What the two kinds of mean are divided by.
+/// What every host knows of a step before it has heard from any other.
 #[derive(Clone, Copy, Debug)]
 pub struct Totals {
     /// Workers on all hosts together.
     pub members: u64,
     /// Their samples together.
-    pub weight: u64,
+    pub samples: u64,
 }
 
 impl Totals {
-    fn divisor(self, op: Op) -> u64 {
-        match op {
-            Op::Mean => self.members,
-            Op::SampleMean => self.weight,
-            _ => 1,
-        }
+    /// The divisor and the scale of a sum whose terms have this total `weight` in a `sample_mean`.
+    ///
+    /// Unless members set their weights, no partial outweighs the step's samples, so all have the same scale.
+    fn divisor(self, op: Op, weight: Weight) -> Factor {
+        let (weight, bound) = match op {
+            Op::Mean => (self.members.into(), self.members),
+            Op::SampleMean => {
+                (weight, self.samples.max(weight.whole_part().saturating_add((!weight.is_whole()).into())))
+            }
+            _ => (Weight::ONE, 1),
+        };
+        // Weights that an f32 may round up get twice the room.
+        let room = u128::from(bound).next_power_of_two() << u32::from(bound > EXACT_WEIGHTS || !weight.is_whole());
+        Factor { weight, scale: 1.0 / room as f64 }
+    }
+}
+
+/// A partial or a result.
+#[derive(Clone, Debug, Default)]
+pub struct Chunk {
+    pub bytes: Bytes,
+    pub summary: Summary,
+}
+
+/// What goes with a chunk's bytes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    /// In a partial, the total weight of the members that it covers.
+    weight: Weight,
+    /// In a result, whether a floating-point sum or mean has an element that is not finite.
+    pub(crate) has_non_finite: bool,
+}
+
+impl Chunk {
+    /// Results, end to end.
+    pub(crate) fn concatenate(results: &[Self]) -> Self {
+        let bytes = Vec::from_iter(results.iter().map(|result| &result.bytes[..])).concat().into();
+        let has_non_finite = results.iter().any(|result| result.summary.has_non_finite);
+        Self { bytes, summary: Summary { has_non_finite, ..Summary::default() } }
     }
 }
 
@@ -60,13 +88,39 @@ pub fn sum_local<'a>(
     contributors: &[Contributor],
     totals: Totals,
     source: impl Fn(usize, usize) -> &'a [u8],
-) -> Bytes {
+) -> Chunk {
+    let weight = contributors.iter().map(|contributor| contributor.weight).sum();
     let mut out = Vec::with_capacity(layout.partial_bytes(&range));
-    let is_finite = widen(layout, range.clone(), contributors, |op| totals.divisor(op), &source, &mut out);
+    let is_finite =
+        widen(layout, range.clone(), contributors, |op| totals.divisor(op, weight).scale, &source, &mut out);
     if !is_finite {
-        widen(layout, range, contributors, |_| SCALE, &source, &mut out);
+        widen(layout, range, contributors, |_| 1.0 / SCALE as f64, &source, &mut out);
     }
-    out.into()
+    Chunk { bytes: out.into(), summary: Summary { weight, ..Summary::default() } }
+}
+
+/// The members' parts of `range` that are not finite. The arguments are those of [`sum_local`].
+///
+/// It reads the tensors again, so call it only for a shard whose result is not finite.
+pub fn find_non_finite<'a>(
+    layout: &Layout,
+    range: Range<u64>,
+    contributors: &[Contributor],
+    source: impl Fn(usize, usize) -> &'a [u8],
+) -> Vec<NonFinitePart> {
+    let mut found = Vec::new();
+    for (index, span) in layout.spans(range) {
+        let tensor = &layout.signatures()[index];
+        let len = tensor.bytes() as usize;
+        for (member, contributor) in contributors.iter().enumerate() {
+            if weight_in(contributor, tensor.op) != Weight::ZERO
+                && non_finite::is_in(tensor, &source(member, index)[..len], span.start..span.end.min(len))
+            {
+                found.push(NonFinitePart { member, tensor: tensor.clone() });
+            }
+        }
+    }
+    found
 }
 
 /// Appends a partial to `out`. Returns whether it needs no rescaled copy.
@@ -74,7 +128,7 @@ fn widen<'a>(
     layout: &Layout,
     range: Range<u64>,
     contributors: &[Contributor],
-    divisor: impl Fn(Op) -> u64,
+    scale: impl Fn(Op) -> f64,
     source: &impl Fn(usize, usize) -> &'a [u8],
     out: &mut Vec<u8>,
 ) -> bool {
@@ -85,12 +139,15 @@ fn widen<'a>(
         let signature = &layout.signatures()[tensor];
         let kernel = kernel::of(signature);
         let data = span.start..span.end.min(signature.bytes() as usize);
-        let weights = contributors.iter().map(|contributor| contributor.weight_in(signature.op));
-        let counted = weights.enumerate().filter(|&(_, weight)| weight > 0);
+        let weights = contributors.iter().map(|contributor| weight_in(contributor, signature.op));
+        let counted = weights.enumerate().filter(|&(_, weight)| weight > Weight::ZERO);
         sources.clear();
-        sources.extend(counted.map(|(who, weight)| Source { bytes: &source(who, tensor)[data.clone()], weight }));
+        let scale = scale(signature.op);
+        for (who, weight) in counted {
+            sources.push(Source { bytes: &source(who, tensor)[data.clone()], factor: Factor { weight, scale } });
+        }
         let start = out.len();
-        kernel.widen(&sources, data.len(), divisor(signature.op), &mut block, out);
+        kernel.widen(&sources, data.len(), &mut block, out);
         is_finite &= rescaled::of(signature).is_none_or(|rescaling| rescaling.is_finite(&out[start..]));
         out.resize(start + span.len() * kernel.widening(), 0);
     }
@@ -103,15 +160,18 @@ pub(crate) struct Overflow {
     pub tensor: usize,
 }
 
-/// Sums partials of `range` in order: into the result if there are `totals`, and otherwise into another partial.
+/// Sums partials of `range` in order: into the result if `is_last`, and otherwise into another partial.
 pub(crate) fn merge(
     layout: &Layout,
     range: Range<u64>,
-    partials: &[Bytes],
-    totals: Option<Totals>,
-) -> Result<Bytes, Overflow> {
+    partials: &[Chunk],
+    totals: Totals,
+    is_last: bool,
+) -> Result<Chunk, Overflow> {
+    let weight = partials.iter().map(|partial| partial.summary.weight).sum();
+    let mut summary = Summary { weight: if is_last { Weight::ZERO } else { weight }, has_non_finite: false };
     let partial_bytes = layout.partial_bytes(&range);
-    let mut out = Vec::with_capacity(if totals.is_some() { (range.end - range.start) as usize } else { partial_bytes });
+    let mut out = Vec::with_capacity(if is_last { (range.end - range.start) as usize } else { partial_bytes });
     let mut rescaled_copy = Vec::new();
     let mut block = Block::new();
     let mut sources = Vec::with_capacity(partials.len());
@@ -120,19 +180,23 @@ pub(crate) fn merge(
         let kernel = kernel::of(signature);
         let len = bytes * kernel.widening();
         sources.clear();
-        sources.extend(partials.iter().map(|partial| Source { bytes: &partial[at..at + len], weight: 1 }));
-        let divisor = totals.map(|totals| totals.divisor(signature.op));
+        let divisor = totals.divisor(signature.op, weight);
+        sources.extend(partials.iter().map(|partial| {
+            let scale = divisor.scale / totals.divisor(signature.op, partial.summary.weight).scale;
+            Source { bytes: &partial.bytes[at..at + len], factor: Factor { weight: Weight::ONE, scale } }
+        }));
         let start = out.len();
-        if let Err(OverflowAt(offset)) = kernel.merge(&sources, len, divisor, &mut block, &mut out) {
-            return Err(Overflow { tensor: layout.tensor_at(range.start + offset as u64) });
+        match kernel.merge(&sources, len, is_last.then_some(divisor), &mut block, &mut out) {
+            Ok(has_non_finite) => summary.has_non_finite |= has_non_finite,
+            Err(OverflowAt(offset)) => return Err(Overflow { tensor: layout.tensor_at(range.start + offset as u64) }),
         }
         if let Some(rescaling) = rescaled::of(signature) {
             let terms = partials.iter().map(|partial| {
-                let (plain, copy) = partial.split_at(partial_bytes);
+                let (plain, copy) = partial.bytes.split_at(partial_bytes);
                 Partial { plain: &plain[at..at + len], rescaled: copy.get(at..at + len) }
             });
             let terms = Vec::from_iter(terms);
-            if totals.is_some() {
+            if is_last {
                 rescaling.finish(&terms, &mut out[start..]);
             } else if !rescaling.is_finite(&out[start..]) {
                 rescaled_copy.resize(partial_bytes, 0);
@@ -142,7 +206,7 @@ pub(crate) fn merge(
         at += len;
     }
     out.append(&mut rescaled_copy);
-    Ok(out.into())
+    Ok(Chunk { bytes: out.into(), summary })
 }
 
 /// Neighbours of one type and operation as a single run of bytes. Every kernel turns zeros into zeros, so the padding

@@ -61,6 +61,40 @@ proptest! {
     }
 
     #[test]
+    fn weights_that_no_other_host_knows_give_the_bits_of_the_reference(hosts in 1..14usize, direct_up_to in 0..14usize, seed: u64) {
+        let rng = &mut Rng::with_seed(seed);
+        let workers: Vec<_> = (0..hosts).map(|_| rng.usize(1..4)).collect();
+        let mut job = Job::new(&workers, DType::ALL.map(|dtype| signature(dtype, Op::SampleMean, 40)).into(), rng);
+        job.samples = Some(rng.u64(1..100));
+        for member in job.hosts.iter_mut().flatten() {
+            member.weight = (rng.u64(..) >> rng.u32(20..64)).into();
+        }
+        // Every element is an ordinary number, since the scale of a partial does change the bits of a subnormal term.
+        for input in job.inputs.iter_mut().flatten() {
+            *input = (0..input.len()).map(|_| rng.u8(0x3c..0x44) | rng.u8(..) & 0x80).collect();
+        }
+        prop_assert!(randomly_cut(&job, direct_up_to, rng).run(rng) == expected(&job, direct_up_to));
+    }
+
+    #[test]
+    fn one_element_that_is_not_finite_is_traced_to_its_member(hosts in 1..14usize, direct_up_to in 0..14usize, seed: u64) {
+        let rng = &mut Rng::with_seed(seed);
+        let dtype = [DType::F16, DType::Bf16, DType::F32, DType::F64][rng.usize(..4)];
+        let op = [Op::Mean, Op::SampleMean, Op::Sum][rng.usize(..3)];
+        let mut job = Job::new(&vec![2; hosts], vec![signature(dtype, op, 70); 2], rng);
+        let mut bytes = vec![0x3c; 70 * dtype.size()];
+        job.inputs.iter_mut().flatten().for_each(|input| *input = bytes.clone().into());
+        bytes[rng.usize(..70) * dtype.size()..][..dtype.size()].fill(0xff);
+        let culprit = job.hosts[rng.usize(..hosts)][rng.usize(..2)];
+        job.inputs[culprit.rank.0 as usize][rng.usize(..2)] = bytes.into();
+        let mut fleet = randomly_cut(&job, direct_up_to, rng);
+        fleet.run(rng);
+        let found = Vec::from_iter(fleet.hosts.iter().flat_map(|host| &host.non_finite).copied());
+        let counts = op != Op::SampleMean || culprit.weight.whole_part() > 0;
+        prop_assert_eq!(found, Vec::from_iter(counts.then_some(culprit.rank)));
+    }
+
+    #[test]
     fn bad_chunks_at_any_moment_are_refused_and_change_nothing(hosts in 2..12usize, direct_up_to in 0..12usize, seed: u64) {
         let rng = &mut Rng::with_seed(seed);
         let job = random_job(hosts, 1, 20, rng);
@@ -124,7 +158,7 @@ fn zeros_keep_their_signs_and_halves_are_rounded_once() {
 /// Each member's one tensor has these bytes, and each member has `weight` samples.
 fn job_of(hosts: &[usize], dtype: DType, op: Op, weight: u64, element: impl Fn(usize) -> Vec<u8>) -> Job {
     let mut job = Job::new(hosts, vec![signature(dtype, op, 1)], &mut Rng::with_seed(1));
-    job.hosts.iter_mut().flatten().for_each(|member| member.weight = weight);
+    job.hosts.iter_mut().flatten().for_each(|member| member.weight = weight.into());
     job.inputs = (0..job.inputs.len()).map(|rank| vec![element(rank).into()]).collect();
     job
 }
@@ -279,7 +313,14 @@ fn a_silent_host_is_awaited_by_all_and_nothing_finishes() {
 fn a_chunk_of_the_wrong_length_is_refused_even_if_it_came_before_its_round() {
     let job = plain_job(2, 1 << 14);
     let mut exchange = Exchange::new(job.team(0, small_chunks()));
-    let head = ChunkHead { attempt: ATTEMPT, round: 0, shard: 0, level: 0, kind: ChunkKind::Partial };
+    let head = ChunkHead {
+        attempt: ATTEMPT,
+        round: 0,
+        shard: 0,
+        level: 0,
+        kind: ChunkKind::Partial,
+        summary: Default::default(),
+    };
     let (short, wrong) = (Bytes::from_static(b"abc"), BadChunk::WrongLength { expected: 1 << 15, got: 3 });
     exchange.handle_chunk(1, head, short.clone()).unwrap();
     exchange.handle_round(0, Arc::new(Layout::new(job.tensors.clone())));

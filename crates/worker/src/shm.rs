@@ -176,6 +176,8 @@ pub struct Header {
     pub released: AtomicU64,
     /// The agent has sent this many messages, so that `submit` can tell without a system call.
     pub sent: AtomicU64,
+    /// The bits of the f64 that the worker has set as its step's weight, or of NaN if it has set none.
+    weight: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -220,7 +222,17 @@ impl Arena {
     /// Empties the queue for a new attempt. The agent must have stopped reading for the old one.
     pub(crate) fn begin(&self, attempt: u64) {
         self.header().queued.store(0, Ordering::Release);
+        self.set_weight(f64::NAN);
         self.header().attempt.store(attempt, Ordering::Release);
+    }
+
+    pub(crate) fn set_weight(&self, weight: f64) {
+        self.header().weight.store(weight.to_bits(), Ordering::Release);
+    }
+
+    /// The weight that the worker has set. It is final once the queue has a submission.
+    pub fn weight(&self) -> Option<f64> {
+        Some(f64::from_bits(self.header().weight.load(Ordering::Acquire))).filter(|weight| !weight.is_nan())
     }
 
     /// Publishes a submission whose tensor is already at `place`. `queued` is the queue's length so far.

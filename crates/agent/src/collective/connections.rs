@@ -208,7 +208,14 @@ mod tests {
     #[test]
     fn copies_of_a_chunk_thin_out_for_each_peer_and_never_stop() {
         let [one, other, stranger] = [1, 2, 3].map(|disk| HostId { disk, boot: 0 });
-        let head = ChunkHead { attempt: AttemptId::default(), round: 0, shard: 0, level: 0, kind: ChunkKind::Result };
+        let head = ChunkHead {
+            attempt: AttemptId::default(),
+            round: 0,
+            shard: 0,
+            level: 0,
+            kind: ChunkKind::Result,
+            summary: Default::default(),
+        };
         let to = vec![(one, Duration::ZERO), (other, Duration::ZERO)];
         let mut sent = Sent { head, to, carried_by: Vec::new(), payload: Bytes::new(), at: Instant::now() };
         let mut ask = |peer, seconds| {

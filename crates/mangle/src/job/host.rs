@@ -15,7 +15,7 @@ use instep_protocol::message::{PieceList, Rest, Sink, ToLeader};
 use instep_protocol::piece::{Buffer, PIECE_HEADER_BYTES, PieceKey};
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, HostId, JobId, Rank, Serial, Step, Time, encode};
-use instep_reduce::{Contributor, Layout, Totals, sum_local};
+use instep_reduce::{Layout, Totals, sum_local};
 use instep_worker::shm::{Arena, split_submission};
 
 use super::store::Store;
@@ -213,9 +213,8 @@ impl Agent {
             let (place, bytes) = (round.places[tensor * seats + seat], round.signatures[tensor].bytes());
             ARENA.memory().get(place, bytes).expect("a tensor in the arena")
         };
-        let contributors = vec![Contributor { rank: Rank(0), weight: 1 }; seats];
-        let totals = Totals { members: seats as u64, weight: seats as u64 };
-        sum_local(&layout, 0..layout.bytes().min(MOST_SUMMED), &contributors, totals, source);
+        let totals = Totals { members: seats as u64, samples: seats as u64 };
+        sum_local(&layout, 0..layout.bytes().min(MOST_SUMMED), &round.contributors, totals, source);
         (0..layout.shards()).for_each(|shard| self.machine.handle_shard(self.attempt, round.index, shard, 1));
     }
 }

@@ -18,7 +18,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::action::{Action, DiskContents, Keep, Link, Round, Source, Team, Wanted, Write, WriteId};
+pub use self::action::{
+    Action, Contributor, DiskContents, Keep, Link, NonFinitePart, Round, Source, Team, Wanted, Write, WriteId,
+};
 use self::advancing::WriteFailures;
 pub use self::attempt::Scribble;
 use self::attempt::{Attempt, KnownPlan, Schedule};
@@ -392,6 +394,7 @@ impl Host {
                 let after = self.cx.job.agreed;
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged { after }));
             }
+            ToHost::Faulty(serial, why) => self.for_workers(&[serial], |worker| worker.fault = Some(why.clone())),
             ToHost::FailingSamples(samples) => {
                 let now = self.cx.now;
                 for (serial, _) in self.workers.iter().filter(|(_, worker)| worker.is_in_a_loop(now)) {
@@ -615,6 +618,13 @@ impl Host {
     pub fn handle_shard(&mut self, attempt: AttemptId, round: u32, _shard: u32, hash: u64) {
         if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
             open.handle_shard(&mut self.cx, round, hash);
+        }
+    }
+
+    /// The members' parts of a finished shard that are not finite. Call it before that shard's [`Self::handle_shard`].
+    pub fn handle_non_finite(&mut self, attempt: AttemptId, parts: Vec<NonFinitePart>) {
+        if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
+            open.handle_non_finite(parts);
         }
     }
 

@@ -18,10 +18,19 @@ pub enum Report {
     Submissions(Vec<Submissions>),
     Vote {
         digest: u64,
+        /// Members that are not listed have added finite gradients.
+        gradients: Vec<(Serial, Gradients)>,
     },
     Trouble(Trouble),
     /// The sum of this tensor is too large for its integer type.
     Overflow(Arc<Signature>),
+}
+
+/// Why a member has not added finite gradients to a step. [`crate::tensor::GradientSign`] says which tensors count.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Gradients {
+    NonFinite { tensor: String },
+    Weightless,
 }
 
 /// What changed on a host since its last report.

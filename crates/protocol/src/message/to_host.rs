@@ -101,6 +101,8 @@ pub enum ToHost {
     FailedFirstTry(Vec<Serial>),
     /// Whoever is dealt these samples gives its step up, so all of the host's workers get an error.
     FailingSamples(crate::cursor::Samples),
+    /// This worker computes wrongly. It gets this error, and is not started again.
+    Faulty(Serial, String),
     /// Every block of this attempt's result has been hashed, and this is the sum.
     ResultCovered {
         attempt: AttemptId,

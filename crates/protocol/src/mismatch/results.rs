@@ -47,6 +47,12 @@ impl Mismatch {
         Self::of_results(job, Kind::Results, ranks, groups, message)
     }
 
+    /// The gradients of these ranks, such as `tensor`, are not finite, after too many such steps.
+    pub fn non_finite(job: &JobState, tensor: &str, ranks: Vec<Rank>, message: String) -> Self {
+        let groups = vec![("not finite".into(), ranks.clone())];
+        Self { tensor: tensor.into(), ..Self::of_results(job, Kind::NonFinite, ranks, groups, message) }
+    }
+
     fn of_results(
         job: &JobState,
         kind: Kind,

@@ -39,6 +39,10 @@ pub enum Error {
     LeftWithoutVerdict(Step),
     /// The job can't use this worker, for the given reason.
     Incompatible(String),
+    /// The job has given this worker up, since it computes wrongly.
+    Faulty(String),
+    /// The step's weight was set after its first submission.
+    LateWeight,
     /// The loop has changed the state since this step was applied, and not put it back.
     StateChanged { after: Step },
     /// The program has changed the state between two loops, of which the second had no step left.
@@ -71,7 +75,11 @@ impl fmt::Display for Error {
                 f,
                 "this worker was told to leave, and does so without the verdict on step {step}, which can't be saved now"
             ),
-            Self::Incompatible(why) => f.write_str(why),
+            Self::Incompatible(why) | Self::Faulty(why) => f.write_str(why),
+            Self::LateWeight => f.write_str(
+                "the step's weight was set after a submission, which may have been averaged already\nhint: set it \
+                 before the first submission. With PyTorch, set it before `backward`, which submits gradients",
+            ),
             Self::ChangedBetweenLoops { after } => write!(
                 f,
                 "the state was changed between two loops after step {after}, where the job would undo that\n\
@@ -92,8 +100,8 @@ impl fmt::Display for Error {
             ),
             Self::FailingSamples(samples) => write!(
                 f,
-                "every worker that is dealt the samples {:?} gives its step up, so the job can't consume them\nhint: \
-                 samples that are given up come again. To skip one, submit zeros for it",
+                "every worker that is dealt the samples {:?} gives its step up or crashes, so the job can't consume \
+                 them\nhint: samples that are given up come again. To skip one, submit zeros for it",
                 samples.ranges()
             ),
             Self::NoAttempt => {

@@ -558,6 +558,7 @@ impl<B> Worker<B> {
                 let is_same = self.replica.is_initial() && process.hash_state()? == hash;
                 process.send(ToAgent::ComparedInitialState { is_same })?;
             }
+            ToWorker::Faulty(why) => return Err(Error::Faulty(why).into()),
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
             ToWorker::Drifted => (self.has_drifted, self.offer) = (true, None),
             ToWorker::StateChanged { after } => return Err(Error::StateChanged { after }.into()),

@@ -1,5 +1,6 @@
 //! What an exchange says to other hosts, and what it asks of the shell around it.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,10 +9,12 @@ use instep_protocol::AttemptId;
 use serde::{Deserialize, Serialize};
 
 use crate::Layout;
-use crate::sum::{Overflow, Totals, merge};
+use crate::sum::{Chunk, Overflow, Summary, Totals, merge};
 
 /// What a chunk is. Which bytes it covers follows from who sends it to whom.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+///
+/// Two heads are equal if they name the same chunk. A host that asks for a missing chunk can't know its `summary`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ChunkHead {
     pub attempt: AttemptId,
     pub round: u32,
@@ -19,7 +22,29 @@ pub struct ChunkHead {
     /// 0 within a group, or among all if there are no groups; 1 across groups.
     pub level: u8,
     pub kind: ChunkKind,
+    pub summary: Summary,
 }
+
+impl Ord for ChunkHead {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let name = |head: &Self| (head.attempt, head.round, head.shard, head.level, head.kind);
+        name(self).cmp(&name(other))
+    }
+}
+
+impl PartialOrd for ChunkHead {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for ChunkHead {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for ChunkHead {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ChunkKind {
@@ -55,8 +80,9 @@ pub enum Action {
     Compute(Task),
     /// Have each of these hosts call `handle_chunk`.
     Send { to: Vec<usize>, head: ChunkHead, payload: Bytes },
-    /// A shard's result is `parts` end to end. Shards finish in order.
-    Finished { round: u32, shard: u32, parts: Vec<Bytes> },
+    /// A shard's result is `parts` end to end. Shards finish in order. If the result `has_non_finite` elements,
+    /// [`find_non_finite`](crate::find_non_finite) says which of this host's members they came from.
+    Finished { round: u32, shard: u32, parts: Vec<Bytes>, has_non_finite: bool },
     /// The sum of this tensor of the round is too large for its integer type. Only the element's owner finds that out.
     /// It sends no result, so the shard finishes on no host, and the attempt must be aborted.
     Overflow { round: u32, tensor: usize },
@@ -67,26 +93,26 @@ pub enum Action {
 pub struct Task {
     /// The chunk that the output is: a partial to share out at that level, or a result to send round at it.
     pub(super) makes: ChunkHead,
-    pub(super) inputs: Vec<Bytes>,
+    pub(super) inputs: Vec<Chunk>,
     pub(super) work: Work,
 }
 
 #[derive(Debug)]
 pub(super) enum Work {
-    Merge { layout: Arc<Layout>, range: Range<u64>, totals: Option<Totals> },
+    Merge { layout: Arc<Layout>, range: Range<u64>, totals: Totals, is_last: bool },
     Concatenate,
 }
 
 impl Task {
     /// How much it reads, by which the shell can judge whether it is worth another thread.
     pub fn bytes(&self) -> u64 {
-        self.inputs.iter().map(|input| input.len() as u64).sum()
+        self.inputs.iter().map(|input| input.bytes.len() as u64).sum()
     }
 
     pub fn run(self) -> Done {
         let output = match self.work {
-            Work::Merge { layout, range, totals } => merge(&layout, range, &self.inputs, totals),
-            Work::Concatenate => Ok(self.inputs.concat().into()),
+            Work::Merge { layout, range, totals, is_last } => merge(&layout, range, &self.inputs, totals, is_last),
+            Work::Concatenate => Ok(Chunk::concatenate(&self.inputs)),
         };
         Done { made: self.makes, output }
     }
@@ -96,7 +122,7 @@ impl Task {
 #[derive(Debug)]
 pub struct Done {
     pub(super) made: ChunkHead,
-    pub(super) output: Result<Bytes, Overflow>,
+    pub(super) output: Result<Chunk, Overflow>,
 }
 
 impl Done {

@@ -18,7 +18,7 @@ pub use self::overdue::Overdue;
 use self::plan::Circle;
 pub use self::plan::{Team, Tuning};
 use self::shard::{Actions, Shard};
-use crate::Layout;
+use crate::{Chunk, Layout};
 
 /// A round, and a shard of it. Shards start and finish in this order.
 pub type Place = (u32, u32);
@@ -97,7 +97,7 @@ impl Exchange {
     }
 
     /// The answer to this exchange's own [`Action::SumLocal`]. The caller must drop answers to an earlier attempt's.
-    pub fn handle_local(&mut self, round: u32, shard: u32, partial: Bytes) {
+    pub fn handle_local(&mut self, round: u32, shard: u32, partial: Chunk) {
         if self.rounds.get(round as usize).is_some_and(|round| round.layout.is_none()) {
             return;
         }
@@ -221,7 +221,9 @@ impl Exchange {
         let Some(parts) = self.shards.get_mut(&(round, shard)).and_then(Shard::take_result) else { return false };
         self.started.pop_front();
         self.shards.remove(&(round, shard));
-        self.actions.push_back(Action::Finished { round, shard, parts });
+        let has_non_finite = parts.iter().any(|part| part.summary.has_non_finite);
+        let parts = parts.into_iter().map(|part| part.bytes).collect();
+        self.actions.push_back(Action::Finished { round, shard, parts, has_non_finite });
         true
     }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use super::message::{Action, BadChunk, ChunkHead, ChunkKind, Done, Task, Work};
 use super::plan::{Circle, Cut, Team};
 use crate::Layout;
-use crate::sum::{Overflow, Totals};
+use crate::sum::{Chunk, Overflow, Summary, Totals};
 
 pub(super) type Actions = VecDeque<Action>;
 
@@ -24,7 +24,7 @@ pub(super) struct Shard {
     circles: Arc<[Circle]>,
     /// One for each circle, up to the first in which this host owns nothing. An empty shard has none.
     levels: Vec<Level>,
-    result: Option<Vec<Bytes>>,
+    result: Option<Vec<Chunk>>,
 }
 
 struct Level {
@@ -58,8 +58,15 @@ impl Shard {
             levels.push(Level { mine, shared: false, partials, results: Slots::new(cut.parts), cut });
         }
         Self {
-            head: ChunkHead { attempt: team.attempt, round, shard, level: 0, kind: ChunkKind::Partial },
-            totals: Totals { members: team.members, weight: team.total_weight },
+            head: ChunkHead {
+                attempt: team.attempt,
+                round,
+                shard,
+                level: 0,
+                kind: ChunkKind::Partial,
+                summary: Summary::default(),
+            },
+            totals: Totals { members: team.members, samples: team.total_weight },
             result: levels.is_empty().then(Vec::new),
             layout,
             circles,
@@ -74,13 +81,14 @@ impl Shard {
         }
     }
 
-    pub fn take_result(&mut self) -> Option<Vec<Bytes>> {
+    pub fn take_result(&mut self) -> Option<Vec<Chunk>> {
         self.result.take()
     }
 
     /// Cuts this host's partial for `level`, and sends each part to its owner.
-    pub fn share_out(&mut self, level: usize, partial: Bytes, actions: &mut Actions) {
-        let (head, circle) = (self.head(level, ChunkKind::Partial), &self.circles[level]);
+    pub fn share_out(&mut self, level: usize, partial: Chunk, actions: &mut Actions) {
+        let Chunk { bytes: partial, summary } = partial;
+        let (head, circle) = (ChunkHead { summary, ..self.head(level, ChunkKind::Partial) }, &self.circles[level]);
         let Level { cut, mine, shared, .. } = &mut self.levels[level];
         let plain_bytes = self.layout.partial_bytes(&cut.range);
         let has_copy = partial.len() == 2 * plain_bytes;
@@ -101,8 +109,8 @@ impl Shard {
         for part in parts.filter(|&part| Some(part) != *mine) {
             actions.push_back(Action::Send { to: vec![circle.hosts[cut.owner(part)]], head, payload: slice(part) });
         }
-        if let Some(own) = mine.map(slice) {
-            self.add_partial(level, circle.my_seat, own, actions);
+        if let Some(bytes) = mine.map(slice) {
+            self.add_partial(level, circle.my_seat, Chunk { bytes, summary }, actions);
         }
     }
 
@@ -125,14 +133,14 @@ impl Shard {
                 let plain_bytes = self.layout.partial_bytes(&range);
                 let expected = if payload.len() == 2 * plain_bytes { payload.len() } else { plain_bytes };
                 level.partials.check(seat, expected, &payload)?;
-                self.add_partial(index, seat, payload, actions);
+                self.add_partial(index, seat, Chunk { bytes: payload, summary: head.summary }, actions);
             }
             ChunkKind::Result if !level.shared => return Err(BadChunk::TooEarly),
             ChunkKind::Result => {
                 let part = level.cut.owned_by(seat).ok_or(BadChunk::WrongSender)?;
                 let range = level.cut.part(part);
                 level.results.check(part, (range.end - range.start) as usize, &payload)?;
-                self.add_result(index, part, payload, actions);
+                self.add_result(index, part, Chunk { bytes: payload, summary: head.summary }, actions);
             }
         }
         Ok(())
@@ -157,30 +165,29 @@ impl Shard {
         })
     }
 
-    fn add_partial(&mut self, level: usize, seat: usize, partial: Bytes, actions: &mut Actions) {
+    fn add_partial(&mut self, level: usize, seat: usize, partial: Chunk, actions: &mut Actions) {
         let Level { cut, mine, partials, .. } = &mut self.levels[level];
         let (Some(inputs), Some(part)) = (partials.fill(seat, partial), *mine) else { return };
         let range = cut.part(part);
-        let (makes, totals) = if level + 1 == self.circles.len() {
-            (self.head(level, ChunkKind::Result), Some(self.totals))
-        } else {
-            (self.head(level + 1, ChunkKind::Partial), None)
-        };
-        let work = Work::Merge { layout: self.layout.clone(), range, totals };
+        let is_last = level + 1 == self.circles.len();
+        let makes =
+            if is_last { self.head(level, ChunkKind::Result) } else { self.head(level + 1, ChunkKind::Partial) };
+        let work = Work::Merge { layout: self.layout.clone(), range, totals: self.totals, is_last };
         actions.push_back(Action::Compute(Task { makes, inputs, work }));
     }
 
     /// Sends the result for this host's part to the rest of the circle.
-    fn send_round(&mut self, level: usize, result: Bytes, actions: &mut Actions) {
+    fn send_round(&mut self, level: usize, result: Chunk, actions: &mut Actions) {
         let Some(part) = self.levels[level].mine else { return };
         let to: Vec<_> = self.circles[level].others().collect();
         if !to.is_empty() {
-            actions.push_back(Action::Send { to, head: self.head(level, ChunkKind::Result), payload: result.clone() });
+            let head = ChunkHead { summary: result.summary, ..self.head(level, ChunkKind::Result) };
+            actions.push_back(Action::Send { to, head, payload: result.bytes.clone() });
         }
         self.add_result(level, part, result, actions);
     }
 
-    fn add_result(&mut self, level: usize, part: usize, result: Bytes, actions: &mut Actions) {
+    fn add_result(&mut self, level: usize, part: usize, result: Chunk, actions: &mut Actions) {
         let Some(mut inputs) = self.levels[level].results.fill(part, result) else { return };
         match level.checked_sub(1) {
             None => self.result = Some(inputs),
@@ -200,7 +207,7 @@ impl Shard {
 
 /// Chunks that arrive in any order and are used in a fixed one.
 struct Slots {
-    chunks: Vec<Option<Bytes>>,
+    chunks: Vec<Option<Chunk>>,
     missing: usize,
 }
 
@@ -218,7 +225,7 @@ impl Slots {
     }
 
     /// Hands all the chunks over when the last comes. The slots stay filled, so that a duplicate is still noticed.
-    fn fill(&mut self, slot: usize, chunk: Bytes) -> Option<Vec<Bytes>> {
+    fn fill(&mut self, slot: usize, chunk: Chunk) -> Option<Vec<Chunk>> {
         self.chunks[slot] = Some(chunk);
         self.missing -= 1;
         (self.missing == 0).then(|| self.chunks.iter_mut().flatten().map(std::mem::take).collect())

@@ -3,11 +3,13 @@
 //! Each element is a left fold over the sources, so vector width and block size can't change a bit of it.
 
 mod float;
+pub(crate) mod non_finite;
 pub(crate) mod rescaled;
 mod rules;
 
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use instep_protocol::tensor::{DType, Op, Signature};
+use instep_protocol::weight::Weight;
 use multiversion::multiversion;
 
 use self::float::{Bf16, F16};
@@ -31,7 +33,15 @@ impl Block {
 /// One term of a sum.
 pub(crate) struct Source<'a> {
     pub bytes: &'a [u8],
-    pub weight: u64,
+    pub factor: Factor,
+}
+
+/// What a term is multiplied by, or a sum divided by.
+#[derive(Clone, Copy)]
+pub(crate) struct Factor {
+    pub weight: Weight,
+    /// A power of two that keeps a floating-point partial from overflowing. Integers ignore it.
+    pub scale: f64,
 }
 
 /// A result that its type can't hold, which would have been at this offset of `out`.
@@ -41,17 +51,18 @@ pub(crate) struct OverflowAt(pub usize);
 pub(crate) trait Kernel {
     /// Bytes of a partial for each byte of a tensor.
     fn widening(&self) -> usize;
-    /// From tensors to a partial of a sum that will be divided by `divisor`.
-    fn widen(&self, sources: &[Source], len: usize, divisor: u64, block: &mut Block, out: &mut Vec<u8>);
-    /// From partials to a partial, or to the result if there is a `divisor`.
+    /// From tensors to a partial.
+    fn widen(&self, sources: &[Source], len: usize, block: &mut Block, out: &mut Vec<u8>);
+    /// From partials to a partial, or to the result if there is a `divisor`. Returns whether it has finished a
+    /// floating-point sum that is not finite.
     fn merge(
         &self,
         sources: &[Source],
         len: usize,
-        divisor: Option<u64>,
+        divisor: Option<Factor>,
         block: &mut Block,
         out: &mut Vec<u8>,
-    ) -> Result<(), OverflowAt>;
+    ) -> Result<bool, OverflowAt>;
 }
 
 /// The kernel for a tensor's type and operation.
@@ -93,8 +104,8 @@ impl<R: Rule> Kernel for R {
         size_of::<R::Wide>() / size_of::<R::Narrow>()
     }
 
-    fn widen(&self, sources: &[Source], len: usize, divisor: u64, block: &mut Block, out: &mut Vec<u8>) {
-        let overflow = fold::<R, Tensors>(sources, len, Output::Partial, divisor, block, out);
+    fn widen(&self, sources: &[Source], len: usize, block: &mut Block, out: &mut Vec<u8>) {
+        let overflow = fold::<R, Tensors>(sources, len, None, block, out);
         debug_assert!(overflow.is_ok(), "a partial holds any sum");
     }
 
@@ -102,22 +113,12 @@ impl<R: Rule> Kernel for R {
         &self,
         sources: &[Source],
         len: usize,
-        divisor: Option<u64>,
+        divisor: Option<Factor>,
         block: &mut Block,
         out: &mut Vec<u8>,
-    ) -> Result<(), OverflowAt> {
-        match divisor {
-            Some(divisor) => fold::<R, Partials>(sources, len, Output::Result, divisor, block, out),
-            None => fold::<R, Partials>(sources, len, Output::Partial, 1, block, out),
-        }
+    ) -> Result<bool, OverflowAt> {
+        fold::<R, Partials>(sources, len, divisor, block, out)
     }
-}
-
-/// What a fold makes.
-#[derive(Clone, Copy)]
-enum Output {
-    Partial,
-    Result,
 }
 
 /// What the sources of a fold hold.
@@ -143,8 +144,8 @@ impl<R: Rule> Input<R> for Partials {
     type Element = R::Wide;
 
     #[inline(always)]
-    fn term(element: R::Wide, _: R::Wide) -> R::Wide {
-        element
+    fn term(element: R::Wide, factor: R::Wide) -> R::Wide {
+        R::rescale(element, factor)
     }
 }
 
@@ -158,11 +159,11 @@ struct Unaligned<T>(T);
 fn fold<R: Rule, I: Input<R>>(
     sources: &[Source],
     len: usize,
-    output: Output,
-    divisor: u64,
+    divisor: Option<Factor>,
     block: &mut Block,
     out: &mut Vec<u8>,
-) -> Result<(), OverflowAt> {
+) -> Result<bool, OverflowAt> {
+    let mut has_non_finite = false;
     let block: &mut [R::Wide] = cast_slice_mut(&mut block.0);
     let (elements, step) = (len / size_of::<I::Element>(), block.len());
     let (passes, rest) = sources.as_chunks::<SOURCES_A_PASS>();
@@ -170,25 +171,25 @@ fn fold<R: Rule, I: Input<R>>(
         let sums = &mut block[..step.min(elements - at)];
         sums.fill(R::identity());
         for sources in passes {
-            pass::<R, I, SOURCES_A_PASS>(sums, sources, at, divisor);
+            pass::<R, I, SOURCES_A_PASS>(sums, sources, at);
         }
         for source in rest {
-            pass::<R, I, 1>(sums, std::array::from_ref(source), at, divisor);
+            pass::<R, I, 1>(sums, std::array::from_ref(source), at);
         }
-        match output {
-            Output::Partial => out.extend_from_slice(cast_slice(sums)),
-            Output::Result => finish::<R>(sums, divisor, out)?,
+        match divisor {
+            None => out.extend_from_slice(cast_slice(sums)),
+            Some(divisor) => has_non_finite |= finish::<R>(sums, divisor, out)?,
         }
     }
-    Ok(())
+    Ok(has_non_finite)
 }
 
 #[inline(always)]
-fn pass<R: Rule, I: Input<R>, const N: usize>(sums: &mut [R::Wide], sources: &[Source; N], at: usize, divisor: u64) {
+fn pass<R: Rule, I: Input<R>, const N: usize>(sums: &mut [R::Wide], sources: &[Source; N], at: usize) {
     let none: &[Unaligned<I::Element>] = &[];
     let mut columns = [(none, R::identity()); N];
     for (column, source) in columns.iter_mut().zip(sources) {
-        *column = (&cast_slice(source.bytes)[at..][..sums.len()], R::factor(source.weight, divisor));
+        *column = (&cast_slice(source.bytes)[at..][..sums.len()], R::factor(source.factor));
     }
     // With one index for all, the bounds checks go and the loop vectorises.
     for i in 0..sums.len() {
@@ -202,17 +203,19 @@ fn pass<R: Rule, I: Input<R>, const N: usize>(sums: &mut [R::Wide], sources: &[S
 
 /// A divisor of 0 is a mean of nothing, which is left as zeros.
 #[inline(always)]
-fn finish<R: Rule>(sums: &[R::Wide], divisor: u64, out: &mut Vec<u8>) -> Result<(), OverflowAt> {
+fn finish<R: Rule>(sums: &[R::Wide], divisor: Factor, out: &mut Vec<u8>) -> Result<bool, OverflowAt> {
     let start = out.len();
     if let Some(index) = sums.iter().position(|&sum| !R::fits(sum)) {
         return Err(OverflowAt(start + index * size_of::<R::Narrow>()));
     }
     out.resize(start + sums.len() * size_of::<R::Narrow>(), 0);
-    if divisor != 0 {
-        let divisor = R::factor(divisor, divisor);
+    let mut non_finite = 0u32;
+    if divisor.weight != Weight::ZERO {
+        let divisor = R::factor(divisor);
         for (result, &sum) in cast_slice_mut(&mut out[start..]).iter_mut().zip(sums) {
             *result = Unaligned(R::finish(sum, divisor));
+            non_finite += u32::from(!R::is_finite(sum));
         }
     }
-    Ok(())
+    Ok(non_finite > 0)
 }

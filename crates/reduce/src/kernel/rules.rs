@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 use bytemuck::Pod;
 use num_traits::{AsPrimitive, Bounded, Euclid, Float as _, PrimInt, WrappingAdd, WrappingMul, Zero};
 
+use super::Factor;
 use super::float::Float;
 
 /// One operation on one type. Partials of all-zero bits must combine and finish to all-zero bits: they are the padding.
@@ -16,17 +17,27 @@ pub(super) trait Rule {
 
     /// Combined with anything, it gives that thing exactly. It is the partial of a host with nothing to add.
     fn identity() -> Self::Wide;
-    /// A weight in the form that `widen` and `finish` take, given what the whole sum will be divided by.
-    fn factor(_weight: u64, _divisor: u64) -> Self::Wide {
+    /// A factor in the form that `widen`, `rescale` and `finish` take.
+    fn factor(_factor: Factor) -> Self::Wide {
         Self::identity()
     }
     fn widen(element: Self::Narrow, factor: Self::Wide) -> Self::Wide;
+    /// Brings a partial to the scale of the sum that it is a term of.
+    #[inline(always)]
+    fn rescale(partial: Self::Wide, _factor: Self::Wide) -> Self::Wide {
+        partial
+    }
     fn combine(left: Self::Wide, right: Self::Wide) -> Self::Wide;
     /// `divisor` is the factor of a number that is never 0, and is 1 for anything but a mean.
     fn finish(sum: Self::Wide, divisor: Self::Wide) -> Self::Narrow;
     /// Whether the tensor's type can hold the result.
     #[inline(always)]
     fn fits(_sum: Self::Wide) -> bool {
+        true
+    }
+    /// Only a floating-point sum or mean can fail this.
+    #[inline(always)]
+    fn is_finite(_sum: Self::Wide) -> bool {
         true
     }
 }
@@ -41,13 +52,9 @@ impl<F> FloatSum<F> {
     pub const RULE: Self = Self(PhantomData);
 }
 
-/// An f32 holds every count up to this. Larger weights may be rounded up, so their sums get twice the room.
-const EXACT_WEIGHTS: u64 = 1 << 24;
-
 impl<F: Float> Rule for FloatSum<F>
 where
-    u64: AsPrimitive<F::Wide>,
-    u128: AsPrimitive<F::Wide>,
+    f64: AsPrimitive<F::Wide>,
 {
     type Narrow = F::Bits;
     type Wide = F::Wide;
@@ -58,14 +65,18 @@ where
         F::Wide::neg_zero()
     }
 
-    fn factor(weight: u64, divisor: u64) -> F::Wide {
-        let room = u128::from(divisor).next_power_of_two() << u32::from(divisor > EXACT_WEIGHTS);
-        weight.as_() / room.as_()
+    fn factor(factor: Factor) -> F::Wide {
+        (factor.weight.to_f64() * factor.scale).as_()
     }
 
     #[inline(always)]
     fn widen(element: F::Bits, factor: F::Wide) -> F::Wide {
         F::widen(element) * factor
+    }
+
+    #[inline(always)]
+    fn rescale(partial: F::Wide, factor: F::Wide) -> F::Wide {
+        partial * factor
     }
 
     #[inline(always)]
@@ -82,6 +93,11 @@ where
             result = <F::Wide as num_traits::Float>::max_value().copysign(sum);
         }
         if result.is_nan() { F::NAN } else { F::round(result) }
+    }
+
+    #[inline(always)]
+    fn is_finite(sum: F::Wide) -> bool {
+        sum.is_finite()
     }
 }
 
@@ -193,8 +209,9 @@ where
         W::zero()
     }
 
-    fn factor(weight: u64, _: u64) -> W {
-        weight.as_()
+    /// Workers refuse a fraction here. One from a bad peer must still not become a divisor of 0.
+    fn factor(factor: Factor) -> W {
+        factor.weight.whole_part().max(1).as_()
     }
 
     #[inline(always)]

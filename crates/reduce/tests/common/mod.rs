@@ -8,7 +8,9 @@ use bytes::Bytes;
 use fastrand::Rng;
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, Rank};
-use instep_reduce::{Action, ChunkHead, Contributor, Exchange, Layout, Task, Team, Totals, Tuning, sum_local};
+use instep_reduce::{
+    Action, ChunkHead, Contributor, Exchange, Layout, Task, Team, Totals, Tuning, find_non_finite, sum_local,
+};
 
 pub const ATTEMPT: AttemptId = AttemptId { index: 7, hash: 0xabc };
 
@@ -21,6 +23,8 @@ pub struct Job {
     pub tensors: Vec<Arc<Signature>>,
     /// By rank, then by tensor.
     pub inputs: Vec<Vec<Bytes>>,
+    /// The step's samples, if the members have set weights of their own.
+    pub samples: Option<u64>,
 }
 
 impl Job {
@@ -29,7 +33,7 @@ impl Job {
         let members: usize = workers.iter().sum();
         let heaviest = [0, 3, 3, u64::MAX / members as u64][rng.usize(..4)];
         let mut ranks = (0..).map(Rank);
-        let mut member = |rank| Contributor { rank, weight: rng.u64(..=heaviest) };
+        let mut member = |rank| Contributor { rank, weight: rng.u64(..=heaviest).into() };
         let hosts = workers.iter().map(|&count| ranks.by_ref().take(count).map(&mut member).collect()).collect();
         let mut input = |tensor: &Arc<Signature>| {
             let skew = rng.usize(..8);
@@ -44,11 +48,12 @@ impl Job {
             Bytes::from(bytes).slice(skew..)
         };
         let inputs = (0..members).map(|_| tensors.iter().map(&mut input).collect()).collect();
-        Self { hosts, tensors, inputs }
+        Self { hosts, tensors, inputs, samples: None }
     }
 
     pub fn team(&self, me: usize, tuning: Tuning) -> Team {
-        let total_weight = self.hosts.iter().flatten().map(|member| member.weight).sum();
+        let weights = self.hosts.iter().flatten().map(|member| member.weight.whole_part());
+        let total_weight = self.samples.unwrap_or_else(|| weights.sum());
         Team { attempt: ATTEMPT, hosts: self.hosts.len(), me, members: self.inputs.len() as u64, total_weight, tuning }
     }
 }
@@ -93,6 +98,8 @@ pub struct Host {
     pub result: Vec<u8>,
     /// The tensors whose sums it has found too large, by their index in the job.
     pub overflows: Vec<usize>,
+    /// Its members whose parts it has found not to be finite.
+    pub non_finite: Vec<Rank>,
     pub sent_messages: usize,
     pub sent_bytes: usize,
     peers: Vec<usize>,
@@ -123,6 +130,7 @@ impl<'a> Fleet<'a> {
                 exchange,
                 result,
                 overflows: Vec::new(),
+                non_finite: Vec::new(),
                 sent_messages: 0,
                 sent_bytes: 0,
                 peers,
@@ -195,7 +203,14 @@ impl<'a> Fleet<'a> {
                 self.events.extend(to.into_iter().map(|to| (to, Event::Chunk(me, head, skewed.clone()))));
             }
             Action::Overflow { round, tensor } => host.overflows.push(self.rounds[round as usize].0 + tensor),
-            Action::Finished { round, shard, parts } => {
+            Action::Finished { round, shard, parts, has_non_finite } => {
+                if has_non_finite {
+                    let ((first, layout), members) = (&self.rounds[round as usize], &self.job.hosts[me]);
+                    let source =
+                        |who: usize, tensor: usize| &self.job.inputs[members[who].rank.0 as usize][first + tensor][..];
+                    let found = find_non_finite(layout, layout.shard(shard), members, source);
+                    host.non_finite.extend(found.iter().map(|part| members[part.member].rank));
+                }
                 host.unfinished -= usize::from(!parts.is_empty());
                 host.finished.push((round, shard));
                 host.result.extend(parts.concat());

@@ -28,7 +28,7 @@ pub fn expected(job: &Job, direct_up_to: usize) -> Vec<u8> {
             let term = |member: &instep_reduce::Contributor| {
                 let bytes = &job.inputs[member.rank.0 as usize][index][at..at + size];
                 let bits = bytes.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
-                Term { bits, weight: if tensor.op == Op::SampleMean { member.weight } else { 1 } }
+                Term { bits, weight: if tensor.op == Op::SampleMean { member.weight.whole_part() } else { 1 } }
             };
             let mut each = job.hosts.iter().map(|members| members.iter().map(term).collect());
             let sizes = (0..groups).map(|group| hosts / groups + usize::from(group < hosts % groups));

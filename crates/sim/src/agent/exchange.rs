@@ -9,7 +9,7 @@ use instep_protocol::host::{Round, Team};
 use instep_protocol::piece::Buffer;
 use instep_protocol::saved::part_hash;
 use instep_protocol::{AttemptId, HostId, encode};
-use instep_reduce::{Action, ChunkHead, Contributor, Exchange, Layout, sum_local};
+use instep_reduce::{Action, ChunkHead, Exchange, Layout, find_non_finite, sum_local};
 
 use super::passing::{PassedShard, pass_on};
 use super::{Agent, Held, Input};
@@ -131,15 +131,14 @@ impl Agent {
     pub(super) fn exchange_once(&mut self, world: &mut World) -> bool {
         let Some(exchanging) = &mut self.exchanging else { return false };
         let Some(action) = exchanging.exchange.poll() else { return false };
+        let source = |round: u32, who: usize, tensor: usize| {
+            let (members, places) = (&exchanging.team.contributors, &exchanging.rounds[&round].0.places);
+            world.arenas[self.workers[&members[who]].pid].tensor_at(places[tensor * members.len() + who])
+        };
         match action {
             Action::SumLocal { round, shard, range, totals } => {
-                let ((Round { places, .. }, layout), seats) =
-                    (&exchanging.rounds[&round], &exchanging.team.contributors);
-                let contributors: Vec<_> =
-                    seats.iter().map(|&(_, rank, weight)| Contributor { rank, weight }).collect();
-                let partial = sum_local(layout, range, &contributors, totals, |who, tensor| {
-                    world.arenas[self.workers[&seats[who].0].pid].tensor_at(places[tensor * seats.len() + who])
-                });
+                let (Round { contributors, .. }, layout) = &exchanging.rounds[&round];
+                let partial = sum_local(layout, range, contributors, totals, |who, tensor| source(round, who, tensor));
                 exchanging.exchange.handle_local(round, shard, partial);
             }
             Action::Compute(task) => exchanging.exchange.handle_done(task.run()),
@@ -153,8 +152,15 @@ impl Agent {
             Action::Overflow { round, tensor } => {
                 self.host.handle_overflow(self.begun, exchanging.rounds[&round].0.signatures[tensor].clone());
             }
-            Action::Finished { round, shard, parts } => {
-                let (Round { signatures, first_shard, extent, .. }, _) = &exchanging.rounds[&round];
+            Action::Finished { round, shard, parts, has_non_finite } => {
+                let (Round { signatures, first_shard, extent, contributors, .. }, layout) = &exchanging.rounds[&round];
+                if has_non_finite {
+                    let source = |who, tensor| source(round, who, tensor);
+                    self.host.handle_non_finite(
+                        self.begun,
+                        find_non_finite(layout, layout.shard(shard), contributors, source),
+                    );
+                }
                 let mut bytes = parts.concat();
                 let last = shard + 1 == extent.shards;
                 if last {

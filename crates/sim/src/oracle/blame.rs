@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use instep_protocol::mismatch::Mismatch;
+use instep_protocol::mismatch::{Kind, Mismatch};
 use instep_protocol::{AttemptId, Epoch, JobId, Rank, Step, WorkerId};
 
 use super::records::Origin;
@@ -14,6 +14,14 @@ impl Seen {
     fn culprits(&self) -> Vec<Rank> {
         let mistaken = (0..).zip(&self.entrants).filter(|(_, entrant)| entrant.as_ref().is_some_and(|it| it.mistaken));
         mistaken.map(|(rank, _)| Rank(rank)).collect()
+    }
+
+    /// The members that have submitted what a faulty device computes.
+    fn senders_of_nan(&self) -> Vec<Rank> {
+        let is_nan = |data: &[u8]| !data.is_empty() && data.iter().all(|byte| *byte == 0xff);
+        let has_sent = |entrant: &Entrant| entrant.tensors.iter().any(|(_, data)| is_nan(data));
+        let senders = (0..).zip(&self.entrants).filter(|(_, entrant)| entrant.as_ref().is_some_and(has_sent));
+        senders.map(|(rank, _)| Rank(rank)).collect()
     }
 }
 
@@ -53,7 +61,8 @@ impl Oracle {
         raised: bool,
     ) -> Result<(), Violation> {
         let Some(seen) = self.attempts.get(&attempt) else { return Ok(()) };
-        let (step, culprits) = (seen.step, seen.culprits());
+        let culprits_of = if mismatch.kind == Kind::NonFinite { Seen::senders_of_nan } else { Seen::culprits };
+        let (step, culprits) = (seen.step, culprits_of(seen));
         demand!((mismatch.step, mismatch.epoch) == (step, seen.epoch), Blame, "step {step} gets the error {mismatch}");
         let mut involved = mismatch.groups.iter().flat_map(|(_, ranks)| ranks);
         demand!(involved.any(|rank| culprits.contains(rank)), Blame, "nobody named is wrong in {mismatch}");
@@ -69,7 +78,7 @@ impl Oracle {
         let due = named.contains(&worker) || mismatch.raised_on_all;
         demand!(raised == due, Blame, "raised is {raised} on {} for {mismatch}", name(&worker));
         if mismatch.raised_on_all {
-            let wrong = self.attempts.values().filter(|other| other.step == step && !other.culprits().is_empty());
+            let wrong = self.attempts.values().filter(|other| other.step == step && !culprits_of(other).is_empty());
             demand!(wrong.count() >= 3, Blame, "all get an error that is not the third: {mismatch}");
         }
 

@@ -51,6 +51,8 @@ use crate::worker::{State, name};
 pub struct Entrant {
     pub id: WorkerId,
     pub samples: Samples,
+    /// The one that it has set, or else its number of samples.
+    pub weight: u64,
     /// `None` if a fault has changed it.
     pub state: Option<State>,
     /// By encoded signature, not by key: a key that confused two signatures would confuse the oracle too.

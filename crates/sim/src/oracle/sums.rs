@@ -21,7 +21,7 @@ impl Oracle {
             let parts = seen.entrants.iter().map(|entrant| {
                 let entrant = entrant.as_ref()?;
                 let (_, data) = entrant.tensors.iter().find(|(submitted, _)| *submitted == encoded)?;
-                Some((&data[..], entrant.samples.len()))
+                Some((&data[..], entrant.weight))
             });
             let Some(parts) = parts.collect::<Option<Vec<_>>>() else {
                 return broken(
@@ -36,23 +36,26 @@ impl Oracle {
     }
 }
 
-/// Each part comes with its number of samples. Integers are exact; the order of a float's sum is not ours to know.
+/// Each part comes with its weight. Integers are exact; the order of a float's sum is not ours to know.
 fn is_combined(signature: &Signature, parts: &[(&[u8], u64)], result: &[u8]) -> bool {
     if signature.dtype == DType::F32 {
         let at = |bytes: &[u8], index: usize| f64::from(f32::from_le_bytes(bytes.as_chunks().0[index]));
         let divisor = if signature.op == Op::Mean { parts.len() as f64 } else { 1.0 };
         let expected = |index| parts.iter().map(|(part, _)| at(part, index)).sum::<f64>() / divisor;
-        return (0..result.len() / 4).all(|index| (expected(index) - at(result, index)).abs() < 1e-5);
+        let is_close = |left: f64, right: f64| (left - right).abs() < 1e-5 || (left.is_nan() && right.is_nan());
+        return (0..result.len() / 4).all(|index| is_close(expected(index), at(result, index)));
     }
     let at = |bytes: &[u8], index: usize| i64::from_le_bytes(bytes.as_chunks().0[index]);
-    let samples: i64 = parts.iter().map(|(_, samples)| *samples as i64).sum();
+    let total_weight: i64 = parts.iter().map(|(_, weight)| *weight as i64).sum();
     (0..result.len() / 8).all(|index| {
         let values = parts.iter().map(|(part, _)| at(part, index));
         let expected = match signature.op {
             Op::Max => values.max().unwrap_or(0),
-            Op::SampleMean => {
-                values.zip(parts).map(|(value, (_, weight))| value * *weight as i64).sum::<i64>().div_euclid(samples)
-            }
+            Op::SampleMean => values
+                .zip(parts)
+                .map(|(value, (_, weight))| value * *weight as i64)
+                .sum::<i64>()
+                .div_euclid(total_weight.max(1)),
             _ => values.sum(),
         };
         expected == at(result, index)

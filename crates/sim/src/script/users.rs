@@ -64,6 +64,12 @@ impl Script {
         self.user(host, worker).whim = Some(Whim::Linger(time));
     }
 
+    /// One worker's gradients are NaN from now on.
+    pub fn make_send_nan(&mut self, host: usize, worker: usize) {
+        self.note(&format!("worker {worker} of m{host} has a faulty device"), Reach::Workers);
+        self.user(host, worker).sends_nan = true;
+    }
+
     /// One worker submits a tensor of another type in every step from now on.
     pub fn make_stale(&mut self, host: usize, worker: usize) {
         self.note(&format!("worker {worker} of m{host} has another script"), Reach::Workers);

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::Step;
+use instep_protocol::local::AttemptStart;
 use instep_protocol::saved::part_hash;
 use instep_protocol::tensor::{DType, Key, Op, Signature};
 
-use crate::world::World;
+use crate::world::{Pid, World};
 
 /// Elements that make a tensor worth a round of its own, of two shards.
 const BALLAST: u64 = 66_000;
@@ -88,6 +89,18 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
     script.push_back(Move::Compute(compute / 2));
     script.extend(late.into_iter().map(Move::Submit).chain(last_look).chain([Move::Finish]));
     script
+}
+
+/// In every other step, most workers set a weight. It is drawn without the world's generator, so it moves no fault.
+pub fn weight(worker: Pid, start: &AttemptStart) -> Option<u64> {
+    let dice = part_hash(worker as u64, &start.attempt.hash.to_le_bytes());
+    let weights = [None, Some(0), Some(dice >> 60), Some(dice >> 54), Some(dice >> 48)];
+    weights[(dice % 5) as usize].filter(|_| start.step.0.is_multiple_of(2))
+}
+
+/// What a faulty device computes. Its floats are NaN.
+pub fn faulty_gradient(signature: &Signature) -> Bytes {
+    vec![0xff; signature.bytes() as usize].into()
 }
 
 /// Fresh numbers every time, so that a contribution from any other turn shows in the sum.

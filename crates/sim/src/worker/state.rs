@@ -17,6 +17,8 @@ pub struct Arena {
     pub attempt: AttemptId,
     /// Encoded signatures, each with its tensor.
     pub tensors: Vec<(Vec<u8>, Bytes)>,
+    /// The weight that the worker has set for its step.
+    pub weight: Option<u64>,
     pub slices: BTreeMap<u64, Bytes>,
     /// Its agent sees no beat until then.
     pub paused_until: Time,

@@ -27,6 +27,7 @@ mod missed_ends;
 mod needless_reloads;
 mod new_job;
 mod no_harm;
+mod non_finite;
 mod notice;
 mod open_waits;
 mod other_jobs;

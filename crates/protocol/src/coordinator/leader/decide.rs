@@ -14,6 +14,7 @@ use crate::coordinator::operator::decisions;
 use crate::coordinator::shared::members;
 use crate::coordinator::step::culprits::Consequences;
 use crate::coordinator::step::negotiation::Negotiation;
+use crate::coordinator::step::non_finite::{self, Objection};
 use crate::job_state::{Body, Cause};
 use crate::membership::Proposal;
 use crate::mismatch::Mismatch;
@@ -75,6 +76,7 @@ impl Leader {
             return Some(Body::Closed);
         }
         if let Some(proposal) = self.detector.losses(cx, self.census) {
+            self.retry_policy.handle_losses(cx, &proposal);
             early_leavers::keep_offer(cx, &proposal);
             return Some(Body::Propose(proposal));
         }
@@ -152,6 +154,11 @@ impl Leader {
             }
             return retry(Cause::Trouble("hosts hold different results".into()));
         };
+        match self.non_finite.judge(&cx.job, &negotiation.gradients) {
+            Some(Objection::Faulty(workers)) => return Some(Body::Propose(non_finite::give_up(cx, workers))),
+            Some(Objection::TooMany(mismatch)) => return Some(self.pronounce(cx, *mismatch)),
+            None => {}
+        }
         self.snapshots.handle_state_size(negotiation.audit.state_bytes());
         cx.room.handle_state_size(self.snapshots.state_bytes);
         if self.snapshots.needs_remaining_room(cx) {
@@ -174,6 +181,9 @@ impl Leader {
         if !ending && !negotiation.leaving.is_empty() {
             proposal.because(format!("{} left as announced", negotiation.leaving.len()));
             proposal.leave = negotiation.take_leaving();
+        }
+        if let Some(warning) = self.non_finite.handle_step(cx.now, &cx.job, &negotiation.gradients) {
+            cx.note(warning);
         }
         self.detector.forgive_lateness(cx);
         self.detector.add_dead(cx, &mut proposal);

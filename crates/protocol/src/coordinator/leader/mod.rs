@@ -29,6 +29,7 @@ use super::shared::store_calls::Answered;
 use super::step::culprits::Culprits;
 use super::step::mismatch_check::MismatchCheck;
 use super::step::negotiation::Negotiation;
+use super::step::non_finite::NonFiniteSteps;
 use super::step::planner::Planner;
 use super::step::retry_policy::RetryPolicy;
 use super::step::timing::Timing;
@@ -66,6 +67,7 @@ pub struct Leader {
     protection: Option<Protection>,
     census: Census,
     pub culprits: Culprits,
+    non_finite: NonFiniteSteps,
     pub timing: Timing,
     last_chores: Time,
     archive_copies: ArchiveCopies,
@@ -95,6 +97,7 @@ impl Leader {
             protection: None,
             census: Census::default(),
             culprits: Culprits::default(),
+            non_finite: NonFiniteSteps::default(),
             timing: Timing::new(cx.now),
             last_chores: Time::ZERO,
             archive_copies: ArchiveCopies::default(),
@@ -208,7 +211,7 @@ impl Leader {
             Report::Submissions(submissions) => {
                 self.mismatch_check.handle_submissions(cx, &self.catalogue, host, submissions)
             }
-            Report::Vote { digest } => negotiation.handle_vote(cx.now, host, digest),
+            Report::Vote { digest, gradients } => negotiation.handle_vote(cx.now, host, digest, gradients),
             Report::Trouble(trouble) => self.retry_policy.handle(cx, host, trouble),
             Report::Overflow(tensor) => self.mismatch_check.handle_overflow(cx, &tensor),
         }

@@ -1,4 +1,4 @@
-//! A sample that makes whichever worker is dealt it give its step up. See journal/giving-a-step-up.md.
+//! A sample that makes whichever worker is dealt it give its step up, or crash. See journal/giving-a-step-up.md.
 //!
 //! Each such worker is removed, and the sample goes to the next. So the job limps on, and few workers ever get the error
 //! for giving up. Here the attempts are counted for the samples, and all workers get an error.
@@ -20,13 +20,17 @@ use crate::{DiskId, Serial, Step, Time, WorkerId};
 const LEAST_HOSTS_AND_STEPS: usize = 3;
 /// It outlasts the restart of a server that has only some of the data.
 const LEAST_TIME: Duration = ms(60_000);
+/// Crashes use a host's restarts up within seconds, so a warning names the samples as early as this.
+const EXITS_FOR_A_WARNING: u32 = 3;
+/// An exit may be a kill from outside, which can hit the same samples a few times by chance.
+const EXITS_FOR_AN_ERROR: u32 = 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct FailingSamples {
     suspects: Vec<Suspect>,
 }
 
-/// Samples that are not consumed, and were in every one of some attempts that workers gave up.
+/// Samples that are not consumed, and were in every one of some attempts that workers gave up or exited in.
 #[derive(Clone, Debug)]
 struct Suspect {
     samples: Samples,
@@ -37,6 +41,25 @@ struct Suspect {
     hosts: BTreeSet<DiskId>,
     steps: BTreeSet<Step>,
     since: Time,
+    exits: u32,
+}
+
+impl Suspect {
+    fn is_established(&self, now: Time, job: &JobState) -> bool {
+        self.steps.len() == LEAST_HOSTS_AND_STEPS
+            && self.workers >= job.membership.len().min(LEAST_HOSTS_AND_STEPS)
+            && self.hosts.len() >= job.membership.hosts.len().min(LEAST_HOSTS_AND_STEPS)
+            && now.saturating_sub(self.since) >= LEAST_TIME
+    }
+}
+
+/// Samples that several workers have had when they exited.
+#[derive(Debug)]
+pub struct Crashes {
+    pub samples: Samples,
+    pub exits: u32,
+    /// The samples are to blame, so all workers get an error.
+    pub is_established: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +81,22 @@ impl Abort {
 impl FailingSamples {
     /// The member has given the open attempt up. Returns the samples that are to blame, if that is now established.
     pub fn handle_abort(&mut self, now: Time, job: &JobState, worker: WorkerId) -> Option<Samples> {
+        let suspect = self.count_failure(now, job, worker)?;
+        suspect.is_established(now, job).then(|| suspect.samples.clone())
+    }
+
+    /// The member's process has exited in the open attempt, and its host has not.
+    pub fn handle_exit(&mut self, now: Time, job: &JobState, worker: WorkerId) -> Option<Crashes> {
+        let suspect = self.count_failure(now, job, worker)?;
+        suspect.exits += 1;
+        (suspect.exits >= EXITS_FOR_A_WARNING).then(|| Crashes {
+            samples: suspect.samples.clone(),
+            exits: suspect.exits,
+            is_established: suspect.exits >= EXITS_FOR_AN_ERROR && suspect.is_established(now, job),
+        })
+    }
+
+    fn count_failure(&mut self, now: Time, job: &JobState, worker: WorkerId) -> Option<&mut Suspect> {
         let (_, hand) = job.membership.workers().zip(&job.assignment.by_rank).find(|(member, _)| *member == worker)?;
         self.suspects.retain_mut(|suspect| {
             suspect.samples = job.cursor.unconsumed(&suspect.samples);
@@ -65,7 +104,15 @@ impl FailingSamples {
         });
         let index = self.suspects.iter().position(|suspect| suspect.samples.overlaps(hand)).unwrap_or_else(|| {
             let (aborts, hosts, steps) = Default::default();
-            self.suspects.push(Suspect { samples: hand.clone(), aborts, workers: 0, hosts, steps, since: now });
+            self.suspects.push(Suspect {
+                samples: hand.clone(),
+                aborts,
+                workers: 0,
+                hosts,
+                steps,
+                since: now,
+                exits: 0,
+            });
             self.suspects.len() - 1
         });
         let suspect = &mut self.suspects[index];
@@ -83,10 +130,7 @@ impl FailingSamples {
         if suspect.steps.len() < LEAST_HOSTS_AND_STEPS {
             suspect.steps.insert(job.agreed);
         }
-        let is_widespread = suspect.steps.len() == LEAST_HOSTS_AND_STEPS
-            && suspect.workers >= job.membership.len().min(LEAST_HOSTS_AND_STEPS)
-            && suspect.hosts.len() >= job.membership.hosts.len().min(LEAST_HOSTS_AND_STEPS);
-        (is_widespread && now.saturating_sub(suspect.since) >= LEAST_TIME).then(|| suspect.samples.clone())
+        Some(suspect)
     }
 }
 
@@ -120,6 +164,23 @@ mod tests {
     #[test]
     fn a_sample_is_blamed_only_if_it_fails_on_several_hosts_while_others_are_consumed() {
         assert_eq!(["0+1+2", "012012", "0+0+1+1", "0+1!2"].map(is_blamed), [true, false, false, false]);
+    }
+
+    #[test]
+    fn exits_name_the_samples_early_and_blame_them_late() {
+        let (mut failing, mut job) = (FailingSamples::default(), record("AAA"));
+        let sample = Samples::from_iter(std::iter::once(0..1));
+        (job.cursor.next, job.cursor.owed, job.assignment.by_rank) = (9, sample.clone(), vec![sample; 3]);
+        let workers = Vec::from_iter(job.membership.workers());
+        let mut verdicts = Vec::new();
+        for turn in 0..10 {
+            let crashes = failing.handle_exit(ms(turn * 20_000), &job, workers[turn as usize % 3]);
+            verdicts.push(crashes.map(|it| it.is_established));
+            job.agreed = job.agreed.next();
+        }
+        assert_eq!(verdicts, [&[None; 2][..], &[Some(false); 7], &[Some(true)]].concat());
+        job.cursor.owed = Samples::default();
+        assert!(failing.handle_exit(ms(200_000), &job, workers[0]).is_none(), "the sample was consumed");
     }
 
     #[test]

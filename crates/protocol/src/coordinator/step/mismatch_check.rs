@@ -94,7 +94,7 @@ impl MismatchCheck {
                     (mismatch.covers(submissions.len()), CONFLICT_GRACE)
                 }
                 Kind::Name | Kind::Missing | Kind::Extra | Kind::Cycle => (false, ABSENCE_GRACE),
-                Kind::Overflow | Kind::Results => (true, CONFLICT_GRACE),
+                Kind::Overflow | Kind::Results | Kind::NonFinite => (true, CONFLICT_GRACE),
             };
             let grace = if case.is_settled(&mismatch) { grace } else { UNSETTLED_GRACE };
             if complete || !computing || cx.since(*self.proved.get_or_insert(cx.now)) >= grace {

@@ -6,6 +6,7 @@ pub mod failing_samples;
 pub mod fusion_queue;
 pub mod mismatch_check;
 pub mod negotiation;
+pub mod non_finite;
 pub mod planner;
 pub mod retry_policy;
 pub mod timing;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::fusion_queue::FusionQueue;
+use super::non_finite::UnusualGradients;
 use super::planner::Observation;
 use crate::audit::{Audit, Finding};
 use crate::catalogue::Catalogue;
@@ -13,13 +14,13 @@ use crate::coordinator::Context;
 use crate::coordinator::integrity::newest_hash::AgreedHash;
 use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::membership::Membership;
-use crate::message::{Cadence, Progress, ToHost};
+use crate::message::{Cadence, Gradients, Progress, ToHost};
 use crate::piece::SHARD_BYTES;
 use crate::plan::{Plan, PlannedRound};
 use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::tensor::Key;
 use crate::trace::{RoundTrace, Trace};
-use crate::{HostId, Time, WorkerId};
+use crate::{HostId, Serial, Time, WorkerId};
 
 /// A round that nobody waits for is not worth its messages below this size.
 pub const SMALLEST_ROUND: u64 = 128 << 10;
@@ -71,6 +72,7 @@ pub struct Negotiation {
     /// The audit's outcome, once every host has closed.
     pub finding: Option<Finding>,
     pub leaving: BTreeSet<WorkerId>,
+    pub gradients: UnusualGradients,
     trace: Trace,
     pub membership: Arc<Membership>,
     pub samples: u64,
@@ -111,6 +113,7 @@ impl Negotiation {
             audit: Audit::default(),
             finding: None,
             leaving: BTreeSet::new(),
+            gradients: UnusualGradients::new(),
             trace: Trace { epoch: cx.job.epoch(), opened: cx.now, rounds: traces, ..Trace::default() },
             membership: cx.job.membership.clone(),
             samples: cx.job.assignment.total(),
@@ -256,10 +259,11 @@ impl Negotiation {
         cx.send_to_members(ToHost::Round { attempt, index, keys, extent });
     }
 
-    pub fn handle_vote(&mut self, now: Time, host: HostId, digest: u64) {
+    pub fn handle_vote(&mut self, now: Time, host: HostId, digest: u64, gradients: Vec<(Serial, Gradients)>) {
         let Some(seat) = self.seats.get_mut(&host).filter(|seat| self.sealed && seat.vote.is_none()) else { return };
         seat.vote = Some(digest);
         self.votes += 1;
+        self.gradients.extend(gradients.into_iter().map(|(serial, found)| (WorkerId { host, serial }, found)));
         self.trace.voted.push((host, now));
     }
 

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::aborts::Aborts;
-use super::failing_samples::FailingSamples;
+use super::failing_samples::{Crashes, FailingSamples};
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Protection;
 use crate::coordinator::membership::broken_links::BrokenLinks;
 use crate::coordinator::membership::failure_detector::FailureDetector;
+use crate::cursor::Samples;
 use crate::job_state::{Body, Cause};
 use crate::membership::Proposal;
 use crate::message::{ToHost, Trouble};
@@ -69,12 +70,28 @@ impl RetryPolicy {
 
     fn handle_abort(&mut self, cx: &mut Context, worker: WorkerId) {
         self.aborts.handle_abort(&cx.job, worker);
-        // The error ends the workers, so the saved data must be able to rebuild their state.
-        if let Some(samples) = self.failing_samples.handle_abort(cx.now, &cx.job, worker)
-            && Protection::of(cx).allows_commit(cx)
-        {
-            cx.note(format!("warning: whoever is dealt the samples {:?} gives its step up", samples.ranges()));
-            cx.send_to_all(ToHost::FailingSamples(samples));
+        if let Some(samples) = self.failing_samples.handle_abort(cx.now, &cx.job, worker) {
+            blame_samples(cx, samples);
+        }
+    }
+
+    /// These members are about to be removed. Those that have exited on a live host may have crashed on a sample.
+    pub fn handle_losses(&mut self, cx: &mut Context, losses: &Proposal) {
+        for &worker in &losses.leave {
+            let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+            if !cx.job.can_step() || roster.is_none_or(|roster| roster.alive.contains(&worker.serial)) {
+                continue;
+            }
+            let Some(crashes) = self.failing_samples.handle_exit(cx.now, &cx.job, worker) else { continue };
+            let Crashes { samples, exits, is_established } = crashes;
+            cx.note(format!(
+                "warning: {exits} workers in a row have exited while they had the samples {:?}. If one of those can't \
+                 be read, catch that error in the loop, and leave the sample out of the loss and of `step.weight`",
+                samples.ranges()
+            ));
+            if is_established {
+                blame_samples(cx, samples);
+            }
         }
     }
 
@@ -107,5 +124,13 @@ impl RetryPolicy {
             detector.keep_out(cx.now, worker);
         }
         Some(Body::Retry { cause, proposal: (!proposal.is_empty()).then_some(proposal) })
+    }
+}
+
+fn blame_samples(cx: &mut Context, samples: Samples) {
+    // The error ends the workers, so the saved data must be able to rebuild their state.
+    if Protection::of(cx).allows_commit(cx) {
+        cx.note(format!("warning: whoever is dealt the samples {:?} gives its step up or crashes", samples.ranges()));
+        cx.send_to_all(ToHost::FailingSamples(samples));
     }
 }

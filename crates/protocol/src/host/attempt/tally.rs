@@ -95,6 +95,14 @@ impl Tally {
         self.contradictory
     }
 
+    pub fn signatures(&self) -> impl Iterator<Item = &Signature> {
+        self.slots.iter().map(|slot| &*slot.signature)
+    }
+
+    pub fn has_submitted(&self, seat: usize) -> bool {
+        self.counts[seat] > 0
+    }
+
     pub fn has_repeated(&self, seat: usize) -> bool {
         self.repeats.iter().any(|(by, _)| *by == seat)
     }

@@ -70,6 +70,15 @@ impl Worker {
         is_member || self.last_copy.stay().is_some() || is_hash_wanted(cx, step)
     }
 
+    /// A reason for the host's log, and the worker's own error.
+    fn reason_to_give_up(&self) -> Option<(&'static str, ToWorker<Buffer>)> {
+        if let Some(why) = &self.fault {
+            return Some(("a worker's gradients were not finite again and again", ToWorker::Faulty(why.clone())));
+        }
+        let why = self.checks.verdict()?;
+        Some(("a worker's state has drifted from the job's again and again", ToWorker::Incompatible(why)))
+    }
+
     fn last_to_replay(&self, cx: &Context, serial: Serial) -> Step {
         let released = cx.released();
         self.checks.last_to_replay(&cx.job, released, self.must_hash(cx, serial, released))
@@ -113,10 +122,10 @@ impl Host {
         let Self { cx, supply, result_hashes, .. } = self;
         worker.confirm(cx, serial, worker.given.unwrap_or_default());
         worker.checks.settle_tie(&cx.job);
-        if let Some(why) = worker.checks.verdict() {
+        if let Some((reason, error)) = worker.reason_to_give_up() {
             if !std::mem::replace(&mut worker.given_up, true) {
-                cx.out.push_back(Action::GiveUp { launch: worker.introduction.launch });
-                cx.tell(serial, ToWorker::Incompatible(why));
+                cx.out.push_back(Action::GiveUp { reason, launch: worker.introduction.launch });
+                cx.tell(serial, error);
             }
             worker.ended = true;
             return;

@@ -35,6 +35,7 @@ use crate::mismatch::Tenure;
 use crate::piece::Buffer;
 use crate::reserve::AppliedStep;
 use crate::saved::AgreedStep;
+use crate::weight::Weight;
 use crate::{AttemptId, Epoch, Serial, Step, Time, WorkerId};
 
 /// A worker beats far more often than this.
@@ -113,7 +114,9 @@ pub struct Worker {
     agreed_at_start: Option<Step>,
     /// It has been told to replay up to this step, beyond the end of its loop. That is tried only once.
     catch_up_to: Option<Step>,
-    /// It has been told that it has drifted too often.
+    /// The error from [`crate::message::ToHost::Faulty`].
+    pub fault: Option<String>,
+    /// It has been told that it has drifted too often, or is faulty.
     pub given_up: bool,
 }
 
@@ -270,6 +273,11 @@ impl Host {
     /// The attempt whose submissions are wanted.
     pub fn open_attempt(&self) -> Option<AttemptId> {
         self.attempt.as_ref().map(|attempt| attempt.id)
+    }
+
+    /// The weight that a worker has set for [`Self::open_attempt`]. Call it before [`Self::handle_submissions`].
+    pub fn handle_weight(&mut self, serial: Serial, weight: Weight) {
+        self.attempt.iter_mut().for_each(|attempt| attempt.handle_weight(serial, weight));
     }
 
     /// What a worker has submitted for [`Self::open_attempt`] since the last call: places and encoded signatures.

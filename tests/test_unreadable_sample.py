@@ -1,0 +1,25 @@
+"""A sample that crashes whichever worker reads it is named before the restarts are used up."""
+
+import re
+
+import pytest
+
+import instep
+
+BAD = 50
+
+
+def train(pace):
+    with instep.join({}, lambda update: None, **pace) as job:
+        for step in job.steps():
+            if BAD in step.samples:
+                raise OSError("the file is truncated")
+            step.advance()
+
+
+@pytest.mark.parametrize(("workers", "pace"), [(3, {"batch": 4}), (3, {"global_batch": 6}), (1, {"batch": 4})])
+def test_the_sample_is_named_from_the_third_crash_on(cluster, workers, pace):
+    host = cluster.host(train, workers, {"pace": pace}, restarts=2)
+    assert host.wait() == 1
+    named = re.findall(r"(\d+) workers in a row have exited while they had the samples \[(\d+)\.\.(\d+)", host.output())
+    assert any(exits == "3" and int(start) <= BAD < int(end) <= int(start) + 6 for exits, start, end in named)
