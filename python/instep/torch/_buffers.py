@@ -152,10 +152,9 @@ class Buffers:
         changed = np.zeros(len(self._shadows), np.int32)
         for index, (name, shadow) in enumerate(self._shadows.items()):
             live = self._live(name)
-            changed[index] = bool(step.samples) and _differ(live, shadow)
+            changed[index] = step.weight > 0 and _differ(live, shadow)
             if live.is_floating_point() or live.is_complex():
-                # A weight of zero would not cancel an infinite value.
-                step.submit(BUFFER + name, _real(live if step.samples else torch.zeros_like(live)), "sample_mean")
+                step.submit(BUFFER + name, _real(live), "sample_mean")
             else:
                 # An old value must not outweigh a smaller new one.
                 values = live.to(torch.int64)

@@ -10,6 +10,7 @@ import torch.utils.data
 from .._errors import UsageError, whole_number
 from .._job import Steps
 from ._job import Job, Step
+from ._sampling import SamplerArguments
 
 _FEISTEL_ROUNDS = 6
 
@@ -46,12 +47,17 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
     """A `batch_sampler` that lets a `DataLoader` run ahead of the job. Iterate with `steps`, not over the loader.
 
     What is fetched ahead is a guess. Each batch is checked against its step's samples, and a wrong one is dropped.
+
+    The arguments are the job's. Members whose arguments differ get `MismatchError`, and a program that joins or resumes
+    with others gets `StateMismatch`. A program may go on to another sampler once it has made the job's.
     """
 
     def __init__(self, job: Job, size: int, *, seed: int = 0, shuffle: bool = True) -> None:
         self._job = job
         self._size = whole_number("size", size, 1)
         self._shuffle = Shuffle(size, seed) if shuffle else None
+        self._arguments = SamplerArguments(self._size, whole_number("seed", seed) if shuffle else 0, bool(shuffle))
+        job._training.sampling.note_made(self._arguments)
         self._step: Step | None = None
         self._ordered: deque[list[int]] = deque()
         """The positions in each batch that the loader is working on, from the current step's onwards."""
@@ -71,9 +77,11 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
             raise UsageError("make the DataLoader with batch_sampler= this sampler, and leave in_order=True")
         batches = None
         self._ordered.clear()
+        self._job._training.sampling.default = None
         try:
             for step in self._job.steps(until):
                 self._step = step
+                step._sampler = self._arguments
                 if batches is None:
                     batches = iter(loader)
                 elif self._ordered and self._ordered[0] != step.samples:

@@ -1,0 +1,29 @@
+"""An error for a job that skips every step although each worker's gradients are finite.
+
+The leader counts the steps in which they are not. It can't see an average that overflows only in `apply`, as when a
+loss scale has fallen so low that its reciprocal is infinite. See journal/non-finite.md.
+"""
+
+from .._errors import changed_state
+
+# More than the leader allows, since its error names the worker and the samples.
+_MOST_IN_A_ROW = 160
+
+
+class Skips:
+    def __init__(self) -> None:
+        self._steps: set[int] = set()
+
+    def check(self, applied: int, *, is_skipped: bool) -> None:
+        """Called after each of this worker's attempts, with the last step that it has applied."""
+        if not is_skipped:
+            self._steps.clear()
+            return
+        self._steps.add(applied)
+        if len(self._steps) >= _MOST_IN_A_ROW:
+            raise changed_state(
+                f"{len(self._steps)} steps in a row were skipped from step {min(self._steps)} on, since the averaged "
+                "gradient was not finite\n"
+                "hint: a GradScaler whose scale has fallen to about 1e-38 can't unscale. Find out why it kept backing "
+                "off, and call scaler.update(new_scale) in on_apply="
+            )

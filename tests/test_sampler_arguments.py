@@ -1,0 +1,85 @@
+"""A sampler's arguments are the job's: on every member, for a joiner and after a resume."""
+
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+import instep.torch
+from harness import local_rank, log
+
+
+def join():
+    model = torch.nn.Linear(1, 1)
+    return instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=2)
+
+
+def loop(sampler, until):
+    return (step for step, _ in sampler.steps(DataLoader(range(200), batch_sampler=sampler), until))
+
+
+DIFFERENCES = [{"seed": 8}, {"size": 101}, {"shuffle": False}]
+
+
+def differ_on_one_of_three(uses_loader):
+    with join() as job:
+        for difference in [*DIFFERENCES, {}]:
+            instep.torch.Sampler(job, 100, seed=7)
+            until = job.applied + 1
+            for own in (difference if local_rank() == 2 else {}, {}):
+                sampler = instep.torch.Sampler(job, **{"size": 100, "seed": 7} | own)
+                step = next(loop(sampler, None) if uses_loader else job.steps())
+                try:
+                    step.advance()
+                except instep.MismatchError as error:
+                    log("error", rank=local_rank(), step=step.number, text=str(error))
+                if job.applied == until:
+                    break
+
+
+@pytest.mark.parametrize("uses_loader", [True, False])
+def test_a_member_with_other_arguments_is_named_before_the_step_is_agreed(cluster, uses_loader):
+    cluster.run(differ_on_one_of_three, hosts=1, workers=3, args={"uses_loader": uses_loader}, patience=600)
+    errors = cluster.events("error")
+    assert [(error.rank, error.step) for error in errors] == [(2, 1), (2, 2), (2, 3)]
+    for error, own in zip(errors, ["100, seed=8", "101, seed=7", "100, shuffle=False"], strict=True):
+        assert f"Sampler(job, {own})" in error.text and "Sampler(job, 100, seed=7)" in error.text
+        assert "hint: give the sampler" in error.text
+
+
+def phases(seeds):
+    """Each seed has a sampler of its own, for three steps."""
+    with join() as job:
+        for phase, seed in enumerate(seeds, 1):
+            for step in loop(instep.torch.Sampler(job, 100, seed=seed), 3 * phase):
+                if step.commit():
+                    log("receipt", step=step.number, seed=seed)
+
+
+def test_a_resumed_program_may_go_on_to_another_sampler_only_if_it_makes_the_jobs(cluster):
+    def run(*seeds):
+        host = cluster.host(phases, args={"seeds": seeds}, dir=cluster.dir / "job")
+        return host.wait(), host.output()
+
+    assert run(1)[0] == 0
+    code, output = run(5, 5)
+    assert code != 0
+    assert "has Sampler(job, 100, seed=5), but the job has trained with Sampler(job, 100, seed=1)" in output
+    assert run(1, 2)[0] == 0
+    assert [(each.step, each.seed) for each in cluster.events("receipt")] == list(enumerate([1, 1, 1, 2, 2, 2], 1))
+
+
+def endless(seed):
+    with join() as job:
+        for step in loop(instep.torch.Sampler(job, 100, seed=seed), None):
+            if step.commit():
+                log("receipt", seed=seed)
+
+
+def test_a_joiner_with_another_seed_is_refused_and_one_with_the_jobs_takes_part(cluster):
+    cluster.coordinator(store=cluster.store(), patience=600)
+    first = cluster.host(endless, args={"seed": 1})
+    cluster.wait_committed(2, 120)
+    wrong, right = (cluster.host(endless, args={"seed": seed}) for seed in (2, 1))
+    assert wrong.wait(120) != 0 and "StateMismatch: this worker has Sampler(job, 100, seed=2)" in wrong.output()
+    cluster.wait_events("receipt", host=right.name, timeout=120)
+    assert first.running and not cluster.events("receipt", seed=2)
