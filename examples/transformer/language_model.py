@@ -1,5 +1,6 @@
 """A small Llama that reads bytes, and its text: the language reference that ships with Python. No instep here."""
 
+import textwrap
 from pydoc_data.topics import topics
 
 import torch
@@ -9,12 +10,23 @@ CONTEXT = 64
 GLOBAL_BATCH = 24
 CLIP = 1.0
 SEED = 0
+PADDING = 0
 
 
 def passages() -> torch.Tensor:
-    """One row for each sample."""
-    text = torch.tensor(list(" ".join("\n".join(topics.values()).split()).encode()))
-    return text.unfold(0, CONTEXT, CONTEXT)
+    """One row for each sample: a line of a paragraph, padded to the same length."""
+    paragraphs = (" ".join(each.split()) for each in "\n\n".join(topics.values()).split("\n\n"))
+    lines = (line.encode()[:CONTEXT] for paragraph in paragraphs for line in textwrap.wrap(paragraph, CONTEXT))
+    return torch.tensor([[*line, *[PADDING] * (CONTEXT - len(line))] for line in lines])
+
+
+def predicted_tokens(batch: torch.Tensor) -> int:
+    return int((batch[:, 1:] != PADDING).sum())
+
+
+def mean_loss(model, batch: torch.Tensor) -> torch.Tensor:
+    """A mean over the predicted tokens, and not over the rows."""
+    return model(batch, labels=batch.masked_fill(batch == PADDING, -100)).loss
 
 
 def build(steps: int):
@@ -36,5 +48,5 @@ def build(steps: int):
 
 def continue_text(model, prompt: str) -> str:
     tokens = torch.tensor([list(prompt.encode())])
-    written = model.generate(tokens, attention_mask=torch.ones_like(tokens), max_length=CONTEXT, pad_token_id=0)
+    written = model.generate(tokens, attention_mask=torch.ones_like(tokens), max_length=CONTEXT, pad_token_id=PADDING)
     return bytes(written[0].tolist()).decode(errors="replace")

@@ -1,7 +1,7 @@
 """The same training in one process of plain PyTorch. Of instep it uses only the order of the samples."""
 
 import torch
-from language_model import CLIP, GLOBAL_BATCH, SEED, build, passages
+from language_model import CLIP, GLOBAL_BATCH, SEED, build, mean_loss, passages
 
 from instep.torch import Shuffle
 
@@ -13,7 +13,7 @@ def losses(steps: int) -> list[float]:
     found = []
     for step in range(steps):
         batch = data[[shuffle(step * GLOBAL_BATCH + offset) for offset in range(GLOBAL_BATCH)]]
-        loss = model(batch, labels=batch).loss
+        loss = mean_loss(model, batch)
         loss.backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), CLIP)
         optimizer.step()
