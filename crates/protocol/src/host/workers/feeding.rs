@@ -71,11 +71,11 @@ impl Worker {
     }
 
     /// A reason for the host's log, and the worker's own error.
-    fn reason_to_give_up(&self) -> Option<(&'static str, ToWorker<Buffer>)> {
+    fn reason_to_give_up(&self, cx: &Context) -> Option<(&'static str, ToWorker<Buffer>)> {
         if let Some(why) = &self.fault {
             return Some(("a worker's gradients were not finite again and again", ToWorker::Faulty(why.clone())));
         }
-        let why = self.checks.verdict()?;
+        let why = self.checks.verdict()? + cx.job.format.way_back();
         Some(("a worker's state has drifted from the job's again and again", ToWorker::Incompatible(why)))
     }
 
@@ -122,7 +122,7 @@ impl Host {
         let Self { cx, supply, result_hashes, .. } = self;
         worker.confirm(cx, serial, worker.given.unwrap_or_default());
         worker.checks.settle_tie(&cx.job);
-        if let Some((reason, error)) = worker.reason_to_give_up() {
+        if let Some((reason, error)) = worker.reason_to_give_up(cx) {
             if !std::mem::replace(&mut worker.given_up, true) {
                 cx.out.push_back(Action::GiveUp { reason, launch: worker.introduction.launch });
                 cx.tell(serial, error);
