@@ -88,7 +88,9 @@ class Objects:
         """Everything that is saved, or will be after an amendment. What existed at `join` keeps its path of then."""
         with self.with_additions() if self.additions() else contextlib.nullcontext():
             saved, origins = self.save(), self._known.containers
-        holders = {(origins[id(it)],) if id(it) in origins else (path, ""): it for path, it in saved.holders.items()}
+        holders: Places = {
+            (origins[id(it)],) if id(it) in origins else (path, ""): it for path, it in saved.holders.items()
+        }
         return {**holders, **{(path,): array for path, array in saved.arrays.items()}}
 
     def forget(self) -> None:
