@@ -314,10 +314,12 @@ def count_calls(is_mended):
 
 def test_a_hidden_counter_stops_the_job_and_the_mended_program_goes_on(cluster):
     options = {"dir": cluster.dir / "job", "restarts": 3}
-    host = cluster.host(count_calls, 2, {"is_mended": False}, **options)
-    assert host.wait() == 3 and "step 3 has changed `calls` in apply()" in host.output()
+    for _ in range(2):
+        host = cluster.host(count_calls, 2, {"is_mended": False}, **options)
+        assert host.wait() == 3 and "step 3 has changed `calls` in apply()" in host.output()
+        assert "--mended" not in host.output()
     assert max(event.step for event in cluster.events("offered")) == 3
-    mended = cluster.host(count_calls, 2, {"is_mended": True}, mended=3, **options)
+    mended = cluster.host(count_calls, 2, {"is_mended": True}, **options)
     cluster.finish(mended)
     assert [event.total for event in cluster.events("left")] == [5.0, 5.0]
     assert "resumes after" not in host.output() and mended.output().count("resumes after step 3,") == 2

@@ -99,7 +99,7 @@ def outcomes(seeds, is_object):
 
 @pytest.mark.parametrize("is_object", [False, True])
 def test_a_random_program_is_refused_or_resumes_exactly(is_object):
-    counts = outcomes(range(100), is_object)
+    counts = outcomes([*range(100), 2127, 3713], is_object)
     assert counts["exact"] > 30 and counts["refused"] > 20
 
 

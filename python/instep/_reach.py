@@ -49,7 +49,7 @@ class Reach:
         """The callbacks hear of each object outside the state that comes into reach, and of each that goes."""
         self._reader, self._on_add, self._on_remove = reader, on_add, on_remove
         self._watch = _native.Watch()
-        self._root = Node(object())
+        self._root = Node(types.SimpleNamespace())
         self._module_count = len(sys.modules)
         self._logged: dict[int, set[int]] = {}
         """For each dict in which steps store entries under their numbers, those numbers."""

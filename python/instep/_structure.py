@@ -6,7 +6,7 @@ from typing import Any
 
 from ._format4 import Format4Ties
 from ._origins import Origins
-from ._places import places
+from ._places import Places, places
 from ._ties import Targets, Ties
 
 _LAYOUT = 5
@@ -44,9 +44,9 @@ class Structure:
         self.origins.load(root.get("kept", []))
         self._ties = (Ties.parse if "layout" in root else Format4Ties.parse)(root.get("ties", {}))
 
-    def targets(self, old: Any) -> Targets:
+    def targets(self, old: Places) -> Targets:
         """Which of the containers in `old` a load may refill."""
-        return Targets(self._present_ties(), places(old))
+        return Targets(self._present_ties(), old)
 
     def leave_format_4(self) -> None:
         self._ties = self._present_ties()

@@ -43,6 +43,10 @@ impl AttachedWorker {
         self.status.has_left_on_notice()
     }
 
+    fn verdict_on_its_change(&self) -> Verdict {
+        if self.status.is_apply_wrong() { Verdict::WrongApply } else { Verdict::ChangedState }
+    }
+
     fn has_failed_with_changed_state(&self) -> bool {
         self.has_exited && self.status.has_changed_state() && !self.status.has_ended_well()
     }
@@ -93,6 +97,8 @@ pub enum Verdict {
     NeverJoined,
     /// It has failed after an error that says that its loop changed the state.
     ChangedState,
+    /// It has failed because its `apply` changed something that is not saved, or made a like mistake.
+    WrongApply,
     /// The text completes "worker 3 ...".
     Failed(String),
 }
@@ -111,7 +117,7 @@ pub fn judge_by_anonymous_worker(child: &Child, workers: &mut Vec<AttachedWorker
         return Verdict::Done;
     }
     if worker.status.has_changed_state() {
-        return Verdict::ChangedState;
+        return worker.verdict_on_its_change();
     }
     let pid = Pid::as_raw(worker.pid);
     Verdict::Failed(format!("exited with 0, but a process that had joined the job (pid {pid}) has failed"))
@@ -188,8 +194,8 @@ impl Child {
         let failed_worker = wrapped.find(|worker| !worker.status.has_ended_well());
         Some(if is_child_fine && failed_worker.is_none() {
             Verdict::Done
-        } else if self.workers.iter().any(|worker| worker.status.has_changed_state()) {
-            Verdict::ChangedState
+        } else if let Some(worker) = self.workers.iter().find(|worker| worker.status.has_changed_state()) {
+            worker.verdict_on_its_change()
         } else if let Some(worker) = failed_worker.filter(|_| is_child_fine) {
             let pid = Pid::as_raw(worker.pid);
             Verdict::Failed(format!(

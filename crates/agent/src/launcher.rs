@@ -191,6 +191,15 @@ impl<'a> Children<'a> {
                      and LOCAL_RANK; a script must wait for the program that it starts"
                 )),
                 Verdict::Done | Verdict::NeverJoined => tracing::debug!("{worker} is done"),
+                Verdict::WrongApply => {
+                    tracing::error!(
+                        "{worker} failed because a check refused what its `apply` did. Another worker would do the \
+                         same, so it is not restarted, and this host leaves the job. Mend the program as its error \
+                         says, and run it again"
+                    );
+                    self.outcome = Outcome::ChangedState;
+                    self.leave();
+                }
                 Verdict::ChangedState => {
                     tracing::error!(
                         "{worker} failed because its loop changed the state, or made a like mistake. Another worker \

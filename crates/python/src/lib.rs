@@ -28,6 +28,11 @@ fn note_wrong_program() {
 }
 
 #[pyfunction]
+fn note_wrong_apply() {
+    instep_worker::status::note_wrong_apply();
+}
+
+#[pyfunction]
 fn note_loop_left() {
     instep_worker::status::note_loop_left();
 }
@@ -37,6 +42,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(note_changed_state, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_program, module)?)?;
+    module.add_function(wrap_pyfunction!(note_wrong_apply, module)?)?;
     module.add_function(wrap_pyfunction!(note_loop_left, module)?)?;
     module.add_function(wrap_pyfunction!(flatten::image_of, module)?)?;
     module.add_function(wrap_pyfunction!(memory::addresses_of, module)?)?;

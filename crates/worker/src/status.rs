@@ -44,6 +44,7 @@ struct Fields {
     timeout_seconds: AtomicU64,
     has_changed_state: AtomicU64,
     is_program_wrong: AtomicU64,
+    is_apply_wrong: AtomicU64,
     has_left: AtomicU64,
     had_notice: AtomicU64,
     /// One more than the exit code, or zero if there is none.
@@ -109,6 +110,11 @@ impl StatusPage {
         self.fields().is_program_wrong.load(SeqCst) != 0
     }
 
+    /// The same for [`note_wrong_apply`].
+    pub fn is_apply_wrong(&self) -> bool {
+        self.fields().is_apply_wrong.load(SeqCst) != 0
+    }
+
     /// For a process that has ended: whether its exit code was 0. If it had no time to record one, as after a signal
     /// or `_exit`, whether it had left the job cleanly.
     pub fn has_ended_well(&self) -> bool {
@@ -133,6 +139,7 @@ impl StatusPage {
                 fields.step.store(step.0, SeqCst);
                 fields.has_changed_state.store(0, SeqCst);
                 fields.is_program_wrong.store(0, SeqCst);
+                fields.is_apply_wrong.store(0, SeqCst);
                 fields.phase.store(COMPUTING, SeqCst);
             }
             LoopPhase::AfterStep(step) => {
@@ -166,6 +173,12 @@ pub fn note_changed_state() {
 /// members have made too if they have not seen it yet. If the process then fails, they don't go on either.
 pub fn note_wrong_program() {
     with_latest(|page| page.fields().is_program_wrong.store(1, SeqCst));
+}
+
+/// To be called beside [`note_changed_state`] if the mistake is in `apply`. Every replay of the step then shows it
+/// again, so the job need not remember it, and a mended program just goes on.
+pub fn note_wrong_apply() {
+    with_latest(|page| page.fields().is_apply_wrong.store(1, SeqCst));
 }
 
 /// To be called when the program breaks out of its loop, so that long work after that is not taken for a hang.
