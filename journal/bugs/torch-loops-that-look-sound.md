@@ -25,7 +25,7 @@ two kinds of program wrong, in silence, that resume rightly here and in plain Py
   A call of `train()` on a new model changes nothing, so the adapter can't see it.
 - The other puts a value back after the last `advance` before a restart. The job kept the changed value.
 
-The documents allow the first of those, and tell users not to set such values only once. So the new bug was the worse one, and the fix was undone. In `tests/test_torch_settings.py` both programs now pass, and the loops
+The documents allow the first of those, and tell users not to set such values only once. So the new bug was the worse one, and the fix was undone. In `tests/test_torch_leftovers.py` both programs now pass, and the loops
 that set a value once are expected to fail.
 
 **Two more attempts.** Both built on 15644d5, and both failed on `train_and_validate` in that file. It calls `eval()` on a layer in each of steps 1 to 3, validates after step 3, ends that with `train()`, and is then killed.

@@ -13,6 +13,7 @@ pub mod frame;
 pub mod hash_archive;
 pub mod host;
 pub mod ids;
+mod invariants;
 pub mod job_state;
 pub mod lineage;
 pub mod local;
@@ -29,6 +30,7 @@ pub mod status;
 pub mod tensor;
 pub mod trace;
 pub mod transfer;
+pub mod weight;
 pub mod worker;
 
 pub use ids::*;

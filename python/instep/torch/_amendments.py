@@ -37,7 +37,9 @@ class Amendment:
         header = json.dumps(asdict(replace(self, arrays=kinds))).encode()
         file = io.BytesIO()
         np.savez(file, *map(_as_array, self.arrays.values()), header=np.frombuffer(header, np.uint8))
-        return np.frombuffer(file.getbuffer(), np.uint8)
+        # Bytes can't be submitted. A zip file may have zeros after its end.
+        file.write(bytes(-file.tell() % 8))
+        return np.frombuffer(file.getbuffer(), np.int64)
 
     @classmethod
     def unpack(cls, data: Array) -> "Amendment":
@@ -56,7 +58,7 @@ def submit(step: Step, amendment: Amendment, steps_since_load: int, what: str) -
     try:
         counts = step.all_gather(f"{AMENDMENT}/steps", np.array([steps_since_load])).wait()
         is_chosen = counts.argmax() == step.membership.rank
-        step.all_gather(AMENDMENT, amendment.pack() if is_chosen else np.empty(0, np.uint8))
+        step.all_gather(AMENDMENT, amendment.pack() if is_chosen else np.empty(0, np.int64))
     except Refused:
         return False
     except MismatchError:
