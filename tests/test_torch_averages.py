@@ -429,7 +429,7 @@ def test_an_old_cycle_is_still_collected_and_the_search_still_finds_an_old_avera
             update()
 
     with pytest.raises(instep.UsageError, match="an average of weight"):
-        run(model, torch.optim.AdamW(model.parameters()), before)
+        run(model, torch.optim.AdamW(model.parameters()), before, 12)
 
 
 def test_a_process_that_makes_an_average_whose_start_it_has_missed_is_refused_in_its_first_steps(cluster):
@@ -440,4 +440,4 @@ def test_a_process_that_makes_an_average_whose_start_it_has_missed_is_refused_in
 
     run_here(cluster, train_until, {"until": 34})
     with pytest.raises(instep.UsageError, match="an average of weight"):
-        run_here(cluster, train_until, {"until": 37})
+        run_here(cluster, train_until, {"until": 46})
