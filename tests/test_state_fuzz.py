@@ -17,6 +17,8 @@ import pytest
 import instep
 from replicas import STEPS, check_exact, snapshots_of
 
+SEEDS_THAT_FOUND_BUGS = 2127, 2527, 3713, 4781
+
 
 class Holder:
     def state_dict(self):
@@ -99,7 +101,7 @@ def outcomes(seeds, is_object):
 
 @pytest.mark.parametrize("is_object", [False, True])
 def test_a_random_program_is_refused_or_resumes_exactly(is_object):
-    counts = outcomes([*range(100), 2127, 3713], is_object)
+    counts = outcomes([*range(100), *SEEDS_THAT_FOUND_BUGS], is_object)
     assert counts["exact"] > 30 and counts["refused"] > 20
 
 

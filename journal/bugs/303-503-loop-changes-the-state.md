@@ -29,7 +29,7 @@ A replay of the step was considered in place of the wait. It would cost a restor
 **Cost.** The loop now waits for two hashes of its share in every step. One used to run beside the computation, or with PyTorch before it. By arithmetic, at 8 GB/s and
 15.8 GB that is 46 ms a step among 256 members, and 4 s for a lone worker. A step after a change of membership takes up to three hashes more. A newcomer's hash of
 the whole state (2 s) now follows its first computation. A state on an accelerator is copied twice in each step. Each host sends the leader one more message a step.
-`borrows_state` is still accepted, and has no effect. The messages have new fields, and nothing that is saved has changed.
+`borrows_state` then had no effect, and has since been removed. The messages have new fields, and nothing that is saved has changed.
 
 A member that has hashed all of a result doesn't wait, since its own hash shows any change. Waiting in every case took the main job's goodput on one machine from 0.83 to 0.63.
 Otherwise the loop also waits in every step for the quicker hasher of each block, and for one round trip to the leader. If both hashers are lost, that

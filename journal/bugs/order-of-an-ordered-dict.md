@@ -1,6 +1,6 @@
 # An `OrderedDict` in the state lost its order in a load
 
-**Status:** fixed for a state that is a dict. It is open for an object with a `state_dict`, and so for PyTorch's `extra_state`.
+**Status:** fixed.
 
 **How it showed.** An independent tester of the clients found it. `apply` used an `OrderedDict` as a queue. After a resume, "10" came before "8", so it evicted the wrong entry without an error.
 
@@ -12,5 +12,6 @@
 
 **Cost.** New keys are sorted once more in every step. An older log whose steps make another order can't be replayed. Workers whose orders differ are now taken to have drifted, once `apply` changes them.
 
-**Left.** The second case is expected to fail. Saving the order for objects too was tried. It mended that case, but an object that builds its `OrderedDict` from a plain dict could then not be resumed at all,
-since the order after its load differed from the saved one. That program is sound, and the state looks the same in both.
+**Objects.** 759261fb saved no order in an object's `state_dict`, because an object that builds its `OrderedDict` from a plain dict may not bring the order back, and could then not be resumed.
+The order is now saved there too, except in a PyTorch module's own `state_dict`. Such an object gets a `StateMismatch` at the load, which its `load_state_dict` can mend, where a queue was wrong in silence.
+`test_an_ordered_dict_keeps_its_order` in `tests/test_closed_objects.py` covers it.

@@ -22,7 +22,7 @@ class Aliases:
     def __init__(self, at_join: Places, *, spares_first_values: bool) -> None:
         self._homes = at_join
         """The places that still have their first value."""
-        self.at_home = Footprint(at_join.values())
+        self._at_home = Footprint(at_join.values())
         self._spares_first_values = spares_first_values
         self._named: dict[int, _FirstValue] = {}
 
@@ -31,17 +31,22 @@ class Aliases:
         for each in held:
             if each is not self._homes.get(()) and id(each) not in self._named:
                 for value in (each, *places(each).values()):
-                    if id(value) not in self._named and self.at_home.covers(value):
+                    if id(value) not in self._named and self._at_home.covers(value):
                         contents = _contents(value) if self._spares_first_values else None
                         self._named[id(value)] = _FirstValue(value, extent_of(value), contents)
+
+    def has_any(self, keys: set[int]) -> bool:
+        """Whether any of these identities is that of a first value."""
+        return not (self._at_home.objects.keys().isdisjoint(keys) and self._named.keys().isdisjoint(keys))
 
     def follow(self, found: Places, state: Footprint) -> list[Any]:
         """Takes note of the state's present places. Returns the objects that may no longer be used by a name."""
         homes = {path: found[path] for path, value in self._homes.items() if is_same_entry(value, found.get(path))}
-        if len(homes) == len(self._homes):
+        has_lost_none = len(homes) == len(self._homes)
+        self._homes, self._at_home = homes, Footprint(homes.values())
+        if has_lost_none:
             return []
-        self._homes, self.at_home = homes, Footprint(homes.values())
-        gone = [self._named.pop(key) for key, it in list(self._named.items()) if not self.at_home.covers(it.value)]
+        gone = [self._named.pop(key) for key, it in list(self._named.items()) if not self._at_home.covers(it.value)]
         return [first.value for first in gone if self._is_stranded(first, state)]
 
     def _is_stranded(self, first: _FirstValue, state: Footprint) -> bool:
