@@ -309,7 +309,7 @@ def count_calls(is_mended):
         for step in job.steps(6):
             log("offered", step=step.number)
             step.commit()
-    log("left", total=state["sum"])
+    log("left", outcome=job.outcome, total=state["sum"])
 
 
 def test_a_hidden_counter_stops_the_job_and_the_mended_program_goes_on(cluster):
@@ -321,5 +321,5 @@ def test_a_hidden_counter_stops_the_job_and_the_mended_program_goes_on(cluster):
     assert max(event.step for event in cluster.events("offered")) == 3
     mended = cluster.host(count_calls, 2, {"is_mended": True}, **options)
     cluster.finish(mended)
-    assert [event.total for event in cluster.events("left")] == [5.0, 5.0]
+    assert [event.total for event in cluster.events("left", outcome="finished")] == [5.0, 5.0]
     assert "resumes after" not in host.output() and mended.output().count("resumes after step 3,") == 2
