@@ -2,6 +2,8 @@
 
 All numbers: PyTorch 2.16 on one shared 32-core Xeon with AVX-512, CPU only.
 
+What the adapter saves, and what it refuses, is in [torch-closed-state.md](torch-closed-state.md). See also [changed settings](changed-settings.md) and [jobs of format 4](torch-format-4.md).
+
 ## What makes an optimizer round differently
 Replay needs the same bits on every worker. We expected AdamW to differ between AVX2 and AVX-512, and
 `ATEN_CPU_CAPABILITY=avx2` to be the cure. We hashed the weights after five steps, on 131 tensors of 1 to 100,031
@@ -28,7 +30,7 @@ that at once. Refusing such joiners would be useless, and one thread for all wou
 worker's thread count is state, and `apply` switches to it. Two switches and two small sums took 0.2 ms.
 
 Two more were closed by reading `Optimizer.load_state_dict`: it casts state to the parameter's type, and keeps the strides
-of what it is given, while a snapshot is always contiguous. The adapter rebuilds the loaded tensors.
+of what it is given, while a snapshot is always contiguous. The adapter first rebuilt the loaded tensors. It now saves an optimizer by its attributes, and never calls that method.
 
 ## When a hook may submit
 A submission can't be taken back, and a hook can't tell that it is the last.
@@ -56,7 +58,10 @@ because the runtime hashes the state in the background while the next forward pa
 `apply` reads the flags in the update and never `requires_grad`, so replicas could not drift over it. But a layer that
 `on_apply` thawed was frozen again on a worker that loaded a later snapshot: a mismatch for a joiner, and after a restart
 of everyone, silently another training. Replicating the flags themselves would overrule a script that is started again with
-other layers frozen, and would hash what a loop toggles within a step. So the state holds only what `on_apply` changed.
+other layers frozen, and would hash what a loop toggles within a step. So the state holds only the changes since `join`.
+
+At first those were only the changes by `on_apply`. Changes in a step and between two loops followed, with dates and a history by which a resumed process guessed which loop a line was meant for.
+Each guess [made another program wrong](bugs/thaw-between-loops-is-undone.md). Now every attempt begins with the job's flags, and a change whose step can't be known is refused.
 
 ## Changes outside the step
 The first check read the version counters of the optimizer's own parameters. A second optimizer in the loop changed

@@ -1,6 +1,7 @@
 # A loop clipped each worker's own gradient without the promised error
 
-**Status:** fixed for an edit between two backward passes. For gradients that the loop assigns, it is fixed if PyTorch's functions clip them.
+**Status:** fixed. A loop that assigns `.grad` needs `local_edits=True`, so the clipping functions are no longer wrapped (`test_clipping_assigned_gradients_by_hand_is_an_error`).
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent tester of the clients found it. A loop called `clip_grad_norm_` between two backward passes of a step, or on gradients that it had assigned from `torch.autograd.grad`.
 With two workers the model differed from that of one process, and docs/pytorch.md promises an error.

@@ -1,7 +1,7 @@
 # A duration in a hand-written optimizer was hashed
 
-**Status:** partly fixed. A time that has lost its mark and steers is still hashed if the source doesn't show that it comes from a clock, and no check can be complete.
-Outside the optimizer's own attributes, the source must show that for every assignment to its name. Two members that hash it then disagree, but a lone worker notices nothing until its log can't be replayed.
+**Status:** fixed. A time must be named in `local=`, and one that the first step stores without that is refused (`tests/test_torch_clocks.py`). One that is first stored later is found only by the hashes.
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An optimizer kept the duration of its last step in an attribute. A lone worker was killed, and every
 later run ended with "this worker's state has drifted from the job's 3 times". An independent review of `17b4704` found it.

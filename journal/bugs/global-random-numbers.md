@@ -1,6 +1,7 @@
 # Steps that draw from Python's or NumPy's global generator can't be replayed
 
-**Status:** open. A fix was tried and undone.
+**Status:** fixed by refusing such a step (`test_a_step_that_draws_from_a_global_generator_is_refused`).
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent tester of the clients suspected it, and the test below confirmed it. With one worker, an optimizer or `on_apply` called `random.uniform` or `np.random.normal`.
 The steps were committed, and after a kill their replay ended with `StateMismatch`. docs/pytorch.md asks for a deterministic `on_apply`, and promises seeds only for PyTorch's generators.

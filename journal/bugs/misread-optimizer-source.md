@@ -1,6 +1,7 @@
 # The adapter misread an optimizer's source
 
-**Status:** fixed. What no reading can find is listed [with the first fix](optimizer-state-in-globals.md).
+**Status:** fixed. No source is read any more. `tests/test_torch_look_alikes.py` has each of these optimizers, with and without its declaration.
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent review of that fix compared resumed workers with a plain loop. These optimizers gave a wrong model, or a state with another hash:
 

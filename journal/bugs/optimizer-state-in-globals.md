@@ -1,6 +1,8 @@
 # An optimizer's state in global containers was not saved
 
-**Status:** partly fixed. No check can find all state.
+**Status:** fixed. A step that changes a global, a closure, a class or a helper is refused until `extra_state` or `local` names it
+(`test_without_its_upgrade_it_is_refused_in_the_first_step` in `tests/test_torch_outside_state.py`). No check sees the global variables of an installed package.
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** A hand-written optimizer counted in a global dict, and a resumed job differed in silence ([508](508-optimizer-saved-in-part.md)). And a program
 whose step and loop both called a function that numbers log lines was refused. An independent review found it.

@@ -1,6 +1,8 @@
 # A step that was done again thawed a second layer
 
-**Status:** fixed for an attempt that has reached `advance` or `commit`, unless the layer is drawn at random.
+**Status:** fixed. Every attempt begins with the job's flags, and one that does not repeat an earlier attempt's change is refused
+(`test_a_thaw_that_is_remembered_or_drawn_is_refused_when_its_step_is_done_again`).
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent tester of the clients found it. In every fifth step a loop thawed the last layer that was still frozen. A worker was killed in such a step, so it was refused and done again.
 The loop then thawed two layers, and that became the job's state without an error.

@@ -1,6 +1,8 @@
 # A scheduler that was made after `join` was not saved, and got no error
 
-**Status:** fixed, but the fix refuses one sound program.
+**Status:** fixed. A scheduler that `on_apply` stores outside the state is refused like any other change. The sound program passes its name in `local=`
+(`test_on_apply_may_replace_its_scheduler_in_every_call`).
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent tester of the clients found it. `on_apply` made a scheduler for a second phase, or the program made a `ReduceLROnPlateau` inside the `with` block. After a restart the rate went another way, without an error.
 

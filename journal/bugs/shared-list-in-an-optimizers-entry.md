@@ -1,6 +1,7 @@
 # A load parted a list that an optimizer's entry held in two places
 
-**Status:** fixed for tuples. It is open for an entry that has a deque, a set or a generator and no object.
+**Status:** fixed. Any container that an optimizer holds twice stays one (`tests/test_torch_optimizer_objects.py`).
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent review found it. A hand-written optimizer kept a list in an entry of its `state`, and the same list inside a tuple or a deque in that entry.
 It appended under one name and read under the other. A resumed job ended with other weights than a plain loop, and no error.

@@ -1,6 +1,7 @@
 # A restart undid a thaw between two loops, if the program skips finished epochs
 
-**Status:** partly fixed, and some programs are worse off than on a5b0a7f4. No fix can suit every program.
+**Status:** fixed. A change between two loops belongs to the step after the first loop's `until`, and is refused if the process can't know that step (`tests/test_torch_freezing_fuzz.py`).
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent tester of the clients found it. A program froze a layer in step 3, and thawed it between its first two loops. It began its epochs at `job.applied // N`, and was restarted at that boundary.
 The layer stayed frozen, without an error. An independent review then showed that [another fix](joiner-freezes-again.md) had widened this: in a program that freezes in every other epoch, one worker's restart was enough.

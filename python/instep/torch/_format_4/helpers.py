@@ -126,10 +126,12 @@ class Helpers:
                 self._bind(slot, new_numbers)
             place = self._place(slot)
             value, old = values.decode(saved[0], place.get()) if saved else _ABSENT, place.get()
-            if any(old is part for part in self._named.values()) and isinstance(old, torch.Tensor | np.ndarray):
+            if self._is_named(old) and isinstance(old, torch.Tensor | np.ndarray):
                 (old.data if isinstance(old, torch.Tensor) else old)[...] = value
             else:
                 place.set(value)
+            if slot in self._bound and place.is_item and place.get() is not old:
+                raise StateMismatch(f"the job has another kind of object as {slot[1]} than this program's extra_state")
         for name in new_numbers:
             if not self._is_bound(self._optimizer, name):
                 self._bound[f"module {type(self._optimizer).__module__}", name] = _Place(self._optimizer, name)
@@ -168,6 +170,9 @@ class Helpers:
             return _Place(self._holders[path], self._plain().decode_key(ast.literal_eval(name)), is_item=True)
         return _Place(self._holders[path], name)
 
+    def _is_named(self, array: object) -> bool:
+        return any(array is leaf for _, leaf in leaves("", list(self._named.values())))
+
     def _is_bound(self, holder: object, name: str) -> bool:
         return any(place.holder is holder and place.key == name for place in self._bound.values())
 
@@ -201,8 +206,7 @@ class Helpers:
             return _Identity(value)
         if is_own_generator(value):
             return [np.asarray(leaf).tolist() for _, leaf in leaves("", saved_generator(value))]
-        is_named = any(value is leaf for _, leaf in leaves("", list(self._named.values())))
-        if is_named and isinstance(value, torch.Tensor | np.ndarray):
+        if isinstance(value, torch.Tensor | np.ndarray) and self._is_named(value):
             return _Identity(value), value._version if isinstance(value, torch.Tensor) else value.tobytes()
         return _Identity(value)
 
