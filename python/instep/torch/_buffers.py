@@ -54,7 +54,7 @@ class Buffers:
     def model_state(self) -> dict[str, Any]:
         """The model's `state_dict`, with shadows in place of buffers."""
         shadow_of = {id(self._live(name)): shadow for name, shadow in self._shadows.items()}
-        state = self._model.state_dict(keep_vars=True)
+        state = self._tree.state_dict()
         for key, value in state.items():
             if isinstance(value, torch.Tensor):
                 state[key] = shadow_of.get(id(value), value).detach()

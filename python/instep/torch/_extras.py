@@ -34,7 +34,11 @@ class Extra:
         self._tensors: dict[str, torch.Tensor] = {}
 
     def state_dict(self) -> Any:
-        return _without_collected(self._part.state_dict())
+        if self._tree is None:
+            return _without_collected(self._part.state_dict())
+        state = self._tree.state_dict()
+        state.update({name: value.detach() for name, value in state.items() if isinstance(value, torch.Tensor)})
+        return state
 
     def load_state_dict(self, state: Any) -> None:
         if self.is_module:
@@ -44,7 +48,7 @@ class Extra:
 
     def with_own_objects(self) -> Any:
         """Like `state_dict`, with the very containers and tensors that the part holds."""
-        return self._part.state_dict(keep_vars=True) if self._tree is not None else self.state_dict()
+        return self._tree.state_dict() if self._tree is not None else self.state_dict()
 
     def read_quickly(self) -> tuple[object, dict[str, torch.Tensor]]:
         """Its state as a tree and further tensors. A deep module's `state_dict` would take milliseconds."""

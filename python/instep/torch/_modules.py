@@ -1,11 +1,17 @@
 """A model's modules and tensors. To list those of a deep model takes milliseconds, so the lists are kept."""
 
+import copy
+from typing import Any
+
 import torch
 
 from .._native import Watch
 
 
 class ModuleTree:
+    _state: dict[str, Any] | None
+    _saves_plainly: bool
+
     def __init__(self, model: torch.nn.Module) -> None:
         self.model = model
         self._watch = Watch(ignores_numbers=False)
@@ -17,7 +23,15 @@ class ModuleTree:
             self._read()
         return self
 
+    def state_dict(self) -> dict[str, Any]:
+        """The model's, with `keep_vars=True`. It is kept too, unless a module has its own way to save itself."""
+        self.current()
+        if self._state is None or not self._saves_plainly:
+            self._state = self.model.state_dict(keep_vars=True)
+        return copy.copy(self._state)
+
     def _read(self) -> None:
+        self._state = None
         self.modules = dict(self.model.named_modules())
         self.parameters = dict(self.model.named_parameters())
         self.saved_buffers = {
@@ -37,7 +51,16 @@ class ModuleTree:
             for path, module in self.modules.items()
             if type(module).get_extra_state is not torch.nn.Module.get_extra_state
         }
+        hooks = [table for it in self.modules.values() for table in (it._state_dict_hooks, it._state_dict_pre_hooks)]
+        self._saves_plainly = not (
+            any(hooks) or self.with_extra_state or any(map(_saves_itself, self.modules.values()))
+        )
         tables = [table for it in self.modules.values() for table in (it._modules, it._parameters, it._buffers)]
         # A scripted module keeps its tables in native code.
         self._is_watched = all(isinstance(table, dict) for table in tables)
-        self._watch.put(0, tables if self._is_watched else [])
+        self._watch.put(0, [*tables, *hooks] if self._is_watched else [])
+
+
+def _saves_itself(module: torch.nn.Module) -> bool:
+    methods = {name: getattr(getattr(module, name), "__func__", None) for name in ("state_dict", "_save_to_state_dict")}
+    return any(method is not getattr(torch.nn.Module, name) for name, method in methods.items())

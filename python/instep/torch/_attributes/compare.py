@@ -28,6 +28,6 @@ def _children(node: Any) -> dict[str, Any]:
             return {**attributes, **{str(index): item for index, item in enumerate(items)}}
         case ["holder", _, _, ["dict" | "defaultdict" | "OrderedDict", *_], attributes, pairs]:
             return {**attributes, **{str(key[-1] if isinstance(key, list) else key): item for key, item in pairs}}
-        case ["holder", _, _, _, attributes, _]:
+        case ["holder", _, _, _, attributes, _] | ["flat", _, attributes]:
             return dict(attributes)
     return {}

@@ -14,6 +14,9 @@ from ..._objects import load_generator, refill, set_attributes
 from .known import Known, Missing, own_attributes
 from .values import BASES, VALUES
 
+_USUAL = True, None, False, False
+"""The form of a tensor in a flat dict."""
+
 
 class Decoder:
     def __init__(self, known: Known, texts: Mapping[str, str], arrays: Mapping[str, Any]) -> None:
@@ -52,6 +55,11 @@ class Decoder:
             case ["generator", path, origin, kind, state]:
                 old = self._known.by_path.get(origin)
                 return self._note(load_generator(kind, self._decode(state), old), path, origin)
+            case ["flat", path, items]:
+                entries = self._note({}, path, None)
+                tensors = {key: self._decode(["tensor", f"{path}/{key}", *_USUAL]) for key in items if items[key] == []}
+                self._fill_dict(entries, items | tensors)
+                return entries
             case ["holder", path, origin, maker, attributes, items]:
                 holder = self._note(self._empty(origin, maker, items), path, origin)
                 self._fill(holder, attributes, items)

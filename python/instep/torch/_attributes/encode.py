@@ -24,7 +24,9 @@ from .values import BASES, VALUES
 
 SCALARS = frozenset([float, int, bool, str, type(None)])
 CONTAINERS = dict, list, set, deque
+_ARRAYS = torch.Tensor, np.ndarray, np.generic, bytes
 _CODE = type, types.FunctionType, types.BuiltinFunctionType
+_TENSOR: Any = []
 _IMMUTABLE_TYPE_FLAG = 1 << 8
 _DEFAULT_GENERATORS = id(torch.default_generator), id(vars(np.random.mtrand)["_rand"])
 
@@ -70,7 +72,9 @@ class Encoder:
             return ["referred", referred[id(value)]]
         if id(value) in self.saved.paths and path not in self._known.arrays:
             return ["same", self.saved.paths[id(value)]]
-        if isinstance(value, torch.Tensor | np.ndarray | np.generic | bytes):
+        if kind is dict and (flat := self._flat_dict(value, path)):
+            return flat
+        if isinstance(value, _ARRAYS):
             return self._array(value, path)
         if isinstance(value, enum.Enum) and value.name in kind.__members__:
             return ["member", kind.__qualname__, value.name]
@@ -81,6 +85,31 @@ class Encoder:
         if kind is torch.device:
             return ["device", value.type == self._known.device.type]
         return self._object(value, path)
+
+    def _flat_dict(self, value: dict[Any, Any], path: str) -> list[Any] | None:
+        """A short form for the usual entry of an optimizer's `state`. An empty list in it stands for a tensor."""
+        known, saved = self._known, self.saved
+        if id(value) in known.containers:
+            return None
+        items, arrays, paths = {}, {}, {}
+        for key, item in known.saved_items(value).items():
+            if type(key) is not str or "/" in key:
+                return None
+            if type(item) is torch.Tensor:
+                address, name = id(item), f"{path}/{key}"
+                is_known = address in known.referred or address in saved.paths or address in paths
+                is_usual = item.is_cpu == self._is_on_cpu and (shape := item.shape) and 1 not in shape
+                if is_known or not is_usual or item.requires_grad:
+                    return None
+                items[key], arrays[name], paths[address] = _TENSOR, item, name
+            elif type(item) in SCALARS and item not in known.referred:
+                items[key] = item
+            else:
+                return None
+        saved.arrays |= arrays
+        saved.paths |= paths
+        saved.paths[id(value)], saved.holders[path] = path, value
+        return ["flat", path, items]
 
     def _array(self, value: Any, path: str) -> list[Any]:
         self.saved.arrays[path] = value
@@ -145,21 +174,22 @@ class Encoder:
     def _items(self, items: Iterable[Any], path: str) -> list[Any]:
         if isinstance(items, set | frozenset):
             items = sorted(items, key=lambda item: (self._text(item) or _refuse(path, item), type(item).__name__))
-        return [self._encode(item, f"{path}/{index}") for index, item in enumerate(items)]
+        # A group's parameters are most of these.
+        names = enumerate(map(self._known.referred.get, map(id, items)))
+        return [
+            ["referred", name] if name else self._encode(item, f"{path}/{index}")
+            for (index, name), item in zip(names, items, strict=True)
+        ]
 
     def _pairs(self, value: dict[Any, Any], path: str) -> list[list[Any]]:
         known = self._known
-        fields = known.saved_fields(value, value)
-        if retired := known.retired_fields(value):
-            # It has every key of the last load, to keep their order.
-            kept = {key: item for key, item in retired.items() if key in fields or known.is_local(key, value.get(key))}
-            fields = kept | fields
+        fields = known.saved_items(value)
         if set(map(type, fields)) == {str} and "/" not in "".join(fields):
             return [[key, self._encode(item, f"{path}/{key}")] for key, item in fields.items()]
         pairs = list(fields.items())
         if isinstance(value, defaultdict) and all(id(key) in known.referred for key in fields):
             # One worker's loop may read `optimizer.state[parameter]`, which adds an empty entry.
-            pairs = [(key, item) for key, item in pairs if type(item) is not dict or known.has_saved_items(item)]
+            pairs = [(key, item) for key, item in pairs if type(item) is not dict or known.saved_items(item)]
             pairs.sort(key=lambda pair: known.referred[id(pair[0])].zfill(9))
         names = [(self._text(key) or "").replace("/", "|") for key, _ in pairs]
         if len(set(names) - {""}) < len(names):
@@ -198,6 +228,9 @@ class JoiningEncoder(Encoder):
                 known.arrays.add(path)
                 self.inventory.arrays.append(path)
         return super()._encode(value, path)
+
+    def _flat_dict(self, value: dict[Any, Any], path: str) -> None:
+        """Every dict of this pass must be noted as one that existed at `join`."""
 
     def _object(self, value: Any, path: str) -> list[Any]:
         known = self._known

@@ -78,8 +78,14 @@ class Known:
             fields = {name: value for name, value in fields.items() if name not in added}
         return fields
 
-    def has_saved_items(self, entries: dict[Any, Any]) -> bool:
-        return bool(self.saved_fields(entries, entries)) or id(entries) in self.retired
+    def saved_items(self, entries: dict[Any, Any]) -> dict[Any, Any]:
+        """What is saved of a dict's items, with the retired ones."""
+        fields = self.saved_fields(entries, entries)
+        if id(entries) not in self.retired:
+            return fields
+        # It has every key of the last load, to keep their order.
+        retired = self.retired_fields(entries).items()
+        return {key: item for key, item in retired if key in fields or self.is_local(key, entries.get(key))} | fields
 
     def retired_fields(self, holder: object) -> dict[str, Any]:
         return self.retired[id(holder)][1] if id(holder) in self.retired else {}
