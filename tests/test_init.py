@@ -1,9 +1,12 @@
 """`instep init` creates a job exactly once, and never over one that the ledger, the store or a host has."""
 
+import re
+import secrets
+
 import pytest
 
 from chronicle import kill, restart
-from harness import INSTEP
+from harness import INSTEP, wait_until
 from scenario import (
     assert_goes_on,
     assert_resumes_from_the_store_alone,
@@ -106,3 +109,37 @@ def test_one_machine_creates_its_own_job_only_once(cluster):
     second = start_alone(cluster, args={"until": 10}, **with_store(cluster))
     cluster.finish(second)
     assert [receipt.step for receipt in cluster.events("receipt")] == list(range(1, 11))
+
+
+def start_reachable_coordinator(cluster, **options):
+    """It listens on every address, as in a fleet. The commands still reach it over loopback."""
+    cluster.env["INSTEP_TOKEN"] = secrets.token_hex(16)
+    coordinator = cluster.coordinator(init=False, listen="0.0.0.0:0", advertise="127.0.0.1", **options)
+    port = wait_until(lambda: re.search(r"listening on 0.0.0.0:(\d+)\s", coordinator.output()), "its port")[1]
+    for each in cluster.coordinators:
+        each.address = f"127.0.0.1:{port}"
+    return coordinator
+
+
+@pytest.mark.parametrize(("flags", "env"), [(["--no-store"], {}), ([], {"INSTEP_NO_STORE": "1"})])
+def test_a_fleet_gets_a_job_without_a_store_only_on_request(cluster, flags, env):
+    first = start_reachable_coordinator(cluster)
+    init = ["init", "--join", cluster.addresses()]
+    for unset in ({}, {"INSTEP_NO_STORE": ""}, {"INSTEP_NO_STORE": "0"}):
+        refused = cluster.command(*init, env=unset)
+        assert refused.returncode == 1 and "has no store" in refused.stderr and "--no-store" in refused.stderr
+    assert "must be 1 or 0" in cluster.command(*init, env={"INSTEP_NO_STORE": "perhaps"}).stderr
+    assert cluster.status()["job"] is None
+
+    assert cluster.command(*init, *flags, env=env).returncode == 0
+    job = cluster.status()["job"]
+    first.kill()
+    start_reachable_coordinator(cluster, dir=cluster.dir / first.name)
+    assert_init_is_refused(cluster, job)
+
+
+@pytest.mark.parametrize("flags", [[], ["--no-store"]])
+def test_a_fleets_job_has_its_coordinators_store_with_or_without_the_flag(cluster, flags):
+    start_reachable_coordinator(cluster, store=cluster.store())
+    cluster.operate("init", *flags)
+    assert files_in(cluster.dir / "store")

@@ -171,7 +171,7 @@ class Fleet:
             self.store.start()
         for machine in self.controls:
             machine.start()
-        self.operate("init")
+        self.operate("init", "--no-store")
         for machine in self.hosts:
             machine.start()
 

@@ -91,6 +91,7 @@ impl JobArgs {
     /// `purpose` is `None` for a coordinator that is a process of its own.
     fn shell(
         &self,
+        listener: &Listener,
         address: String,
         ledger: Ledger,
         purpose: Option<Purpose>,
@@ -107,6 +108,7 @@ impl JobArgs {
             takeover_wait: self.takeover_wait,
             shared_ledger: ledger.is_shared(),
             embedded: purpose == Some(Purpose::Run),
+            listens_beyond_loopback: !listener.local_addr().ip().to_canonical().is_loopback(),
             seed: instep_agent::random(),
         };
         // A wrong URL is reported at once. The store is created only with the job.
@@ -143,7 +145,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         } else {
             Ledger::etcd(&args.etcd).await?
         };
-        let shell = args.job.shell(format!("{host}:{}", bound.port()), ledger, None, &security)?;
+        let shell = args.job.shell(&listener, format!("{host}:{}", bound.port()), ledger, None, &security)?;
         tracing::info!("listening on {bound}");
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
@@ -171,7 +173,7 @@ pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -
     let ledger = Ledger::embedded(&dir.join("ledger"))?;
     let listener = runtime.block_on(Listener::bind("127.0.0.1:0", security))?;
     let address = listener.local_addr().to_string();
-    let shell = runtime.block_on(async { job.shell(address.clone(), ledger, Some(purpose), security) })?;
+    let shell = runtime.block_on(async { job.shell(&listener, address.clone(), ledger, Some(purpose), security) })?;
     // Only a convenience, which a full disk must not make fatal.
     let published = crate::local_job::publish(dir, &address).ok();
     std::thread::Builder::new().name("instep-leader".into()).spawn(move || {

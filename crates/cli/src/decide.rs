@@ -25,6 +25,12 @@ const QUIET_AT_FIRST: Duration = Duration::from_millis(500);
 pub struct Init {
     #[command(flatten)]
     target: Target,
+    // Takes the store's latency out of each commit: a step of 320.9 ms took 370.6 ms with a store that answers in 50
+    // ms. It is off because the job then loses every step when its spot pool is emptied. Turn it on if the hosts' disks
+    // outlive their machines. See journal/bugs/fleet-without-a-store-by-default.md.
+    /// Create the job even if the coordinator has no --store. Its data is then only on the hosts' disks.
+    #[arg(long, env = "INSTEP_NO_STORE", value_parser = switch)]
+    no_store: bool,
     /// Give up if the job isn't created by then.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u32,
@@ -77,8 +83,18 @@ pub struct ChangeStore {
     timeout: u32,
 }
 
+/// The value of a switch in the environment. An empty variable counts as unset.
+fn switch(text: &str) -> anyhow::Result<bool> {
+    match text.to_ascii_lowercase().as_str() {
+        "1" | "true" | "yes" => Ok(true),
+        "" | "0" | "false" | "no" => Ok(false),
+        _ => bail!("its environment variable must be 1 or 0"),
+    }
+}
+
 pub fn init(args: Init) -> anyhow::Result<ExitCode> {
-    decide(&args.target, Decision::new(random(), DecisionKind::Init, false), args.timeout)
+    let decision = Decision::new(random(), DecisionKind::Init, false);
+    decide(&args.target, Decision { allows_no_store: args.no_store, ..decision }, args.timeout)
 }
 
 pub fn recover(args: Recover) -> anyhow::Result<ExitCode> {

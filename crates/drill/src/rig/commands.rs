@@ -77,6 +77,7 @@ impl Commands {
 
     pub fn init(&self, layout: &Layout) -> Command {
         let mut command = self.instep("init");
+        command.args(self.store.is_none().then_some("--no-store"));
         command.args(["--join", &self.coordinator_addresses(layout).join(",")]);
         command.args(self.no_tls.then_some("--no-tls"));
         command

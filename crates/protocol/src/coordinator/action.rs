@@ -30,6 +30,8 @@ pub struct Config {
     /// It serves one host in its own process. So there is nobody else to wait for, and it creates the job if there is
     /// none.
     pub embedded: bool,
+    /// Other machines can reach it, so its hosts may be preemptible. It creates no job without a store unless told to.
+    pub listens_beyond_loopback: bool,
     /// Random, and different for every process.
     pub seed: u64,
 }

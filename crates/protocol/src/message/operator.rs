@@ -48,13 +48,15 @@ pub struct Decision {
     /// The most that may be given up: what the operator's last dry run printed, or else what this command was first
     /// [announced](Answer::Announced). Nothing is given up without it.
     pub bound: Option<Forecast>,
+    /// A fleet's job may be created without a store.
+    pub allows_no_store: bool,
 }
 
 impl Decision {
     /// A command as it is first sent. `Recover` is a dry run unless it accepts a loss.
     pub fn new(id: u64, kind: DecisionKind, accept_data_loss: bool) -> Self {
         let is_dry_run = kind == DecisionKind::Recover && !accept_data_loss;
-        Self { id, kind, accept_data_loss, is_dry_run, bound: None }
+        Self { id, kind, accept_data_loss, is_dry_run, bound: None, allows_no_store: false }
     }
 
     /// Takes the bound for the job of an `announced` loss, unless it has one. `dry_run` is what the operator's machine

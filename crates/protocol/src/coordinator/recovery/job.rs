@@ -12,6 +12,11 @@ use crate::message::{Answer, Decision, DecisionKind, Holdup};
 use crate::transfer::STALL;
 use crate::{Epoch, JobId, Step};
 
+const NO_STORE: &str = "the coordinator has no store, so the job would lose every step if its hosts' disks went together, \
+    as they do when a spot pool is emptied\n\
+    hint: start every coordinator with `--store s3://BUCKET/PREFIX` or `--store file://DIR`. If the disks outlive their \
+    machines, run `instep init --no-store`, or set INSTEP_NO_STORE=1";
+
 impl Recovery {
     /// A store that works is never given up, whatever an operator would accept. The leader moves the job out of it.
     pub(super) fn is_own_store_of_no_use(&self, cx: &Context) -> bool {
@@ -186,6 +191,12 @@ impl Recovery {
                     "a host that has the job's commit record: {why}. If there is none, the job is lost. To begin \
                      again, run `instep init` with empty directories and an empty store"
                 ));
+            }
+            (Some(Decision { kind: DecisionKind::Init, id, allows_no_store: false, .. }), None)
+                if cx.config.store.is_none() && cx.config.listens_beyond_loopback =>
+            {
+                cx.decisions.conclude(id, Answer::Refused(NO_STORE.into()));
+                return Err(self.holdup.clone());
             }
             (Some(Decision { kind: DecisionKind::Init, id, .. }), None) => JobId(id),
             (Some(Decision { id, .. }), None) => {
