@@ -459,9 +459,32 @@ fn so_it_does_if_it_is_still_a_member_when_the_others_are_lost() {
     expect_a_spare_that_is_behind_to_save(ms(200), 2);
 }
 
-/// An open bug: journal/bugs/no-reserve-after-a-lone-member.md.
+/// Every witness is lost, so no commit record can name the spare's snapshot, however many new hosts copy it.
 #[test]
-#[should_panic(expected = "is lost")]
+fn so_it_does_if_the_job_waits_for_its_witnesses_and_not_for_a_second_host() {
+    for (hosts, copies, late_hosts) in [(1, 1, 0), (3, 1, 0), (3, 3, 2)] {
+        let setup = Setup { hosts, copies, late_hosts, spares: 1, state_bytes: 64 << 20, ..Setup::default() };
+        Setup { steady: true, timings: 2, ..setup }.play(|job| {
+            let spare = hosts;
+            job.run_steps(8);
+            job.run_until("the spare has the newest step", |job| job.applied_on(spare) == [job.ledger().agreed]);
+            let cut = job.isolate_host(spare);
+            let (step, disk) = (job.applied_on(spare)[0].0, job.disk_id(spare));
+            job.run_until("it is no witness", |job| job.ledger().commit.quorums.all().all(|set| !set.contains(&disk)));
+            job.run_steps(1);
+            assert!(job.snapshot() <= Some(step), "its state is older than the job's snapshot");
+            (0..hosts).for_each(|host| job.lose_disk(host));
+            (spare + 1..=spare + late_hosts).for_each(|host| job.start_host(host));
+            job.end(cut);
+            job.run_for(secs(25));
+            job.kill_host(spare);
+            expect_recovery_from(job, step);
+        });
+    }
+}
+
+/// See journal/bugs/no-reserve-after-a-lone-member.md, also for the script above.
+#[test]
 fn so_it_does_if_the_last_member_has_committed_alone() {
     let setup = Setup { spares: 1, state_bytes: 64 << 20, steady: true, timings: 2, ..Setup::default() };
     setup.play(|job| {

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::copies::{counts, needed_replicas, replica_hosts};
+use super::reserve_copies;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::coordinator::fleet::{GONE, Peer};
@@ -80,8 +81,8 @@ pub fn step_of_reserve_here(cx: &Context) -> Option<Step> {
     cx.job.reserve.as_ref().filter(|it| is_here(cx, &it.snapshot)).map(|it| it.snapshot.step)
 }
 
-/// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it, or if it
-/// is older than the job's own. The workers that it was copied from may be gone by now.
+/// The entry that names this snapshot as the reserve, if the job may need it before a commit record can name it. That is
+/// so if the disks that are here lack a piece, whatever the record waits for, or if it is older than the job's snapshot.
 /// `is_contested`: it has to wait until it is known whether its state is right, and the workers may not live that long.
 pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>, is_contested: bool) -> Option<Body> {
     let is_named = cx.job.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
@@ -93,7 +94,7 @@ pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>, is_contested: bool) -> O
     let is_due = if cx.job.commit.has_snapshot_after(saved.step) {
         !is_named && may_replace && step_of_reserve_here(cx) < Some(saved.step)
     } else {
-        let waits_on_disks = is_contested && cx.job.commit.store.is_none();
+        let waits_on_disks = cx.job.commit.store.is_none() && (is_contested || reserve_copies::lacks_a_piece(cx));
         !is_named && may_replace && (waits_on_disks || lone().is_some_and(|disk| lacks_a_piece(cx, disk)))
     };
     is_due.then(|| {
