@@ -103,6 +103,14 @@ impl ResultBuffers {
         lock(&self.contents).1.get(&buffer).cloned()
     }
 
+    /// A piece that is in memory. Its copies on the disks may be lost.
+    pub fn piece(&self, key: PieceKey) -> Option<Bytes> {
+        if key.kind != PieceKind::Slice {
+            return self.shard(key);
+        }
+        Some(self.get(Buffer::Snapshot(key.origin))?.get(key.index as usize)?.bytes)
+    }
+
     /// A shard of a step's results, if it is here. Learners ask for those of steps that are not saved yet.
     pub fn shard(&self, key: PieceKey) -> Option<Bytes> {
         let is_of_step = |buffer: &Buffer| match buffer {
@@ -155,5 +163,16 @@ mod tests {
         assert_eq!(shard(9, 0).unwrap()[..], [0; 8]);
         assert_eq!(shard(9, 1).unwrap()[..], [1; 8]);
         assert_eq!((shard(9, 2), shard(8, 0)), (None, None));
+    }
+
+    #[test]
+    fn a_slice_is_served_from_a_snapshot_that_is_in_memory() {
+        let buffers = ResultBuffers::new(Heap::create().unwrap());
+        let manifest = Manifest { id: 9, bytes: 8, hashes: vec![0], ..Manifest::default() };
+        let slice = |id| buffers.piece(Manifest::slice_key(manifest.step, id, 0));
+        let parts = buffers.snapshot(&manifest).unwrap();
+        assert_eq!(slice(9), None);
+        parts.fill(0, 0, &[vec![7; 8].into()]).unwrap();
+        assert_eq!((slice(9), slice(8)), (Some(vec![7; 8].into()), None));
     }
 }

@@ -66,7 +66,7 @@ impl Server {
     }
 
     async fn read(&self, key: PieceKey) -> Option<Bytes> {
-        match self.result_buffers.shard(key) {
+        match self.result_buffers.piece(key) {
             Some(shard) => Some(shard),
             None => self.scheduler.clone().read(self.disk.clone(), key).await,
         }

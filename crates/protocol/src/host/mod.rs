@@ -652,7 +652,7 @@ impl Host {
         }
         match id {
             WriteId::Part { segment, part } => {
-                self.trial_read.handle_written(segment, part);
+                self.trial_read.handle_written(segment, part, outcome.is_ok());
                 segments::handle_written(&mut self.cx, segment, part, sink, outcome.err())
             }
             WriteId::Copy(id) => self.copying.handle_written(&mut self.cx, id, outcome.err().map(|it| it.message)),

@@ -26,6 +26,7 @@ pub struct LogCopy {
     /// The bytes of each write that has not ended, by its number.
     unwritten: BTreeMap<u32, u64>,
     writes: u32,
+    has_write_failed: bool,
 }
 
 impl LogCopy {
@@ -36,13 +37,18 @@ impl LogCopy {
         let snapshot = cx.committed.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
         let reserve = cx.job.step_bytes().unwrap_or(0).saturating_mul(RESERVED_STEPS).saturating_add(snapshot);
         let needed = lacking.map(|piece| piece.len).fold(reserve, u64::saturating_add);
-        let copy = Self { attempt, last: cx.committed.step, unwritten: BTreeMap::new(), writes: 0 };
+        let copy = Self { attempt, last: cx.committed.step, unwritten: BTreeMap::new(), writes: 0, has_write_failed: false };
         cx.disk.room.is_none_or(|room| room >= needed).then_some(copy)
+    }
+
+    /// Whether the disk can't be relied on for this copy, even if it works again by now.
+    pub fn has_failed(&self, cx: &Context) -> bool {
+        self.has_write_failed || cx.disk.is_failing(cx.now)
     }
 
     /// Whether writes are under way. Those of a disk that fails or hangs are not waited for.
     pub fn is_writing(&self, cx: &Context) -> bool {
-        !self.unwritten.is_empty() && !cx.disk.is_failing(cx.now)
+        !self.unwritten.is_empty() && !self.has_failed(cx)
     }
 
     pub fn is_busy(&self, cx: &Context) -> bool {
@@ -51,7 +57,7 @@ impl LogCopy {
 
     /// Writes the shards of a step that has just been read, as far as the disk lacks them.
     pub fn add(&mut self, cx: &mut Context, step: &AgreedStep) {
-        if step.step > self.last || cx.disk.is_failing(cx.now) {
+        if step.step > self.last {
             return;
         }
         let pieces = cx.committed.segment_of(step.step).into_iter().flat_map(|segment| segment.locations());
@@ -68,9 +74,9 @@ impl LogCopy {
         cx.write(Write { id, pieces, to_disk: true, to_store: None }, bytes);
     }
 
-    pub fn handle_written(&mut self, segment: u64, part: u32) {
-        if segment == self.attempt.hash {
-            self.unwritten.remove(&part);
+    pub fn handle_written(&mut self, segment: u64, part: u32, is_synced: bool) {
+        if segment == self.attempt.hash && self.unwritten.remove(&part).is_some() {
+            self.has_write_failed |= !is_synced;
         }
     }
 }

@@ -43,6 +43,13 @@ pub enum Feed {
     Apply(Arc<AgreedStep>),
 }
 
+/// Steps that stay in memory once they are here, together with the snapshot, whether or not a worker asks for them.
+#[derive(Clone, Copy, Debug)]
+pub struct Pinned {
+    pub after: Step,
+    pub last: Step,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Supply {
     /// Each with whether it has arrived.
@@ -60,8 +67,7 @@ pub struct Supply {
     /// The states of workers that try a snapshot since the log has a gap. What has arrived of their steps is kept: to
     /// download it again after each failure would count as progress, for ever.
     blocked: BTreeSet<Step>,
-    /// The steps after this one are not to be let go in this pass.
-    pinned_after: Option<Step>,
+    pinned: Option<Pinned>,
     prefetched: bool,
     /// Steps that could not be fetched, which a snapshot may get a worker past.
     gaps: BTreeSet<Step>,
@@ -298,9 +304,9 @@ impl Supply {
         cx.out.push_back(Action::Fetch { what, pieces, peers });
     }
 
-    /// Keeps the steps after `state` that are here, for this pass.
-    pub fn pin_after(&mut self, state: Step) {
-        self.pinned_after = Some(state);
+    /// Replaces what was pinned before.
+    pub fn pin(&mut self, pinned: Option<Pinned>) {
+        self.pinned = pinned;
     }
 
     /// A worker is loading or applying what it was given, which keeps the lease as a download does.
@@ -332,7 +338,8 @@ impl Supply {
         // While the log is tried in place of a snapshot that has failed, the slices that have arrived are kept, and so are
         // the steps that follow it.
         let may_be_resumed = self.image_failure.is_some() && self.is_retrying(cx);
-        if !std::mem::take(&mut self.image_needed) && !may_be_resumed {
+        let is_pinned = self.pinned.is_some() && self.image.as_ref().is_some_and(|(_, here)| *here);
+        if !std::mem::take(&mut self.image_needed) && !may_be_resumed && !is_pinned {
             self.image = None;
         }
         let mut asked = std::mem::take(&mut self.asked);
@@ -346,13 +353,13 @@ impl Supply {
         asked.append(&mut self.blocked);
         asked.extend(self.image.as_ref().map(|(manifest, _)| manifest.step));
         let reach = 2 * depth(&cx.job);
-        let pinned_after = self.pinned_after.take();
+        let pinned = self.pinned;
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         let is_wanted = |step: &Step| {
             let nearest = asked.range(..*step).next_back();
             let is_asked = nearest.is_some_and(|from| step.0 <= from.0 + reach || step.0 + reach > cx.committed.step.0);
             // The leader may have any host save a step that is not committed yet.
-            is_asked || *step > cx.committed.step || pinned_after.is_some_and(|state| *step > state)
+            is_asked || *step > cx.committed.step || pinned.is_some_and(|it| it.after < *step && *step <= it.last)
         };
         self.steps.retain(|step, _| is_wanted(step));
         self.interrupted.retain(|step, _| is_wanted(step));

@@ -1,10 +1,13 @@
 //! Reading the snapshot and the log without giving them to a worker, to find out whether one could drop its state and
 //! load it again. See `coordinator/integrity/unconfirmed_result.rs`.
+//!
+//! The sources may be lost once the worker has dropped its state. So the host answers only when it has all of that data
+//! itself, and keeps it until the job has shown that it can do without. Other hosts can fetch it from here meanwhile.
 
 use std::time::Duration;
 
 use super::log_copy::{LEAST_STEP_BYTES, LogCopy};
-use super::supply::{Feed, Supply};
+use super::supply::{Feed, Pinned, Supply};
 use crate::clock::ms;
 use crate::host::Context;
 use crate::message::ToLeader;
@@ -13,7 +16,7 @@ use crate::{AttemptId, Step, Time};
 /// The leader repeats its request several times within this, for as long as it waits for the answer.
 const REQUEST_LASTS: Duration = ms(2_000);
 /// A log of up to this size stays in memory until it is replayed. The steps that are not committed may take as much.
-/// A longer one is copied to the disk.
+/// A longer one is copied to the disk, and stays in memory only if the disk lacks the room or fails.
 const MOST_KEPT_BYTES: u64 = 512 << 20;
 
 #[derive(Clone, Debug, Default)]
@@ -27,18 +30,24 @@ pub struct TrialRead {
     /// The steps up to that one, if there are any.
     copy: Option<LogCopy>,
     is_answered: bool,
+    /// What was read for the last replay that was ordered. It outlasts the request.
+    in_hand: Option<Pinned>,
 }
 
 impl TrialRead {
     pub fn handle_request(&mut self, now: Time, attempt: AttemptId) {
         if self.request.is_none_or(|(earlier, _)| earlier != attempt) {
-            *self = Self::default();
+            self.forget_request();
         }
         (self.request, self.is_answered) = (Some((attempt, now)), false);
     }
 
-    pub fn handle_written(&mut self, segment: u64, part: u32) {
-        self.copy.iter_mut().for_each(|copy| copy.handle_written(segment, part));
+    fn forget_request(&mut self) {
+        *self = Self { in_hand: self.in_hand, ..Self::default() };
+    }
+
+    pub fn handle_written(&mut self, segment: u64, part: u32, is_synced: bool) {
+        self.copy.iter_mut().for_each(|copy| copy.handle_written(segment, part, is_synced));
     }
 
     /// Whether what has been read is being written to the disk, which is progress as much as the reading is.
@@ -48,28 +57,35 @@ impl TrialRead {
 
     /// Reads on, and tells the leader once nothing is missing.
     pub fn advance(&mut self, cx: &mut Context, supply: &mut Supply) {
-        let Some((attempt, asked)) = self.request else { return };
-        if attempt != cx.job.last_agreed || cx.job.hash_after(cx.job.agreed).is_some() {
-            *self = Self::default();
-            return;
+        self.in_hand.take_if(|pinned| is_superseded(cx, pinned.last));
+        match self.request {
+            None => {}
+            Some((attempt, _)) if attempt != cx.job.last_agreed || cx.job.hash_after(cx.job.agreed).is_some() => {
+                self.forget_request();
+            }
+            Some((attempt, asked)) if cx.since(asked) < REQUEST_LASTS && !cx.job.must_replay() => {
+                self.read(cx, supply, attempt);
+            }
+            Some(_) => self.reached = None,
         }
-        if cx.since(asked) < REQUEST_LASTS && !cx.job.must_replay() {
-            self.read(cx, supply, attempt);
-        } else {
-            self.reached = None;
+        let read = self.kept_after.map(|after| Pinned { after, last: cx.job.agreed });
+        if cx.job.must_replay() {
+            self.in_hand = read.or(self.in_hand);
         }
-        if let Some(state) = self.kept_after {
-            supply.pin_after(state);
-        }
+        supply.pin(read.or(self.in_hand));
     }
 
     fn read(&mut self, cx: &mut Context, supply: &mut Supply, attempt: AttemptId) {
         // Asking in every pass keeps the snapshot in memory for the load that follows.
         let Some(Feed::Load(snapshot)) = supply.next(cx, None) else { return };
         if self.kept_after.is_none() {
-            let fits = is_worth_keeping(cx, snapshot.step);
-            self.kept_after = Some(if fits { snapshot.step } else { cx.committed.step });
-            self.copy = if fits { None } else { LogCopy::begin(cx, attempt, snapshot.step) };
+            let is_short = is_worth_keeping(cx, snapshot.step);
+            self.copy = if is_short { None } else { LogCopy::begin(cx, attempt, snapshot.step) };
+            self.kept_after = Some(if self.copy.is_some() { cx.committed.step } else { snapshot.step });
+        }
+        // The steps that were let go are read again.
+        if self.copy.take_if(|copy| copy.has_failed(cx)).is_some() {
+            (self.kept_after, self.reached) = (Some(snapshot.step), None);
         }
         let mut reached = self.reached.unwrap_or_default().max(snapshot.step);
         while reached < cx.job.agreed
@@ -86,6 +102,13 @@ impl TrialRead {
             cx.send(ToLeader::TrialReadDone(attempt));
         }
     }
+}
+
+/// Whether the job no longer depends on what was read to rebuild `step`. A later step is committed only on top of data that
+/// can be rebuilt.
+fn is_superseded(cx: &Context, step: Step) -> bool {
+    let has_snapshot = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step >= step);
+    has_snapshot || cx.committed.step > step || cx.job.agreed < step
 }
 
 /// Whether the committed steps after `state` fit in memory.
