@@ -75,9 +75,20 @@ def test_a_job_whose_programs_have_ended_seconds_apart_is_resumed_without_its_la
     cluster.wait_committed(6)
 
 
-@pytest.mark.xfail(reason="journal/bugs/hosts-lost-during-the-evaluation.md", strict=False)
 def test_lost_copies_are_replaced_although_fewer_hosts_stay_than_the_job_wants_copies(cluster):
     hosts = start(cluster, 4, copies=3)
     leave(cluster, hosts.pop())
     hosts.pop().kill()
     wait_for_two_copies(cluster, hosts, timeout=10)
+
+
+def test_hosts_that_exit_one_after_another_leave_the_model_with_the_last(cluster):
+    *others, last = start(cluster, 5)
+    for host in others:
+        leave(cluster, host)
+        assert "keep this disk" not in host.output()
+    leave(cluster, last)
+    assert "keep this disk" in last.output()
+    result = cluster.command("export", "--dir", last.dir, "--out", cluster.dir / "state")
+    assert result.returncode == 0, result.stderr
+    assert (load_file(cluster.dir / "state")["w"] == 5).all()

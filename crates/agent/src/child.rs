@@ -75,8 +75,6 @@ pub struct LastStep {
     pub last: Step,
     /// No further loop can resume the job.
     pub is_over: bool,
-    /// See [`instep_protocol::host::Host::is_end_unsaved`].
-    pub is_unsaved: bool,
 }
 
 /// Why the host is waiting only for its workers to exit.

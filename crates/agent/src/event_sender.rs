@@ -54,6 +54,8 @@ pub enum Event {
     /// The host has had SIGINT. [`crate::launcher::Tiding::Exit`] follows once the leader knows what it must of that.
     Interrupted,
     Notice,
+    /// The workers are to leave because of a failure.
+    Leaving,
     Departing,
     /// The host's run is over, and the control loop ends.
     Shutdown,

@@ -6,6 +6,7 @@ use std::process::ExitStatus;
 use std::time::Duration;
 
 use instep_protocol::Serial;
+use instep_protocol::host::Exit;
 use instep_worker::{AGENT_VARIABLE, LAUNCH_VARIABLE};
 use rustix::process::{Pid, Signal};
 use tokio::io::AsyncReadExt;
@@ -46,7 +47,7 @@ pub enum Tiding {
     Job(JobStage),
     /// The worker of this launch has drifted too often. It is not restarted, and the run has failed.
     GivenUp(Option<u32>),
-    Exit(Option<String>),
+    Exit(Exit),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,7 +151,7 @@ impl<'a> Children<'a> {
         for PendingRestart { slot, .. } in std::mem::take(&mut self.pending) {
             self.fail(&format!("worker {slot} is not restarted, since this host is leaving"));
         }
-        self.event_sender.post(Event::Notice);
+        self.event_sender.post(Event::Leaving);
     }
 
     fn handle_attached(&mut self, launch: Option<u32>, worker: AttachedWorker) {
@@ -237,7 +238,7 @@ pub async fn supervise(
     if matches!(options.source, Source::Absent) {
         event_sender.post(Event::Starting(0));
         return match tidings.recv().await {
-            Some(Tiding::Exit(Some(why))) => Err(Error::TurnedAway(why)),
+            Some(Tiding::Exit(Exit::TurnedAway(why))) => Err(Error::TurnedAway(why)),
             _ => Ok(Outcome::Succeeded),
         };
     }
@@ -288,8 +289,16 @@ pub async fn supervise(
                         child.given_up = true;
                     }
                 }
-                Some(Tiding::Exit(None)) => return Ok(children.outcome),
-                Some(Tiding::Exit(Some(why))) => return Err(Error::TurnedAway(why)),
+                Some(Tiding::Exit(Exit::Done)) => return Ok(children.outcome),
+                Some(Tiding::Exit(Exit::KeepDisk { why, is_failure })) => {
+                    let error = Error::KeepDisk(options.dir.clone(), why);
+                    if is_failure && children.outcome == Outcome::Succeeded {
+                        return Err(error);
+                    }
+                    tracing::warn!("{error}");
+                    return Ok(children.outcome);
+                }
+                Some(Tiding::Exit(Exit::TurnedAway(why))) => return Err(Error::TurnedAway(why)),
                 None => return Ok(Outcome::Failed),
             },
             Some(Ok((launch, status))) = children.exits.join_next() => {
@@ -312,6 +321,7 @@ pub async fn supervise(
             () = sleep_until(next_restart.unwrap_or_else(Instant::now)), if next_restart.is_some() => {}
             _ = terminate.recv() => {
                 tracing::info!("got notice; leaving at the next step boundary");
+                event_sender.post(Event::Notice);
                 children.leave();
             }
             _ = interrupt.recv() => {

@@ -29,6 +29,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use instep_net::{Listener, Security};
+use instep_protocol::departure::KeepReason;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::{HostId, Step};
 use instep_storage::Disk;
@@ -80,12 +81,8 @@ pub enum Error {
     System(String, std::io::Error),
     #[error("the job turned this host away: {0}")]
     TurnedAway(String),
-    #[error(
-        "the job has ended at step {0}, but its store has taken neither a snapshot of that step nor a record of the end\n\
-         hint: the log has every step. Once the store takes writes, run the job again to save that snapshot. Until then, \
-         `instep export --store` would write an older step"
-    )]
-    EndUnsaved(Step),
+    #[error("keep this disk ({dir}): {1}", dir = .0.display())]
+    KeepDisk(PathBuf, KeepReason),
 }
 
 fn failed_to(what: impl Into<String>) -> impl FnOnce(std::io::Error) -> Error {
@@ -122,19 +119,17 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     // Children die with the thread that started them, so that is this one, which lasts.
     let mut stage = JobStage::Other;
     let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &event_sender, heard, &mut stage));
-    if let (Ok(Outcome::Succeeded), JobStage::Ended(end)) = (&outcome, stage) {
+    if let (Ok(Outcome::Succeeded) | Err(Error::KeepDisk(..)), JobStage::Ended(end)) = (&outcome, stage) {
         mark_end(disk, end.last);
     }
     data.shutdown_background();
-    let are_workers_gone = matches!(outcome, Ok(Outcome::Succeeded | Outcome::Failed | Outcome::ChangedState));
+    let are_workers_gone =
+        matches!(outcome, Ok(Outcome::Succeeded | Outcome::Failed | Outcome::ChangedState) | Err(Error::KeepDisk(..)));
     if are_workers_gone && matches!(options.source, Source::Launch { .. }) {
         event_sender.post(event_sender::Event::Shutdown);
         free_shared_memory(heap, &control_thread);
     }
-    match (outcome, stage) {
-        (Ok(Outcome::Succeeded), JobStage::Ended(end)) if end.is_unsaved => Err(Error::EndUnsaved(end.last)),
-        (outcome, _) => outcome,
-    }
+    outcome
 }
 
 /// Notes for `instep export` that the job has ended after `step`. A disk that hangs must not hold up the exit.

@@ -8,6 +8,7 @@ pub mod commit;
 pub mod coordinator;
 pub mod cursor;
 pub mod demand;
+pub mod departure;
 pub mod frame;
 pub mod hash_archive;
 pub mod host;

@@ -11,12 +11,6 @@ use std::time::Duration;
 use crate::clock::ms;
 use crate::job_state::JobState;
 
-/// The longest that a leader keeps a departing host for the sake of its copies, unless they may be the last of the state.
-pub const LINGER: Duration = ms(10_000);
-/// A departing host from which such a last copy is being fetched stays until that has stood still for this long. It outlasts
-/// a stalled fetch and its repetition, or a pause of 30 s.
-pub const COPY_STANDSTILL: Duration = ms(40_000);
-
 /// A few seconds, or three steps' time if that is longer.
 pub fn patience(job: &JobState) -> Duration {
     ms(3_000).max(ms(job.typical_ms.into()) * 3)

@@ -8,6 +8,7 @@ mod action;
 mod advancing;
 mod attempt;
 mod context;
+mod departure;
 mod held_messages;
 mod integrity;
 mod learning;
@@ -18,11 +19,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::action::{Action, DiskContents, Keep, Link, Round, Source, Team, Wanted, Write, WriteId};
+pub use self::action::{Action, DiskContents, Exit, Keep, Link, Round, Source, Team, Wanted, Write, WriteId};
 use self::advancing::WriteFailures;
 pub use self::attempt::Scribble;
 use self::attempt::{Attempt, KnownPlan, Schedule};
 use self::context::Context;
+use self::departure::{Departure, LINGER_ALONE};
 use self::integrity::result_hashes::ResultHashes;
 use self::integrity::{archive, failed_replays};
 use self::learning::supply::Supply;
@@ -31,7 +33,6 @@ use self::persist::copying::Copying;
 use self::persist::earlier_copies::EarlierCopies;
 use self::persist::own_reserve::OwnReserve;
 use self::persist::saving::Saving;
-use self::persist::source_stay::SourceStay;
 use self::persist::witness::Witness;
 use self::persist::{copying, disk_snapshots, own_reserve, segments};
 use self::workers::Worker;
@@ -57,8 +58,6 @@ use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step, Time, WorkerId};
 
 /// How often slow things are done: probing a failed disk or peer, and repeating what may have been lost.
 const CHORES_EVERY: Duration = ms(500);
-/// How long an agent without workers stays for a leader that doesn't answer.
-const LINGER_ALONE: Duration = ms(3_000);
 /// A leader pings twice a second. After this much silence, the host may promise to follow one on another ledger.
 const LEADER_SILENT: Duration = ms(1_500);
 /// How long a snapshot is kept for an export after the leader has last asked for that. It outlasts a takeover.
@@ -104,7 +103,6 @@ pub struct Host {
     archive: HashArchive,
     /// The leader has yet to be told which pages the archive has.
     are_digests_due: bool,
-    source_stay: SourceStay,
     copying: Copying,
     earlier_copies: EarlierCopies,
     write_failures: WriteFailures,
@@ -133,7 +131,7 @@ pub struct Host {
     /// When the leader was last heard, and when any coordinator last said what the job waits for.
     last_heard: Time,
     last_holdup: Time,
-    departing_since: Option<Time>,
+    departure: Departure,
 }
 
 impl Host {
@@ -171,7 +169,6 @@ impl Host {
             described_reserve: None,
             archive,
             are_digests_due: false,
-            source_stay: SourceStay::default(),
             copying: Copying::default(),
             earlier_copies: EarlierCopies::new(&disk.pieces),
             write_failures: WriteFailures::default(),
@@ -191,7 +188,7 @@ impl Host {
             last_chores: Time::ZERO,
             last_heard: Time::ZERO,
             last_holdup: Time::ZERO,
-            departing_since: None,
+            departure: Departure::default(),
         }
     }
 
@@ -211,12 +208,6 @@ impl Host {
     /// The job's last step, by the word of a leader that can't begin its term.
     pub fn reported_end(&self) -> Option<Step> {
         self.cx.reported_finish.as_ref().map(|last| last.step)
-    }
-
-    /// Whether the job has ended, and its store has neither the last snapshot nor a record that says so. To an export, that
-    /// store looks like one of a job that was killed, so the host must not report a success. One with a notice claims none.
-    pub fn is_end_unsaved(&self) -> bool {
-        !self.leaving && self.cx.job.has_ended() && self.cx.job.unsaved_end(&self.cx.committed).is_some()
     }
 
     /// The job whose leader this process has followed.
@@ -263,14 +254,12 @@ impl Host {
             }
             ToHost::SaveReserve(id) => self.begin_reserve(id),
             ToHost::Copy(order) if !leads => self.copy_reserve(link, order),
-            ToHost::BeingCopied { is_moving } => {
-                self.source_stay.handle_report(self.cx.now, self.cx.job.agreed, is_moving)
-            }
+            ToHost::Needed { why, is_moving } => self.departure.handle_needed(self.cx.now, why, is_moving),
             ToHost::Finished(_) if self.has_live_leader() => self.cx.reported_finish = None,
             ToHost::Finished(record) => self.handle_finished(*record),
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
             ToHost::TurnedAway(why) if self.job().is_some() => self.cx.out.push_back(Action::Warn(why)),
-            ToHost::TurnedAway(why) => self.cx.out.push_back(Action::Exit(Some(why))),
+            ToHost::TurnedAway(why) => self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why))),
             ToHost::Ping { leading: false } if !leads => {
                 let (workers, has_followed) = (self.workers.len() as u32, self.job().is_some());
                 let reachable = Reachable { workers, hears_leader: self.has_live_leader(), has_followed };
@@ -415,10 +404,8 @@ impl Host {
                 self.must_reach.push(peer);
             }
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
-            ToHost::Dismissed if self.departing_since.is_some() && !self.is_end_unsaved() => {
-                self.cx.out.push_back(Action::Exit(None))
-            }
-            ToHost::Dismissed | ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) => {}
+            ToHost::Dismissed { keep } => self.handle_dismissed(keep),
+            ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) => {}
         }
     }
 
@@ -479,7 +466,7 @@ impl Host {
 
     fn handle_welcome(&mut self, link: Link, record: JobState, store: Option<String>) {
         if let Err(why) = self.witness.check_pieces_belong_to(record.commit.job) {
-            return self.cx.out.push_back(Action::Exit(Some(why)));
+            return self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why)));
         }
         if !self.witness.accepts(&record.commit) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
@@ -716,21 +703,6 @@ impl Host {
         self.starting = count;
     }
 
-    /// The host has had its preemption notice: all its workers leave at the next boundary.
-    pub fn handle_notice(&mut self) {
-        self.leaving = true;
-        self.workers.values_mut().for_each(|worker| worker.going = true);
-    }
-
-    /// No worker is left, or to come. [`Action::Exit`] follows once the job can do without this host's copies.
-    pub fn handle_departing(&mut self) {
-        if self.departing_since.is_none() {
-            self.departing_since = Some(self.cx.now);
-            self.tend_workers();
-            self.cx.send(ToLeader::Goodbye);
-        }
-    }
-
     pub fn handle_tick(&mut self, now: Time) {
         self.cx.now = self.clock.advance(now);
         if let Some(attempt) = &mut self.attempt {
@@ -772,16 +744,7 @@ impl Host {
             let released = self.cx.released();
             self.pass_on(&ToWorker::Progress, |worker| worker.applied() < Some(released));
         }
-        if let Some(since) = self.departing_since {
-            self.cx.send(ToLeader::Goodbye);
-            // Each new leader would keep the host for its whole time again.
-            let is_overdue = self.cx.since(since) > crate::notice::LINGER + LINGER_ALONE;
-            let is_alone = self.cx.since(self.last_heard) > LINGER_ALONE || self.begun == AttemptId::default();
-            let is_needed = self.is_writing_reserve() || self.source_stay.lasts(self.cx.now, self.cx.job.agreed, since);
-            if (is_overdue || (is_alone && !self.may_be_copied_from())) && !is_needed {
-                self.cx.out.push_back(Action::Exit(None));
-            }
-        }
+        self.advance_departure();
     }
 
     fn send_heartbeat(&mut self) {

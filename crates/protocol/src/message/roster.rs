@@ -37,6 +37,8 @@ pub struct Roster {
     pub away: Vec<Serial>,
     /// Members that are to leave at the next boundary.
     pub going: Vec<Serial>,
+    /// The host, or every one of its workers, has had a notice. Its disk may be about to go.
+    pub has_notice: bool,
     /// Members that are behind, while the host keeps failing to fetch what they lack.
     pub stranded: Vec<Serial>,
     /// Workers that are no members, and have stopped applying what they are sent.

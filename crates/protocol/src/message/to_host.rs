@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{CopyOrder, Holdup, Inquiry, Order, SaveOrder};
 use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::cursor::Cursor;
+use crate::departure::KeepReason;
 use crate::hash_archive::PageId;
 use crate::job_state::{Entry, JobState};
 use crate::membership::HostInfo;
@@ -126,7 +127,10 @@ pub enum ToHost {
     Holdup(Holdup),
     /// Bytes that the whole job waits for have moved.
     Progress,
-    Dismissed,
+    /// The host may exit. If there is a reason to `keep` its disk, it says so.
+    Dismissed {
+        keep: Option<KeepReason>,
+    },
     /// This host can never take part.
     TurnedAway(String),
     /// Workers whose loops have ended need not stay for a snapshot of this step: it can't get its copies, or the store has it.
@@ -149,8 +153,9 @@ pub enum ToHost {
     TakeOffer(AttemptId),
     /// The leader's copy of a page of the [hash archive](crate::hash_archive), which differs from the host's.
     ArchivePage(PageId, Vec<ResultHash>),
-    /// Others are fetching what may be the only copy of the state from this host, which must stay for that. Repeated twice a second.
-    BeingCopied {
+    /// A departing host must stay. This is repeated twice a second. See [`crate::departure::Verdict::Hold`].
+    Needed {
+        why: KeepReason,
         is_moving: bool,
     },
 }

@@ -11,6 +11,7 @@ mod fallback;
 mod full_store;
 mod handover;
 mod large_spares;
+mod last_copies;
 mod last_snapshot_lost;
 mod lateness;
 mod later_pieces;

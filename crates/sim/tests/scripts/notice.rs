@@ -379,9 +379,8 @@ fn a_handover_of_the_log_keeps_no_host_for_long_if_its_successor_leaves_or_canno
     }
 }
 
-/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+/// See journal/bugs/last-members-leave-with-every-copy.md.
 #[test]
-#[should_panic(expected = "the hosts have left with the last copies")]
 fn the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice() {
     Setup { late_hosts: 1, steady: true, timings: 1, ..Setup::default() }.play(|job| {
         start_hosts_without_the_state(job, 1);
@@ -395,9 +394,8 @@ fn the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice() {
     });
 }
 
-/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+/// See journal/bugs/last-members-leave-with-every-copy.md.
 #[test]
-#[should_panic(expected = "the hosts have left with the last copies")]
 fn the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes() {
     Setup { late_hosts: 1, steady: true, timings: 1, ..Setup::default() }.play(|job| {
         start_hosts_without_the_state(job, 1);
@@ -411,9 +409,8 @@ fn the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes(
     });
 }
 
-/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+/// See journal/bugs/last-members-leave-with-every-copy.md.
 #[test]
-#[should_panic(expected = "the job goes on")]
 fn a_coordinator_that_restarts_after_a_handover_needs_no_operator() {
     Setup { late_hosts: 1, steady: true, timings: 1, ..Setup::default() }.play(|job| {
         let fetches = start_hosts_without_the_state(job, 1);

@@ -10,7 +10,7 @@ pub mod retention;
 mod snapshots;
 pub mod store;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,9 +20,8 @@ use self::records::RecordWriter;
 pub use self::records::epoch_limit;
 pub use self::replication::copies::{Protection, do_all_disks_fail, why_unprotected};
 use self::replication::handover::Handover;
-pub use self::replication::handover::is_handover_due;
-pub use self::replication::last_sources::LastSources;
-pub use self::replication::reserve_copies::{ReserveCopies, lacks_a_piece};
+use self::replication::last_copies::LastCopies;
+pub use self::replication::reserve_copies::ReserveCopies;
 use self::replication::snapshot_copies::SnapshotCopies;
 use self::replication::{copies, lone_disk};
 use self::retention::Deleter;
@@ -42,6 +41,7 @@ use super::shared::{failed_copies, moving};
 use super::{Context, Restart, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
+use crate::departure::Verdict;
 use crate::job_state::Body;
 use crate::message::{Answer, Sink, ToHost, ToLeader};
 use crate::piece::PieceKind;
@@ -63,7 +63,7 @@ pub struct Durability {
     snapshot_copies: SnapshotCopies,
     handover: Handover,
     pub reserve_copies: ReserveCopies,
-    pub last_sources: LastSources,
+    last_copies: LastCopies,
     records: RecordWriter,
     scrub: Scrub,
     deleter: Deleter,
@@ -98,7 +98,7 @@ impl Durability {
             snapshot_copies: SnapshotCopies::default(),
             handover: Handover::default(),
             reserve_copies: ReserveCopies::default(),
-            last_sources: LastSources::new(cx),
+            last_copies: LastCopies::new(cx),
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
@@ -132,7 +132,6 @@ impl Durability {
 
     /// The step is in the ledger, and the hosts have been sent it.
     pub fn handle_agreed(&mut self, cx: &mut Context, step: &AgreedStep) {
-        self.last_sources.announce_handover(cx);
         self.window.push(cx.now, step);
         self.segments.advance(cx);
     }
@@ -314,7 +313,6 @@ impl Durability {
 
     pub fn handle_tick(&mut self, cx: &mut Context, snapshots: &mut Snapshots) {
         self.segments.advance(cx);
-        self.last_sources.announce_handover(cx);
         if cx.since(self.last_chores) < CHORES_EVERY {
             return;
         }
@@ -337,21 +335,19 @@ impl Durability {
         // A host copies one snapshot at a time, and a member with the state can save one that the job goes on from.
         let is_copying_another = !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some();
         self.reserve_copies.advance(cx, is_copying_another || members::has_state(cx));
+        self.handover.handle_tick(cx);
         self.handover.advance_snapshot(cx, is_copying_another || self.reserve_copies.is_under_way());
-        let copies = copies_of_last_state(cx, &self.snapshot_copies, &self.reserve_copies);
-        self.last_sources.report_copies(cx, copies);
         self.advance_log_handover(cx);
-        self.last_sources.report_handover(cx, &(&self.writers() | &self.handover.awaited()));
     }
 
     fn advance_log_handover(&mut self, cx: &mut Context) {
-        self.handover.log.advance(cx, !self.segments.awaited().is_empty() || self.store_change.is_some());
+        self.handover.advance_log(cx, !self.segments.awaited().is_empty() || self.store_change.is_some());
     }
 
-    /// Whether a departing host must stay, since what may be the only whole state is being copied from it.
-    pub fn is_copied_from(&self, cx: &Context, host: HostId) -> bool {
-        let copies = copies_of_last_state(cx, &self.snapshot_copies, &self.reserve_copies);
-        self.last_sources.is_copied_from(cx, host, copies)
+    /// What the saved data needs of the hosts that have said goodbye. One that is not listed is free to go.
+    pub fn judge_departures(&mut self, cx: &Context) -> BTreeMap<HostId, Verdict> {
+        let new = self.snapshot_copies.awaited_snapshot().filter(|_| !members::has_state(cx));
+        self.last_copies.judge(cx, new.or(self.reserve_copies.copies().awaited_snapshot()))
     }
 
     /// Whether a snapshot of the newest step would wait for a host that can't copy it, although the disks that are here
@@ -542,22 +538,6 @@ impl Durability {
 fn may_be_last_copy(cx: &Context) -> bool {
     cx.job.pending.iter().any(|step| step.finishes.advance)
         && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(cx.job.commit.step))
-}
-
-/// Whether the job has a saved state and further steps to take, and would need a host's disk for that.
-pub fn depends_on_disks(cx: &Context) -> bool {
-    goes_on_from_disks(cx) && !members::has_state(cx)
-}
-
-/// Whether that would be so if no member had the state.
-fn goes_on_from_disks(cx: &Context) -> bool {
-    let is_running = cx.job.commit.snapshot.is_some() && !cx.job.is_over() && !cx.job.has_ended();
-    cx.sink() == Sink::Disk && is_running
-}
-
-/// The copies of a new snapshot that no member could save again, or else those of the reserve.
-fn copies_of_last_state<'a>(cx: &Context, new: &'a SnapshotCopies, reserve: &'a ReserveCopies) -> &'a SnapshotCopies {
-    if new.awaited_snapshot().is_some() && depends_on_disks(cx) { new } else { reserve.copies() }
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::replication::copies::takes_part;
-use super::replication::lone_disk;
+use super::replication::{handover, lone_disk};
 use super::store::read_back::ReadBack;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, Quorums, RecordId, StoreChange, Witnesses};
@@ -164,7 +164,8 @@ impl RecordWriter {
     fn witnesses(&self, cx: &Context) -> Witnesses {
         let able = || cx.fleet.heard(cx.now).filter(|peer| takes_part(cx, peer) && !peer.beat.disk_failing);
         let disk = |peer: &Peer| peer.info().id.disk;
-        let staying = || able().filter(|peer| !cx.is_leaving_for_good(peer));
+        let relieved = handover::relieved_hosts(cx);
+        let staying = || able().filter(|peer| !relieved.contains(&peer.info().id));
         let all: Witnesses = staying().map(disk).collect();
         let punctual: Witnesses = staying().filter(|peer| cx.now >= peer.shunned_until).map(disk).collect();
         let copies = cx.config.copies;
@@ -195,14 +196,15 @@ impl RecordWriter {
         }
         let witnesses = self.witnesses(cx);
         let is_unconfirmed = commit.confirmed < commit.state() && cx.since(self.last_committed) >= IDLE;
-        let is_relieved = |peer: &Peer| {
+        let relieved = handover::relieved_hosts(cx);
+        let can_be_dropped = |peer: &Peer| {
             let disk = &peer.info().id.disk;
-            cx.is_leaving_for_good(peer) && commit.quorums.witnesses.contains(disk) && !witnesses.contains(disk)
+            relieved.contains(&peer.info().id) && commit.quorums.witnesses.contains(disk) && !witnesses.contains(disk)
         };
         // Other hosts that have left stay witnesses while nothing is committed, since they have everything.
         !witnesses.is_subset(&commit.quorums.witnesses)
             || !commit.quorums.earlier.is_empty()
-            || cx.fleet.iter().any(is_relieved)
+            || cx.fleet.iter().any(can_be_dropped)
             || (is_unconfirmed && witnesses == commit.quorums.witnesses)
     }
 

@@ -3,15 +3,14 @@
 use super::finish;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::durability::{
-    Durability, Protection, Snapshots, depends_on_disks, is_handover_due, lacks_a_piece,
-};
+use crate::coordinator::durability::replication::handover;
+use crate::coordinator::durability::{Durability, Protection, Snapshots};
 use crate::coordinator::integrity::changed_state::ChangedState;
 use crate::coordinator::integrity::replays::Replays;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::moving::FailedDownloads;
+use crate::departure::{LINGER, Verdict};
 use crate::message::ToHost;
-use crate::notice::LINGER;
 
 /// The parts of the leader that may still need a departing host.
 pub struct Dismissal<'a> {
@@ -25,10 +24,15 @@ pub struct Dismissal<'a> {
 impl Dismissal<'_> {
     /// Lets hosts go once the job can do without their copies, and no learner is fetching.
     pub fn dismiss(self, cx: &mut Context) {
+        let verdicts = self.durability.judge_departures(cx);
+        for (host, verdict) in &verdicts {
+            if let Verdict::Hold { why, is_moving } = *verdict {
+                cx.hold(*host, why, is_moving);
+            }
+        }
         let departing: Vec<_> = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.goodbye?))).collect();
         // On one machine the ledger goes with the host, and must first have what its replays found.
-        if departing.is_empty() || self.replays.has_news(cx) || self.durability.last_sources.is_handover_interrupted(cx)
-        {
+        if departing.is_empty() || self.replays.has_news(cx) {
             return;
         }
         let protection = Protection::of(cx);
@@ -50,26 +54,27 @@ impl Dismissal<'_> {
         let is_committing = is_committing || finish::is_deserted_without_members(cx);
         let is_committing = is_committing || cx.job.unsaved_end(&cx.committed).is_some();
         let is_committing = is_committing || self.changed_state.is_unsaved(cx);
-        let is_committing = is_committing || is_handover_due(cx);
         let writers = self.durability.writers();
-        // A learner also finds nothing if it has not yet been told of a host that is no member.
-        let can_learn = depends_on_disks(cx) && !(is_in_vain && lacks_a_piece(cx));
-        let hosts = departing.iter().map(|(host, _)| *host).filter(|_| can_learn);
-        let learners_sources = self.durability.last_sources.keep_for_learners(cx, hosts);
+        let relieved = handover::relieved_hosts(cx);
         for (host, since) in departing {
-            if learners_sources.contains(&host) || self.durability.is_copied_from(cx, host) {
-                continue;
-            }
+            let keep = match verdicts.get(&host).copied().unwrap_or_default() {
+                Verdict::Hold { .. } => continue,
+                Verdict::Release(why) => Some(why),
+                Verdict::Free => None,
+            };
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
             let saving = saving || self.durability.reserve_copies.is_under_way();
             // After a crash, a starting leader would wait for a witness that has left.
             let sets = || cx.job.commit.quorums.all().chain(cx.committed.quorums.all());
-            let is_witness = !idle && cx.config.store.is_none() && sets().any(|set| set.contains(&host.disk));
+            let is_witness = (!idle || relieved.contains(&host))
+                && cx.config.store.is_none()
+                && sets().any(|set| set.contains(&host.disk));
             let done = spare && !saving && !is_witness && cx.job.membership.host(host).is_none();
+            let held = cx.fleet.get(host).and_then(|peer| peer.held).unwrap_or_default();
+            let has_lingered = cx.since(since.max(held)) > LINGER;
             // Heartbeats must have had the time to tell of learners that the last entry set fetching.
-            let has_lingered = cx.since(self.durability.last_sources.lingers_since(since)) > LINGER;
             if (done && (cx.config.embedded || cx.since(since) > ms(150))) || has_lingered {
-                cx.send(host, ToHost::Dismissed);
+                cx.send(host, ToHost::Dismissed { keep });
             }
         }
     }

@@ -262,7 +262,6 @@ impl Leader {
             } else if cx.fleet.awake(cx.now).any(|(_, roster)| !roster.flushing.is_empty()) {
                 self.snapshots.order_from_spares(cx);
             }
-            self.snapshots.repair_after_finish(cx);
             let members = cx.job.membership.len();
             let is_awaited = (members > 0 && self.census.resting == members) || awaits_last_snapshot(cx);
             let is_dispensable = is_awaited && self.durability.is_snapshot_dispensable(cx);
@@ -305,7 +304,7 @@ impl Leader {
         census.relief |= census.has_ended_spare;
         // A snapshot waits for every member's hash, and no step is running that would remove a silent one. That may
         // also be so while commits wait for a snapshot, since the other members may be waiting for those commits.
-        let awaits_snapshot = self.durability.is_held_back || (!cx.job.can_step() && self.snapshots.is_awaited());
+        let awaits_snapshot = self.durability.is_held_back || (!cx.job.can_step() && self.snapshots.is_taking());
         census.relief |= awaits_snapshot && members::has_state(cx);
         census
     }

@@ -27,8 +27,8 @@ use self::history::Sightings;
 use self::plan::Plan;
 use self::search::Search;
 use self::snapshot_choice::ObjectListing;
+use super::durability::ReserveCopies;
 use super::durability::store::scan::StoreScan;
-use super::durability::{LastSources, ReserveCopies};
 use super::shared::start::Start;
 use super::shared::store_calls::Answered;
 use super::{Context, StoreAnswer, StoreRequest};
@@ -115,7 +115,6 @@ pub struct Recovery {
     /// See [`Inquiry::sought_hashes`].
     sought_hashes: BTreeSet<AttemptId>,
     sought_descents: BTreeSet<Descent>,
-    last_sources: LastSources,
 }
 
 impl Recovery {
@@ -156,7 +155,6 @@ impl Recovery {
             reserve_copies: ReserveCopies::default(),
             sought_hashes: BTreeSet::new(),
             sought_descents: BTreeSet::new(),
-            last_sources: LastSources::default(),
         };
         if cx.job.job.is_some() {
             recovery.sightings.add(&cx.job.commit, None, "the ledger");

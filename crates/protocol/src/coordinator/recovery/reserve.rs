@@ -81,7 +81,7 @@ impl Recovery {
             cx.fleet.expect_only_pings();
             self.reserve_copies.give_up_stalled(cx);
             self.reserve_copies.advance(cx, false);
-            self.last_sources.report_copies(cx, self.reserve_copies.copies());
+            self.reserve_copies.hold_sources(cx);
         }
     }
 

@@ -8,7 +8,7 @@ use twox_hash::XxHash3_64;
 
 use super::action::{Action, Config, StoreRequest};
 use super::decisions::Decisions;
-use super::fleet::{Fleet, Peer};
+use super::fleet::{Fleet, PING_EVERY, Peer};
 use super::holds::Holds;
 use super::lone_disk::LoneDisk;
 use super::room::Room;
@@ -16,6 +16,7 @@ use super::store_calls::{OnFailure, StoreCalls};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::durability::StoreHealth;
+use crate::departure::KeepReason;
 use crate::job_state::JobState;
 use crate::message::{Sink, ToHost};
 use crate::{HostId, JobId, Time};
@@ -121,6 +122,16 @@ impl Context {
             self.fleet.remove(host);
         }
         false
+    }
+
+    /// Tells a host that it must not exit yet, unless it has just been told.
+    pub fn hold(&mut self, host: HostId, why: KeepReason, is_moving: bool) {
+        let now = self.now;
+        let is_due = |peer: &&mut Peer| peer.held.is_none_or(|at| now.saturating_sub(at) >= PING_EVERY);
+        if let Some(peer) = self.fleet.get_mut(host).filter(is_due) {
+            peer.held = Some(now);
+            self.send(host, ToHost::Needed { why, is_moving });
+        }
     }
 
     pub fn send(&mut self, to: HostId, message: ToHost) {

@@ -51,6 +51,8 @@ pub struct Peer {
     pub applied: Option<Time>,
     /// When it asked to go.
     pub goodbye: Option<Time>,
+    /// When it was last told that it must stay all the same.
+    pub held: Option<Time>,
     /// Until then it is given only what no other host can take, since its disk or its way to the store held the job up.
     pub shunned_until: Time,
     pub failed_copies: FailedCopies,
@@ -88,6 +90,15 @@ impl StoreAccess {
 impl Peer {
     pub fn info(&self) -> &HostInfo {
         &self.hello.host
+    }
+
+    pub fn has_notice(&self) -> bool {
+        self.roster.as_ref().is_some_and(|roster| roster.has_notice)
+    }
+
+    /// Whether it has said goodbye, or is about to.
+    pub fn is_departing(&self) -> bool {
+        self.goodbye.is_some() || self.has_notice()
     }
 
     pub fn can_write(&self, sink: Sink) -> bool {
@@ -151,6 +162,7 @@ impl Fleet {
             changed: Epoch(0),
             applied: None,
             goodbye: None,
+            held: None,
             shunned_until: Time::ZERO,
             failed_copies: FailedCopies::default(),
             store: StoreAccess::Unchecked,

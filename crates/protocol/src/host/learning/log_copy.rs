@@ -37,7 +37,8 @@ impl LogCopy {
         let snapshot = cx.committed.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
         let reserve = cx.job.step_bytes().unwrap_or(0).saturating_mul(RESERVED_STEPS).saturating_add(snapshot);
         let needed = lacking.map(|piece| piece.len).fold(reserve, u64::saturating_add);
-        let copy = Self { attempt, last: cx.committed.step, unwritten: BTreeMap::new(), writes: 0, has_write_failed: false };
+        let copy =
+            Self { attempt, last: cx.committed.step, unwritten: BTreeMap::new(), writes: 0, has_write_failed: false };
         cx.disk.room.is_none_or(|room| room >= needed).then_some(copy)
     }
 

@@ -7,5 +7,4 @@ pub mod earlier_copies;
 pub mod own_reserve;
 pub mod saving;
 pub mod segments;
-pub mod source_stay;
 pub mod witness;

@@ -21,8 +21,9 @@ use super::disk_snapshots;
 use super::saving::Saving;
 use crate::audit::Duty;
 use crate::commit::CommitRecord;
+use crate::departure::KeepReason;
 use crate::host::workers::Worker;
-use crate::host::{Action, DiskContents, Host, LEADER_SILENT, LINGER_ALONE, Link, Source, Write, WriteId};
+use crate::host::{Action, DiskContents, Host, LEADER_SILENT, Link, Source, Write, WriteId};
 use crate::job_state::Dispute;
 use crate::message::{CopyError, CopyOrder, Order, ReserveStatus, Sink, ToLeader};
 use crate::reserve::{KeptReserve, Reserve};
@@ -111,10 +112,8 @@ impl Host {
         }
     }
 
-    /// Whether this disk has a reserve, and a starting leader is heard that may have other hosts copy it.
-    pub(in crate::host) fn may_be_copied_from(&self) -> bool {
-        let has_reserve = self.cx.kept_reserve.is_some() || self.named_reserve().is_some();
-        has_reserve && self.cx.starting_leader.is_some() && self.cx.since(self.last_holdup) < LINGER_ALONE
+    pub(in crate::host) fn has_reserve(&self) -> bool {
+        self.cx.kept_reserve.is_some() || self.named_reserve().is_some()
     }
 
     /// Whether the host would lose a reserve by exiting now.
@@ -258,6 +257,7 @@ impl Host {
                 let kept = KeptReserve { reserve, lineage: self.cx.job.commit.lineage.clone() };
                 self.cx.out.push_back(Action::KeepReserve(Box::new(kept.clone())));
                 self.cx.kept_reserve = Some(kept);
+                self.cx.out.push_back(Action::Warn(format!("keep this disk: {}", KeepReason::LastCopy)));
                 OwnReserve::Keeping(self.cx.now)
             }
             None => {

@@ -52,6 +52,11 @@ impl Witness {
         }
     }
 
+    /// The newest commit record that the host knows, also from before it restarted.
+    pub fn newest(&self) -> Option<&CommitRecord> {
+        self.newest.as_deref()
+    }
+
     pub fn job(&self) -> Option<JobId> {
         self.newest.as_ref().map(|newest| newest.job)
     }

@@ -79,7 +79,7 @@ impl Host {
         let is_exempt = self.accepts_first_state();
         let is_open = if is_exempt {
             // A worker that has failed may be waiting for its restart.
-            self.workers.is_empty() && self.first_slot.is_some() && !self.leaving && self.departing_since.is_none()
+            self.workers.is_empty() && self.first_slot.is_some() && !self.leaving && !self.departure.is_ready()
         } else {
             let is_awaited = self.starting > 0 || self.workers.values().any(|worker| worker.is_comparing);
             self.first_try.has_saved_state.is_none() && is_awaited

@@ -505,6 +505,7 @@ impl Host {
         self.trial_read.advance(&mut self.cx, &mut self.supply);
         self.supply.end_pass(&mut self.cx, self.starting > 0);
         self.saving.iter_mut().for_each(|saving| saving.check(&mut self.cx, &self.workers, &self.crew.0));
+        self.follow_workers_notices();
         let roster = self.roster();
         if self.cx.leader.is_some() && self.roster_sent.as_ref() != Some(&roster) {
             self.roster_sent = Some(roster.clone());

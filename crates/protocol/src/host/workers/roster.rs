@@ -147,6 +147,7 @@ impl Host {
                 .filter_map(|(serial, worker)| Some((*serial, rest(serial, worker)?)))
                 .collect(),
             is_end_overdue: crew.iter().filter_map(|serial| self.workers.get(serial)).any(|it| it.is_end_overdue(cx)),
+            has_notice: self.departure.has_notice(self.cx.now),
             going: crew.iter().copied().filter(|serial| self.workers.get(serial).is_some_and(|it| it.going)).collect(),
             candidates,
             finished_at,

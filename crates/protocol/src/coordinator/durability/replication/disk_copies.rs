@@ -20,6 +20,8 @@ use crate::{HostId, Time};
 const AFTER_FAILURE: Duration = ms(500);
 /// How long a host that was late is given copies only where no other host can take them.
 const SHUNNED: Duration = ms(30_000);
+/// A copy counts as moving for this long after its last byte. That is longer than the time between two reports of a host.
+const MOVING: Duration = ms(2_000);
 /// A host that fetches a part is told of at least this many sources, if there are as many.
 const SOURCES: usize = 3;
 
@@ -40,7 +42,7 @@ pub struct DiskCopies {
     times: CopyTimes,
     /// Where placing begins, so that the work is spread.
     start: u64,
-    /// Hosts that have said goodbye are sources, but their copies don't count, and they are given none.
+    /// Departing hosts are sources, but their copies don't count, and they are given none.
     is_handover: bool,
 }
 
@@ -70,7 +72,7 @@ impl DiskCopies {
     }
 
     fn is_only_a_source(&self, cx: &Context, host: HostId) -> bool {
-        self.is_handover && cx.fleet.get(host).is_none_or(|peer| peer.goodbye.is_some())
+        self.is_handover && cx.fleet.get(host).is_none_or(Peer::is_departing)
     }
 
     /// The hosts that have synced each part, as far as they are heard.
@@ -85,7 +87,8 @@ impl DiskCopies {
             let successors = copies::replica_hosts(cx).filter(|peer| stays(&peer.info().id));
             copies::are_enough(cx.config.copies, &staying, successors)
         };
-        self.replicas(cx).all(|(_, it)| copies::has_enough(cx, &it) && (!self.is_handover || is_handed_over(&it)))
+        self.replicas(cx)
+            .all(|(_, it)| if self.is_handover { is_handed_over(&it) } else { copies::has_enough(cx, &it) })
     }
 
     /// Whether some part has been synced by no host that passes the test.
@@ -230,8 +233,13 @@ pub fn with_absent(mut synced: Replicas, known: &Replicas) -> Replicas {
     synced
 }
 
+/// Whether the host is fetching or writing bytes.
+pub fn is_copying(cx: &Context, peer: &Peer) -> bool {
+    cx.since(last_copied(peer)) < MOVING
+}
+
 /// When the host was last seen to fetch a byte or to write one.
-pub fn last_copied(peer: &Peer) -> Time {
+fn last_copied(peer: &Peer) -> Time {
     peer.activity.last_moved(Flow::Disk).max(peer.activity.last_moved(Flow::Fetch))
 }
 

@@ -1,42 +1,63 @@
-//! Handover: no member has the state, and hosts that are leaving would take the last copy of a piece along.
+//! Copy handover: no member can save a new snapshot, and the hosts that stay lack copies.
 //!
-//! This applies without a store. The job's snapshot and the [log](super::log_handover) after it are copied to hosts that
-//! stay, and commit records name them again with their further replica hosts. That takes no worker, and releases nothing.
-//! The leaving hosts are [kept](super::last_sources) meanwhile.
+//! This applies without a store, when a host leaves with its copies, and after the job's end also when one is lost. The job's
+//! snapshot and the [log](super::log_handover) after it are copied to hosts that stay, and commit records name them again with
+//! their further replica hosts. That takes no worker, and releases nothing. Departing hosts are [held](super::last_copies) meanwhile.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::log_handover::LogHandover;
-use super::reserve_copies::{lacks_a_piece, stays, will_lack_a_piece};
+use super::reserve_copies::lacks_a_piece;
 use super::snapshot_copies::SnapshotCopies;
+use super::staying::{lacks_staying_copies, staying_copies};
 use crate::clock::ms;
 use crate::commit::{CommitUpdate, NewSnapshot};
 use crate::coordinator::Context;
-use crate::coordinator::durability::depends_on_disks;
 use crate::coordinator::shared::fleet::Peer;
-use crate::coordinator::shared::members::is_leaving;
+use crate::coordinator::shared::members;
+use crate::message::Sink;
+use crate::piece::Replicas;
 use crate::{HostId, Time};
 
 /// The pause after a slice could not be fetched.
 const AFTER_FAILURE: Duration = ms(1_000);
+/// When a job ends, its hosts usually all leave within this time, and nothing is copied.
+const LEAVING_TOGETHER: Duration = ms(1_000);
 
-/// Whether the job's snapshot or log should be copied from hosts that have said goodbye to hosts that stay.
-pub fn is_handover_due(cx: &Context) -> bool {
-    depends_on_disks(cx)
-        // What was saved before an operator's decision may have been only a cache, or found by luck.
-        && cx.job.commit.releases_before().is_some()
-        && successors(cx).next().is_some()
-        && will_lack_a_piece(cx)
-        && !lacks_a_piece(cx)
+/// Whether copying what the job has saved is the only way to protect it, and can work.
+pub fn is_possible(cx: &Context) -> bool {
+    // After their loops, the members' programs may have changed the state.
+    let can_members_save = || members::has_state(cx) && (!cx.job.finished || members::has_member_in_a_loop(cx));
+    // What was saved before an operator's decision may have been only a cache, or found by luck.
+    cx.sink() == Sink::Disk && cx.job.commit.releases_before().is_some() && !can_members_save() && !lacks_a_piece(cx)
 }
 
-/// The connected hosts that stay and could keep a copy, perhaps only once they have settled or are heard again.
-pub fn successors(cx: &Context) -> impl Iterator<Item = &Peer> {
-    // A member's host is remembered after its death, also when another process has its disk.
-    let is_heard = |peer: &Peer| cx.fleet.is_heard(cx.now, peer.info().id);
-    let is_replaced = move |peer: &Peer| !is_heard(peer) && cx.fleet.on_disk_of(peer.info().id).any(is_heard);
-    cx.fleet.iter().filter(move |peer| !is_leaving(cx, peer.info().id) && !peer.beat.disk_failing && !is_replaced(peer))
+fn has_ended(cx: &Context) -> bool {
+    cx.job.has_ended() || cx.job.is_over()
+}
+
+fn is_wanted(cx: &Context) -> bool {
+    if !is_possible(cx) {
+        return false;
+    }
+    let is_leaving = |part: &Replicas| part.iter().any(|host| cx.fleet.on_disk_of(*host).any(Peer::is_departing));
+    let lacks_copies = lacks_staying_copies(cx);
+    cx.job.commit.needed_replicas().any(|part| (has_ended(cx) || is_leaving(part)) && lacks_copies(part))
+}
+
+/// The departing hosts without which the job goes on, so that they should no longer be witnesses. After a crash, a starting
+/// leader would wait for them.
+pub fn relieved_hosts(cx: &Context) -> BTreeSet<HostId> {
+    let is_preempted = |peer: &Peer| peer.goodbye.is_some() && peer.has_notice();
+    let is_handed_over = cx.job.membership.is_empty()
+        && !has_ended(cx)
+        && cx.fleet.iter().any(is_preempted)
+        && is_possible(cx)
+        && cx.job.commit.needed_replicas().all(|part| !staying_copies(cx, part).is_empty());
+    let relieved =
+        cx.fleet.iter().filter(|peer| cx.is_leaving_for_good(peer) || (is_handed_over && is_preempted(peer)));
+    relieved.map(|peer| peer.info().id).collect()
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,14 +66,29 @@ pub struct Handover {
     pub snapshot: SnapshotCopies,
     /// No copy of the snapshot is ordered before this time.
     paused_until: Time,
+    wanted_since: Option<Time>,
 }
 
 impl Handover {
+    pub fn handle_tick(&mut self, cx: &Context) {
+        self.wanted_since = is_wanted(cx).then(|| self.wanted_since.unwrap_or(cx.now));
+    }
+
+    fn is_due(&self, cx: &Context) -> bool {
+        self.wanted_since.is_some_and(|since| !has_ended(cx) || cx.since(since) >= LEAVING_TOGETHER)
+    }
+
+    /// Orders the log's missing copies, unless they `must_wait` for those of a new segment.
+    pub fn advance_log(&mut self, cx: &mut Context, must_wait: bool) {
+        let is_due = !must_wait && self.is_due(cx);
+        self.log.advance(cx, is_due);
+    }
+
     /// Orders the snapshot's missing copies, unless they `must_wait` for those of a newer one or of the reserve.
     pub fn advance_snapshot(&mut self, cx: &mut Context, must_wait: bool) {
-        let is_due = !must_wait && cx.now >= self.paused_until && is_handover_due(cx);
+        let is_due = !must_wait && cx.now >= self.paused_until && self.is_due(cx);
         let snapshot = cx.job.commit.snapshot.clone();
-        let snapshot = snapshot.filter(|it| is_due && it.replicas.iter().any(|hosts| !stays(cx, hosts)));
+        let snapshot = snapshot.filter(|it| is_due && it.replicas.iter().any(lacks_staying_copies(cx)));
         if let Some(why) = self.snapshot.spread(cx, snapshot.as_ref()) {
             cx.note(format!("the snapshot will be copied from the leaving hosts again: {why}"));
             self.paused_until = cx.now + AFTER_FAILURE;
@@ -68,11 +104,6 @@ impl Handover {
         if let Some(manifest) = copied.filter(|_| update.snapshot.is_none()) {
             update.snapshot = self.snapshot.complete(cx, NewSnapshot { manifest, keep_from: commit.keep_from });
         }
-    }
-
-    /// The hosts whose copies are waited for.
-    pub fn awaited(&self) -> BTreeSet<HostId> {
-        &self.log.awaited() | &self.snapshot.awaited()
     }
 
     /// An order or its answer may have been lost with the host's old link.

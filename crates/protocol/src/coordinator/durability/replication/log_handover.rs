@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::disk_copies::{DiskCopies, with_absent};
-use super::handover::is_handover_due;
-use super::reserve_copies::stays;
+use super::staying::lacks_staying_copies;
 use crate::HostId;
 use crate::coordinator::Context;
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, StoredAt, ToHost};
@@ -23,15 +22,15 @@ pub struct LogHandover {
 }
 
 impl LogHandover {
-    /// Orders the copies that are missing, unless they `must_wait` for those of a new segment.
-    pub fn advance(&mut self, cx: &mut Context, must_wait: bool) {
+    /// Orders the copies that are missing, if that `is_due`.
+    pub fn advance(&mut self, cx: &mut Context, is_due: bool) {
         // A segment is forgotten once a record names its copies or releases it, and copied again if those are lost first.
-        let lacking = |old: &&Arc<Segment>| will_lack_a_part(cx, old);
+        let lacking = |old: &&Arc<Segment>| will_lack_copies(cx, old);
         if !self.copied.is_empty() {
             let wanted = BTreeSet::from_iter(cx.job.commit.log_since_snapshot().filter(lacking).map(|old| old.id));
-            self.copied.retain(|id, new| wanted.contains(id) && !will_lack_a_part(cx, new));
+            self.copied.retain(|id, new| wanted.contains(id) && !will_lack_copies(cx, new));
         }
-        if must_wait || !is_handover_due(cx) {
+        if !is_due {
             self.copying = None;
             return;
         }
@@ -52,7 +51,7 @@ impl LogHandover {
 
     fn begin_next(&self, cx: &Context) -> Option<(Arc<Segment>, DiskCopies)> {
         let mut log = cx.job.commit.log_since_snapshot();
-        let segment = log.find(|it| !self.copied.contains_key(&it.id) && will_lack_a_part(cx, it))?;
+        let segment = log.find(|it| !self.copied.contains_key(&it.id) && will_lack_copies(cx, it))?;
         let parts = (0..).zip(segment.replicas.iter().cloned()).filter(|(_, hosts)| !hosts.is_empty());
         Some((segment.clone(), DiskCopies::new(cx.now, parts, segment.id).with_handover(true)))
     }
@@ -81,8 +80,8 @@ impl LogHandover {
     }
 }
 
-fn will_lack_a_part(cx: &Context, segment: &Segment) -> bool {
-    segment.replicas.iter().any(|hosts| !hosts.is_empty() && !stays(cx, hosts))
+fn will_lack_copies(cx: &Context, segment: &Segment) -> bool {
+    segment.replicas.iter().filter(|hosts| !hosts.is_empty()).any(lacks_staying_copies(cx))
 }
 
 fn order_copies(cx: &mut Context, segment: &Segment, copies: &mut DiskCopies) {

@@ -3,10 +3,11 @@
 pub mod copies;
 pub mod disk_copies;
 pub mod handover;
-pub mod last_sources;
+pub mod last_copies;
 pub mod late_copies;
 pub mod log_handover;
 pub mod lone_disk;
 pub mod placement;
 pub mod reserve_copies;
 pub mod snapshot_copies;
+pub mod staying;

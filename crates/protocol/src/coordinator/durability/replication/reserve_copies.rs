@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::copies;
+use super::disk_copies::is_copying;
 use super::snapshot_copies::SnapshotCopies;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::departure::KeepReason;
 use crate::job_state::Body;
 use crate::message::{CopyError, CopyId, Sink};
 use crate::piece::Replicas;
@@ -46,6 +48,17 @@ impl ReserveCopies {
     /// and sends its answer to whoever has that promise by then.
     pub fn give_up_stalled(&mut self, cx: &mut Context) {
         self.copies.give_up_stalled(cx);
+    }
+
+    /// Holds the hosts from which the reserve is being copied. A starting leader hears no goodbyes, so it tells them all.
+    pub fn hold_sources(&self, cx: &mut Context) {
+        let Some(snapshot) = self.copies.awaited_snapshot() else { return };
+        let is_moving =
+            self.copies.awaited().iter().filter_map(|host| cx.fleet.get(*host)).any(|it| is_copying(cx, it));
+        let sources = snapshot.replicas.iter().flatten().flat_map(|host| cx.fleet.on_disk_of(*host));
+        for host in Vec::from_iter(sources.map(|peer| peer.info().id)) {
+            cx.hold(host, KeepReason::LastCopy, is_moving);
+        }
     }
 
     /// Whether a copy has been ordered, and has not been answered.
@@ -106,7 +119,7 @@ fn is_here(cx: &Context, hosts: &Replicas) -> bool {
 }
 
 /// Whether one of these disks has a host that is heard, and has not said goodbye.
-pub fn stays(cx: &Context, hosts: &Replicas) -> bool {
+fn stays(cx: &Context, hosts: &Replicas) -> bool {
     let mut peers = hosts.iter().flat_map(|host| cx.fleet.on_disk_of(*host));
     peers.any(|peer| cx.fleet.is_heard(cx.now, peer.info().id) && peer.goodbye.is_none())
 }

@@ -41,8 +41,6 @@ const USUAL_LOG_DESCRIPTION: usize = 64 << 10;
 const USUAL_SEGMENTS: usize = 512;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
-/// How long a finished job lacks copies before they are replaced. Its hosts usually all leave within this time.
-const LEAVING_TOGETHER: Duration = ms(1_000);
 /// How long the hosts may take to delete what a snapshot has replaced, and to report the room.
 const TRIMMING: Duration = ms(3_000);
 /// The longest that the last snapshot waits for workers that are still replaying, so that they can be compared.
@@ -64,8 +62,6 @@ pub struct Snapshots {
     taking: Option<Taking>,
     /// The job's present snapshot, while it is being given further copies in place of a new one.
     recopying: Option<Arc<Manifest>>,
-    /// Since when the job has lacked copies that [`Self::repair_after_finish`] can replace.
-    lacking_since: Option<Time>,
     /// Without a store, the bytes of further steps that fitted on the disks beside `taking` when it was begun.
     room_for_log: Option<u64>,
     next_review: Time,
@@ -116,11 +112,6 @@ impl Snapshots {
 
     pub fn is_taking(&self) -> bool {
         self.taking.is_some() || self.recopying.is_some()
-    }
-
-    /// The same, apart from a [repair after the finish](Self::repair_after_finish), for which no member is removed.
-    pub fn is_awaited(&self) -> bool {
-        self.taking.is_some() || (self.recopying.is_some() && self.lacking_since.is_none())
     }
 
     /// The id in the names of the objects that are being written.
@@ -247,22 +238,6 @@ impl Snapshots {
             self.recopying = recopying::remains(cx);
         }
         self.order(cx, if self.must_find_drift { Comparison::Whole } else { Comparison::of(cx) });
-    }
-
-    /// Replaces lost copies of a finished job's snapshot from the other disks. The members are not asked for a new one,
-    /// since their programs may have changed the state after the loop.
-    pub fn repair_after_finish(&mut self, cx: &Context) {
-        let job = &cx.job;
-        let applies = job.finished && job.commit.store.is_none() && !job.membership.is_empty();
-        let Some(remains) = applies.then(|| recopying::remains_after_finish(cx)).flatten() else {
-            if self.lacking_since.take().is_some() {
-                self.recopying = None;
-            }
-            return;
-        };
-        if cx.since(*self.lacking_since.get_or_insert(cx.now)) >= LEAVING_TOGETHER && self.may_order(cx) {
-            self.recopying = Some(remains);
-        }
     }
 
     /// Orders a snapshot from workers outside the membership, if the members are gone and the disks that are left lack a piece.

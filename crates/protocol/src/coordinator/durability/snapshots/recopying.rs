@@ -7,7 +7,6 @@
 
 use std::sync::Arc;
 
-use crate::HostId;
 use crate::coordinator::Context;
 use crate::coordinator::durability::replication::copies;
 use crate::coordinator::durability::replication::copies::Protection;
@@ -18,25 +17,6 @@ use crate::saved::Manifest;
 /// The job's snapshot with the copies that are left, if giving it more is all the repair that the job needs.
 pub fn remains(cx: &Context) -> Option<Arc<Manifest>> {
     with_copies_left(cx).filter(|_| Protection::of(cx).lacks_copies)
-}
-
-/// The same for a job that has finished, while its members are still running, as during an evaluation.
-///
-/// No step will remove a silent member, so its copies don't count here. Those of a host that has left in good order do,
-/// since its disk is part of the result. The new record names only the hosts that stay, so after such an exit it is written
-/// only if `--copies` hosts stay.
-pub fn remains_after_finish(cx: &Context) -> Option<Arc<Manifest>> {
-    let snapshot = cx.job.commit.snapshot.as_ref()?;
-    let staying = Vec::from_iter(copies::replica_hosts(cx).filter(|peer| peer.goodbye.is_none()));
-    let has_left = |host: &HostId| cx.fleet.has_departed(host.disk);
-    if staying.len() < cx.config.copies as usize && snapshot.replicas.iter().flatten().any(has_left) {
-        return None;
-    }
-    let lacks_copies = |hosts: &Replicas| {
-        let left: Replicas = hosts.iter().copied().filter(|it| copies::counts(cx, *it) || has_left(it)).collect();
-        !copies::are_enough(cx.config.copies, &left, staying.iter().copied())
-    };
-    snapshot.replicas.iter().any(lacks_copies).then(|| with_copies_left(cx))?
 }
 
 /// The job's snapshot without the copies of hosts that are leaving, if it is of the newest step and can be copied.

@@ -1,0 +1,112 @@
+//! Without a store, a departing host that has one of the last copies stays while that could still be handed over.
+//!
+//! A *successor* is a host that stays, and that can keep a copy or is fetching the state for a worker.
+//!
+//! | the host has | verdict |
+//! | --- | --- |
+//! | a part that no staying host has, and there is a successor | hold |
+//! | the same, and there is none | release: its disk must be kept |
+//! | a part that is being given further copies, which no member could save again | hold |
+//! | anything else | free |
+//!
+//! The host limits its stay itself, and prolongs it after a notice: see `host/departure.rs`.
+
+use std::collections::BTreeMap;
+
+use super::disk_copies::is_copying;
+use super::reserve_copies::{lacks_a_piece, will_lack_a_piece};
+use super::staying::{lacks_staying_copies, staying_copies};
+use super::{copies, handover};
+use crate::coordinator::Context;
+use crate::coordinator::shared::failed_copies::is_excused;
+use crate::coordinator::shared::fleet::Peer;
+use crate::departure::{COPY_STANDSTILL, KeepReason, Verdict};
+use crate::message::Sink;
+use crate::piece::Replicas;
+use crate::saved::Manifest;
+use crate::{DiskId, HostId, Time};
+
+#[derive(Clone, Debug, Default)]
+pub struct LastCopies {
+    /// When each disk's host was last a successor. It may be restarting, paused or briefly cut off since.
+    successors: BTreeMap<DiskId, Time>,
+}
+
+impl LastCopies {
+    /// Any witness may have been a successor under the last leader.
+    pub fn new(cx: &Context) -> Self {
+        let witnesses = cx.job.commit.quorums.all().flatten().filter(|disk| !cx.fleet.has_departed(**disk));
+        Self { successors: witnesses.map(|disk| (*disk, cx.now)).collect() }
+    }
+
+    fn note_successors(&mut self, cx: &Context) {
+        self.successors.retain(|_, seen| cx.since(*seen) < COPY_STANDSTILL);
+        for peer in cx.fleet.heard(cx.now) {
+            let (disk, is_learning) = (peer.info().id.disk, peer.beat.lease.is_some());
+            if peer.is_departing() {
+                self.successors.remove(&disk);
+            } else if is_learning || !(peer.beat.disk_failing || is_excused(cx, peer) || copies::is_cut_off(cx, peer)) {
+                self.successors.insert(disk, cx.now);
+            }
+        }
+    }
+
+    /// The verdict on each host that has said goodbye, unless the job has a store or runs on one machine. It must be
+    /// called regularly also while none has, to remember the successors.
+    ///
+    /// `being_copied` is a snapshot that no commit record names, and whose copies are waited for.
+    pub fn judge(&mut self, cx: &Context, being_copied: Option<&Manifest>) -> BTreeMap<HostId, Verdict> {
+        if cx.sink() == Sink::Store || cx.config.embedded {
+            return BTreeMap::new();
+        }
+        self.note_successors(cx);
+        if cx.fleet.iter().all(|peer| peer.goodbye.is_none()) {
+            return BTreeMap::new();
+        }
+        let needed = || cx.job.commit.needed_replicas().chain(cx.committed.needed_replicas());
+        let reserve = cx.job.reserve.iter().filter(|_| will_lack_a_piece(cx)).flat_map(|it| &it.snapshot.replicas);
+        let last = Vec::from_iter(needed().chain(reserve).filter(|part| staying_copies(cx, part).is_empty()));
+        let mut spreading = Vec::from_iter(being_copied.into_iter().flat_map(|snapshot| &snapshot.replicas));
+        if handover::is_possible(cx) {
+            let lacks_copies = lacks_staying_copies(cx);
+            spreading.extend(needed().filter(|part| lacks_copies(part)));
+        }
+        let is_moving = cx
+            .fleet
+            .heard(cx.now)
+            .any(|peer| !peer.is_departing() && (peer.beat.lease.is_some() || is_copying(cx, peer)));
+        let hold = Verdict::Hold { why: KeepReason::LastCopy, is_moving };
+        let is_whole = !lacks_a_piece(cx);
+
+        let verdict = |peer: &Peer| {
+            let disk = peer.info().id.disk;
+            let own = Vec::from_iter(last.iter().copied().filter(|part| is_on(disk, part)));
+            if own.is_empty() {
+                if spreading.iter().any(|part| is_on(disk, part)) { hold } else { Verdict::Free }
+            } else if self.has_successor(cx, peer, &own, is_whole) {
+                hold
+            } else {
+                Verdict::Release(KeepReason::LastCopy)
+            }
+        };
+        cx.fleet.iter().filter(|peer| peer.goodbye.is_some()).map(|peer| (peer.info().id, verdict(peer))).collect()
+    }
+
+    /// Whether some host may yet take one of these `parts` from a `departing` host.
+    ///
+    /// A successor that went away before the goodbye counts only if all pieces are here, so that its return would be enough.
+    /// Without a notice it must also still be connected, or every job would end with a wait for the last host that it lost.
+    fn has_successor(&self, cx: &Context, departing: &Peer, parts: &[&Replicas], is_whole: bool) -> bool {
+        self.successors.iter().any(|(&disk, &seen)| {
+            let mut links = cx.fleet.on_disk_of(HostId { disk, boot: 0 }).peekable();
+            let is_silent = links.peek().is_some() && links.all(|peer| !cx.fleet.is_heard(cx.now, peer.info().id));
+            let lacks_a_part = parts.iter().any(|part| !is_on(disk, part));
+            let may_return = is_whole && lacks_a_part && (departing.has_notice() || is_silent);
+            Some(seen) >= departing.goodbye || may_return
+        })
+    }
+}
+
+fn is_on(disk: DiskId, part: &Replicas) -> bool {
+    part.iter().any(|host| host.disk == disk)
+}

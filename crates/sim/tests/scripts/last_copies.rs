@@ -1,0 +1,70 @@
+//! Without a store, a host with one of the last copies stays while that could be handed over. See journal/last-copies.md.
+
+use std::ops::Range;
+
+use instep_protocol::local::Finish;
+use instep_protocol::message::Command;
+use instep_sim::script::{Request, Script, Setup, secs};
+
+fn is_told_to_keep_its_disk(job: &Script, host: usize) -> bool {
+    job.has_logged(&format!("m{host} exits with 0; keep its disk"))
+}
+
+/// Each of these hosts loses its disk as it exits. None may have asked for it to be kept.
+fn take_machines_as_they_exit(job: &mut Script, hosts: Range<usize>) {
+    let mut running = Vec::from_iter(hosts);
+    while !running.is_empty() {
+        job.expect_within(secs(15), "a host has left", |job| running.iter().any(|host| !job.is_running(*host)));
+        for host in Vec::from_iter(running.extract_if(.., |host| !job.is_running(*host))) {
+            assert!(!is_told_to_keep_its_disk(job, host));
+            job.lose_disk(host);
+        }
+    }
+}
+
+#[test]
+fn the_last_hosts_hand_over_to_a_successor_that_arrives_after_their_notice() {
+    let notices: [fn(&mut Script); 3] = [
+        |job| (0..3).for_each(|host| job.give_notice(host)),
+        |job| (0..3).for_each(|host| job.give_worker_notice(host, 0)),
+        |job| job.status().members.into_iter().for_each(|member| job.command(Command::Evict(member))),
+    ];
+    for give_notice in notices {
+        for (copies, finish) in [(3, Finish::Commit), (1, Finish::Advance)] {
+            Setup { late_hosts: 1, copies, finish, steady: true, timings: 2, ..Setup::default() }.play(|job| {
+                job.run_steps(5);
+                give_notice(job);
+                job.run_until("the members have left", |job| job.ledger().membership.is_empty());
+                job.expect_throughout(secs(15), "the hosts stay", |job| (0..3).all(|host| job.is_running(host)));
+                let step = job.committed();
+                let fetches = job.hold(|request| matches!(request, Request::Fetch { .. }));
+                job.start_host(3);
+                take_machines_as_they_exit(job, 0..3);
+                job.release(fetches);
+                job.run_until_committed(step + 3);
+            });
+        }
+    }
+}
+
+#[test]
+fn the_last_host_says_that_its_disk_must_be_kept_if_no_successor_comes() {
+    Setup { hosts: 1, steady: true, ..Setup::default() }.play(|job| {
+        job.give_notice(0);
+        job.expect_throughout(secs(19), "the host stays", |job| job.is_running(0));
+        assert!(job.has_logged("If this host is killed first, keep this disk"));
+        job.expect_within(secs(2), "the host has left", |job| !job.is_running(0));
+        assert!(is_told_to_keep_its_disk(job, 0));
+    });
+}
+
+#[test]
+fn it_neither_stays_nor_warns_with_a_store_or_on_one_machine() {
+    for (store, embedded) in [(true, false), (false, true)] {
+        Setup { hosts: 1, store, embedded, steady: true, ..Setup::default() }.play(|job| {
+            job.give_notice(0);
+            job.expect_within(secs(5), "the host has left", |job| !job.is_running(0));
+            assert!(!job.has_logged("keep its disk") && !job.has_logged("keep this disk"));
+        });
+    }
+}
