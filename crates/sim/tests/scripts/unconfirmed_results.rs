@@ -855,15 +855,60 @@ fn a_survivor_replays_a_long_log_although_its_disk_is_full_or_hangs() {
     }
 }
 
-/// An open bug: journal/bugs/log-lost-during-a-replay.md.
+/// Destroys the other disks once the survivor must replay, and then repairs its own. A host whose disk fails is no witness,
+/// so an operator must give up the others. That may cost no step.
+fn expect_no_loss_beside_a_failed_disk(job: &mut Script, fault: Ongoing) {
+    job.run_until("the survivor must replay", |job| job.ledger().must_replay());
+    job.end(fault);
+    (1..5).for_each(|host| job.lose_disk(host));
+    job.start_all();
+    let step = job.ledger().agreed;
+    job.run_until("it has dropped its state", |job| job.applied_on(0)[0] < step);
+    job.run_until("it has replayed the log", |job| job.applied_on(0)[0] >= step);
+    let committed = job.committed();
+    job.decide(DecisionKind::Recover, true);
+    assert!(job.ledger().commit.step.0 >= committed, "committed steps are given up");
+    job.run_until_committed(step.0 + 5);
+}
+
+/// See journal/bugs/log-lost-during-a-replay.md, also for the next two scripts.
 #[test]
-#[should_panic(expected = "a host or a store that holds")]
 fn a_long_log_outlasts_its_other_copies_although_the_survivors_disk_is_full() {
     with_a_long_log().play(|job| {
         let fault = read_a_long_log(job, Script::fill_disk);
-        job.run_until("the survivor must replay", |job| job.ledger().must_replay());
-        job.end(fault);
+        expect_no_loss_beside_a_failed_disk(job, fault);
+    });
+}
+
+#[test]
+fn so_it_does_if_that_disk_fails_while_the_log_is_copied_to_it() {
+    let faults: [Fault; 2] = [Script::fill_disk, Script::stall_disk];
+    for fault in faults {
+        with_a_long_log().play(|job| {
+            let line = read_a_long_log(job, |job, _| job.make_line_thin(Route::Hosts, 1 << 40, ms(5)));
+            let pieces = job.disk(0).pieces.len();
+            job.run_until("part of the log is copied", |job| job.disk(0).pieces.len() > pieces + 50);
+            assert!(!job.ledger().must_replay());
+            job.end(line);
+            let fault = fault(job, 0);
+            expect_no_loss_beside_a_failed_disk(job, fault);
+        });
+    }
+}
+
+#[test]
+fn a_host_keeps_the_snapshot_too_in_case_its_worker_dies_during_the_replay() {
+    Setup { copies: 2, ..with_a_long_log() }.play(|job| {
+        job.run_until_committed(30);
+        let agreed = job.ledger().agreed;
+        job.run_until("the next step is agreed", |job| job.ledger().agreed > agreed);
+        (1..5).for_each(|host| _ = job.pause_worker(host, 0));
+        job.run_until("the survivor has loaded the snapshot", |job| job.applied_on(0)[0] < agreed);
+        let loaded = job.applied_on(0)[0];
+        job.run_until("it replays", |job| job.applied_on(0)[0].0 > loaded.0 + 1);
         (1..5).for_each(|host| job.lose_disk(host));
+        job.damage_disk(0, |disk| disk.pieces.clear());
+        job.kill_worker(0, 0);
         job.start_all();
         job.run_until_committed(job.ledger().agreed.0 + 5);
     });
