@@ -1,27 +1,25 @@
-# A spare's snapshot does not survive a restart if the last member had committed alone
+# A spare's snapshot did not survive a restart of its host
 
-**Status:** open. An independent tester found it on `a3e4464c`, and there was no time for a fix. `so_it_does_if_the_last_member_has_committed_alone` in `crates/sim/tests/scripts/removed_member.rs` is expected to fail.
+**Status:** fixed.
 
-**How it showed.** A job without a store had three members and a spare, as real processes.
+**How it showed.** An independent tester found it on `a3e4464c`, on real processes. A job without a store had three members and a spare.
 
-1. Nothing reached the spare any more. One member was killed 0.2 s later, and another got a notice and left.
+1. Nothing reached the spare any more. One member was killed, and another got a notice and left.
 2. The third member committed alone for 2.5 s, and was then lost. The disks of all three were deleted.
-3. The cut ended, and the spare replayed up to the step of the job's snapshot, such as 164 of 229.
-4. After 25 s, the spare's host was killed and restarted with its disk.
+3. The cut ended. After 25 s, the spare's host was killed and restarted with its disk.
 
-`instep recover --accept-data-loss` then found no whole snapshot, and gave up every step. Only the steps after the spare's had to be lost.
+`instep recover --accept-data-loss` then found no whole snapshot, and **gave up every step,** in 3 runs of 3. Only the steps after the spare's had to be lost. A later review got the same with one member and `--copies 1`.
 
-| runs | result |
-| --- | --- |
-| As above | **Every step was given up,** in 3 of 3 runs. |
-| Without the restart | The job went on from the spare's step, in 2 of 2 runs. |
-| Without the notice, so that two members were left | The same, in the one run. |
-| The spare's state stayed older than the snapshot, as in about half of the tries | The same, in one run with the restart and four without. |
+**Cause.** The simulator's story shows it. The spare had step 11, and the job's snapshot was of step 10. The leader ordered a snapshot from the spare, which was saved and proved.
+No commit record could name it, since every witness of the last record was lost. It did not become the reserve either, because `due_reserve` asked whether the job waited for *a second host*, and this job waited for its witnesses.
+So for 25 s only the leader's memory described the slices. When the host was killed, the leader logged "gave up the snapshot of step 11: every host that had one of its slices was lost".
 
-**Likely cause.** This comes from the leader's log and the code, and was not traced. The leader orders a snapshot from the spare, which no commit record names while the later log is lost. It gives that snapshot up when the host is killed.
-`due_reserve` in `coordinator/durability/lone_disk.rs` makes a snapshot that is not older than the job's a reserve only if it is contested, or if the job waits for a second host. There is no such wait once a piece has been committed with one copy.
-If that is right, `--copies 1` or a second connected host may have the same effect. Neither was tried, nor was an older release.
+The first guess, that the lone member's commits were the cause, was too narrow. They only ended the wait for a second host. `--copies 1` does that too, and so does any new host.
 
-**A fix to try.** Name the snapshot as the reserve whenever a needed piece is lost and no member has the state.
+**Fix.** A saved snapshot becomes the reserve whenever the disks that are heard lack a piece, whatever its commit record waits for (`coordinator/durability/replication/lone_disk.rs`).
+The ledger and the host's disk then describe it, and other hosts copy it.
 
-**What avoids it.** Use a store, or run `instep recover` before the spare's host is restarted.
+**Tests.** In `crates/sim/tests/scripts/removed_member.rs`, `so_it_does_if_the_last_member_has_committed_alone` was expected to fail.
+The script before it has `--copies 1`, and new hosts that are there in time. On real processes the job went on from the spare's step in both cases, with and without the restart.
+
+**Cost.** One more entry in the ledger for a snapshot that repairs a lost piece and has to wait for its copies.

@@ -1,6 +1,6 @@
 //! Without a store, a host with one of the last copies stays while that could be handed over. See journal/last-copies.md.
 
-use std::ops::Range;
+use std::time::Duration;
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::Command;
@@ -10,13 +10,14 @@ fn is_told_to_keep_its_disk(job: &Script, host: usize) -> bool {
     job.has_logged(&format!("m{host} exits with 0; keep its disk"))
 }
 
-/// Each of these hosts loses its disk as it exits. None may have asked for it to be kept.
-fn take_machines_as_they_exit(job: &mut Script, hosts: Range<usize>) {
-    let mut running = Vec::from_iter(hosts);
-    while !running.is_empty() {
-        job.expect_within(secs(15), "a host has left", |job| running.iter().any(|host| !job.is_running(*host)));
+/// Runs for `time`, or until all of these hosts have left. Each loses its disk as it exits, and must not have asked for it to
+/// be kept.
+fn take_machines_as_they_exit(job: &mut Script, running: &mut Vec<usize>, time: Duration) {
+    let end = job.now() + time;
+    while !running.is_empty() && job.now() < end {
+        job.run_at_most(end - job.now(), |job| running.iter().any(|host| !job.is_running(*host)));
         for host in Vec::from_iter(running.extract_if(.., |host| !job.is_running(*host))) {
-            assert!(!is_told_to_keep_its_disk(job, host));
+            assert!(!is_told_to_keep_its_disk(job, host), "host {host} has left with a last copy");
             job.lose_disk(host);
         }
     }
@@ -35,11 +36,13 @@ fn the_last_hosts_hand_over_to_a_successor_that_arrives_after_their_notice() {
                 job.run_steps(5);
                 give_notice(job);
                 job.run_until("the members have left", |job| job.ledger().membership.is_empty());
-                job.expect_throughout(secs(15), "the hosts stay", |job| (0..3).all(|host| job.is_running(host)));
+                let mut old_hosts = vec![0, 1, 2];
+                take_machines_as_they_exit(job, &mut old_hosts, secs(15));
                 let step = job.committed();
                 let fetches = job.hold(|request| matches!(request, Request::Fetch { .. }));
                 job.start_host(3);
-                take_machines_as_they_exit(job, 0..3);
+                take_machines_as_they_exit(job, &mut old_hosts, secs(15));
+                assert_eq!(old_hosts, [], "these hosts stay without need");
                 job.release(fetches);
                 job.run_until_committed(step + 3);
             });

@@ -7,6 +7,7 @@ use super::failure_detector::FailureDetector;
 use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::durability::Snapshots;
 use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::changed_state;
 use crate::coordinator::shared::lateness::lateness;
@@ -169,10 +170,13 @@ impl Admission {
         (cx.config.store.is_none() || holds_up_repair || !proposal.join.is_empty()).then_some(proposal)
     }
 
-    /// Only a member's host has a step's results. If none of them can save those, a learner whose host can joins.
+    /// Only a member's host has a step's results. If none of them can save those, or the snapshot that they wait for, a
+    /// learner whose host can joins.
     fn add_writer(&mut self, cx: &Context, detector: &FailureDetector) -> Option<Proposal> {
         let membership = &cx.job.membership;
-        let can_write = |host: &HostInfo| cx.fleet.get(host.id).is_some_and(|peer| peer.can_write(cx.sink()));
+        let can_write = |host: &HostInfo| {
+            cx.fleet.get(host.id).is_some_and(|peer| peer.can_write(cx.sink()) && !Snapshots::has_failed_on(cx, peer))
+        };
         // Silent members are the failure detector's, and a learner may not apply a step that members wait for.
         let are_heard = membership.hosts.iter().all(|crew| cx.fleet.is_heard(cx.now, crew.host.id));
         let is_stuck = cx.job.can_step()

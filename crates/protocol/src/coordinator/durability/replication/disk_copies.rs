@@ -18,8 +18,8 @@ use crate::{HostId, Time};
 
 /// How long a host whose copy failed is given no other.
 const AFTER_FAILURE: Duration = ms(500);
-/// How long a host that was late is given copies only where no other host can take them.
-const SHUNNED: Duration = ms(30_000);
+/// How long a host that was late, or could not write a slice, is given copies only where no other host can take them.
+pub const SHUNNED: Duration = ms(30_000);
 /// A copy counts as moving for this long after its last byte. That is longer than the time between two reports of a host.
 const MOVING: Duration = ms(2_000);
 /// A host that fetches a part is told of at least this many sources, if there are as many.

@@ -5,7 +5,7 @@
 //! | the host has | verdict |
 //! | --- | --- |
 //! | a part that no staying host has, and there is a successor | hold |
-//! | the same, and there is none | release: its disk must be kept |
+//! | the same, and there is none, or it has saved the state as a reserve and needs nothing more | release: its disk must be kept |
 //! | a part that is being given further copies, which no member could save again | hold |
 //! | anything else | free |
 //!
@@ -76,14 +76,15 @@ impl LastCopies {
             .heard(cx.now)
             .any(|peer| !peer.is_departing() && (peer.beat.lease.is_some() || is_copying(cx, peer)));
         let hold = Verdict::Hold { why: KeepReason::LastCopy, is_moving };
-        let is_whole = !lacks_a_piece(cx);
+        let (is_whole, is_reserved) = (!lacks_a_piece(cx), does_newest_state_stay(cx));
 
         let verdict = |peer: &Peer| {
             let disk = peer.info().id.disk;
             let own = Vec::from_iter(last.iter().copied().filter(|part| is_on(disk, part)));
+            let is_spreading = spreading.iter().any(|part| is_on(disk, part));
             if own.is_empty() {
-                if spreading.iter().any(|part| is_on(disk, part)) { hold } else { Verdict::Free }
-            } else if self.has_successor(cx, peer, &own, is_whole) {
+                if is_spreading { hold } else { Verdict::Free }
+            } else if (is_spreading || !is_reserved) && self.has_successor(cx, peer, &own, is_whole) {
                 hold
             } else {
                 Verdict::Release(KeepReason::LastCopy)
@@ -105,6 +106,12 @@ impl LastCopies {
             Some(seen) >= departing.goodbye || may_return
         })
     }
+}
+
+/// Whether the hosts that stay have a reserve with every committed step.
+fn does_newest_state_stay(cx: &Context) -> bool {
+    let reserve = cx.job.reserve.as_ref().filter(|reserve| reserve.snapshot.step >= cx.job.commit.step);
+    reserve.is_some_and(|reserve| reserve.snapshot.replicas.iter().all(|part| !staying_copies(cx, part).is_empty()))
 }
 
 fn is_on(disk: DiskId, part: &Replicas) -> bool {

@@ -24,6 +24,7 @@ use super::retention::disk_room;
 use crate::audit::{Finding, time_to_hash};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
+use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::job_state::Body;
@@ -108,6 +109,12 @@ impl Snapshots {
     /// Whether [`Self::order_final`] has anything to save.
     pub fn lacks_newest(cx: &Context) -> bool {
         lacks_newest(cx)
+    }
+
+    /// Whether no step can be committed without a new snapshot, and this host's disk has let the last try down.
+    pub fn has_failed_on(cx: &Context, peer: &Peer) -> bool {
+        let has_failed = cx.lone_disk.failed_snapshot == Some(cx.job.agreed) && cx.now < peer.shunned_until;
+        has_failed && cx.config.store.is_none() && Protection::of(cx).copies == 0
     }
 
     pub fn is_taking(&self) -> bool {

@@ -12,6 +12,7 @@ use super::slices::{Lost, Saved, Slices};
 use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
+use crate::coordinator::durability::replication::disk_copies::SHUNNED;
 use crate::coordinator::durability::replication::placement::Ring;
 use crate::coordinator::shared::fleet::StoreAccess;
 use crate::coordinator::shared::members::is_leaving;
@@ -219,7 +220,11 @@ impl Taking {
         let first = self.write_failure.as_ref().map_or(cx.now, |failure| failure.first);
         self.write_failure = Some(WriteFailure { why, first, last: cx.now });
         let has_store = cx.sink() == Sink::Store;
-        if let Some(peer) = cx.fleet.get_mut(host).filter(|peer| has_store && peer.can_write(Sink::Store)) {
+        let Some(peer) = cx.fleet.get_mut(host) else { return };
+        if !has_store {
+            // A disk that is nearly full passes its probes, and would be chosen for every further try.
+            peer.shunned_until = cx.now + SHUNNED;
+        } else if peer.can_write(Sink::Store) {
             peer.store = StoreAccess::Unchecked;
         }
     }
