@@ -389,7 +389,7 @@ fn the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice() {
         job.run_for(ms(500));
         (0..3).for_each(|host| job.give_notice(host));
         let mut old_hosts = vec![0, 1, 2];
-        watch_them_leave(job, &mut old_hosts, secs(30), |_, _| {});
+        watch_them_leave(job, &mut old_hosts, secs(30), |job, host| job.lose_disk(host));
         assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
     });
 }
@@ -404,7 +404,7 @@ fn the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes(
         job.run_for(ms(200));
         (0..3).for_each(|host| job.give_notice(host));
         let mut old_hosts = vec![0, 1, 2];
-        watch_them_leave(job, &mut old_hosts, secs(3), |_, _| {});
+        watch_them_leave(job, &mut old_hosts, secs(3), |job, host| job.lose_disk(host));
         assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
     });
 }
@@ -541,6 +541,7 @@ fn a_host_does_not_wait_to_hand_over_to_its_own_dead_predecessor() {
         job.start_host(0);
         job.run_for(secs(2));
         job.give_notice(0);
-        job.expect_within(secs(15), "the host has left", |job| !job.is_running(0));
+        // Any last host stays for 20 s. A successor that is away would be awaited for 40 s.
+        job.expect_within(secs(21), "the host has left", |job| !job.is_running(0));
     });
 }
