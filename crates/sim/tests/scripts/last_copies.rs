@@ -19,6 +19,8 @@ fn take_machines_as_they_exit(job: &mut Script, running: &mut Vec<usize>, time: 
         for host in Vec::from_iter(running.extract_if(.., |host| !job.is_running(*host))) {
             assert!(!is_told_to_keep_its_disk(job, host), "host {host} has left with a last copy");
             job.lose_disk(host);
+            // The simulator starts it again, and it would be a successor.
+            job.isolate_host(host);
         }
     }
 }

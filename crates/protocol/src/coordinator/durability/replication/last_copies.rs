@@ -5,7 +5,7 @@
 //! | the host has | verdict |
 //! | --- | --- |
 //! | a part that no staying host has, and there is a successor | hold |
-//! | the same, and there is none, or it has saved the state as a reserve and needs nothing more | release: its disk must be kept |
+//! | the same, and there is none, or it has the newest state as a reserve | release: its disk must be kept |
 //! | a part that is being given further copies, which no member could save again | hold |
 //! | anything else | free |
 //!
@@ -84,7 +84,7 @@ impl LastCopies {
             let is_spreading = spreading.iter().any(|part| is_on(disk, part));
             if own.is_empty() {
                 if is_spreading { hold } else { Verdict::Free }
-            } else if (is_spreading || !is_reserved) && self.has_successor(cx, peer, &own, is_whole) {
+            } else if !is_reserved && self.has_successor(cx, peer, &own, is_whole) {
                 hold
             } else {
                 Verdict::Release(KeepReason::LastCopy)
@@ -108,9 +108,9 @@ impl LastCopies {
     }
 }
 
-/// Whether the hosts that stay have a reserve with every committed step.
+/// Whether the hosts that stay have a reserve with every committed step, and with the members' hash.
 fn does_newest_state_stay(cx: &Context) -> bool {
-    let reserve = cx.job.reserve.as_ref().filter(|reserve| reserve.snapshot.step >= cx.job.commit.step);
+    let reserve = cx.job.reserve.as_ref().filter(|it| it.is_compared && it.snapshot.step >= cx.job.commit.step);
     reserve.is_some_and(|reserve| reserve.snapshot.replicas.iter().all(|part| !staying_copies(cx, part).is_empty()))
 }
 
