@@ -389,7 +389,7 @@ fn the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice() {
         job.run_for(ms(500));
         (0..3).for_each(|host| job.give_notice(host));
         let mut old_hosts = vec![0, 1, 2];
-        watch_them_leave(job, &mut old_hosts, secs(30), |job, host| job.lose_disk(host));
+        watch_them_leave(job, &mut old_hosts, secs(30), |job, host| _ = job.isolate_host(host));
         assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
     });
 }
@@ -404,7 +404,7 @@ fn the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes(
         job.run_for(ms(200));
         (0..3).for_each(|host| job.give_notice(host));
         let mut old_hosts = vec![0, 1, 2];
-        watch_them_leave(job, &mut old_hosts, secs(3), |job, host| job.lose_disk(host));
+        watch_them_leave(job, &mut old_hosts, secs(3), |job, host| _ = job.isolate_host(host));
         assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
     });
 }
