@@ -145,9 +145,16 @@ impl Host {
 
     pub(super) fn handle_dismissed(&mut self, keep: Option<KeepReason>) {
         // The store may yet take the record of the end.
-        if self.unsaved_end().is_none() {
-            self.cx.out.extend(self.departure.handle_dismissed(self.cx.now, keep).map(Action::Exit));
+        if self.unsaved_end().is_some() {
+            return;
         }
+        let Some(exit) = self.departure.handle_dismissed(self.cx.now, keep) else { return };
+        if exit == Exit::Done && std::mem::take(&mut self.departure.has_warned) {
+            self.cx
+                .out
+                .push_back(Action::Warn("the job's data is safe elsewhere, and this disk is no longer needed".into()));
+        }
+        self.cx.out.push_back(Action::Exit(exit));
     }
 
     pub(super) fn advance_departure(&mut self) {
