@@ -1,6 +1,6 @@
 # The last members left with every copy, although their replacements' hosts were connected
 
-**Status:** fixed, except for a successor that was paused before the notice, or was restarting. See the end.
+**Status:** fixed. The rules that are described first have since been replaced by [one](../last-copies.md). See the end.
 
 **How it showed.** An independent tester of the core found it on `81625775`, on real processes. Three hosts of a job without a store got their notice together. Three new hosts had been connected for 10 s, and their programs were still starting.
 The old hosts exited with 0 after 0.4 s, their disks went with their machines, and **all 373 committed steps were lost.** That broke B3 and B19, in three runs of three.
@@ -28,9 +28,16 @@ Nothing is handed over while some piece is on no host that is heard, or between 
 But on that commit **every step was lost** if, during the copy, the only successor was paused or restarted for 1 s, or cut from its sources for 15 s, or if the sources were paused for 2 s. Each happened twice.
 The leader forgot a silent host's orders, and then dismissed the sources. A successor that was paused for 15 s from just before the notice had the same effect with a small state.
 The leader now keeps the sources while a handover is due, and for 40 s if it loses a source or its successor. The scripts cover the pauses and the restart. [Four further faults](handover-ends-early.md) were fixed later.
-Still not covered is a successor that has been silent since before the hosts said goodbye: they wait only until its link is dropped, after 10 s. `the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice` is expected to fail. Waiting for such a successor made `the_lone_hosts_own_notice_releases_nothing` fail, which allows 25 s.
+That did not cover a successor that had been silent since before the hosts said goodbye. Waiting for such a successor made `the_lone_hosts_own_notice_releases_nothing` fail, which allows 25 s.
 
-**Review.** Another independent tester tried the log's handover on `31042c7f` and `636d8caa`, on real processes, and found no regression ([details](../second-readings-testers-handover.md)). **The steps are still lost if the only successors restart just as the notice comes,** even for 1 s, since the hosts leave before the leader has noted a successor.
-`the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes` is expected to fail. There was no time to try a fix, such as counting a host that was connected within the last 10 s as a successor.
-The hosts that have left also remain witnesses, so a coordinator that restarts before a new worker has joined often waits for `instep recover --accept-data-loss`, which gives up nothing.
-`a_coordinator_that_restarts_after_a_handover_needs_no_operator` is expected to fail.
+**Review.** Another independent tester tried the log's handover on `31042c7f` and `636d8caa`, on real processes, and found no regression ([details](../second-readings-testers-handover.md)). **The steps were still lost if the only successors restarted just as the notice came,** even for 1 s.
+
+**The last fix.** A later review lost every step on `759261fb` with a successor that was restarting, paused or 3 s late. The cause of all three was that a host was kept only for a handover that had begun.
+It is now [kept for what it has](../last-copies.md): for 20 s after its notice, and for 40 s after a successor was last seen. An absent host is not waited for if it has those parts itself, so `the_lone_hosts_own_notice_releases_nothing` still passes.
+
+The hosts that had handed over also remained witnesses, so a coordinator that restarted before a new worker had joined waited for `instep recover`. They now stay until two commit records have dropped them (`handover::relieved_hosts`).
+
+The simulator showed one more case under other timings. A *member* with a notice gave up its step after 3 s, just as the leader found the other members lost, and took the only state along.
+Such a worker now waits twice as long if its disk lacks a piece, as a spare did. Its host is held while it writes that state, which used to end after 10 s.
+
+The three scripts in `notice.rs` that were expected to fail now pass. `last_copies.rs` adds a successor that comes 15 s late, notices to the workers alone, evictions, and that member.

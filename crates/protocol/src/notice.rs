@@ -5,6 +5,8 @@
 //! | is not agreed | the leader removes the worker, which aborts the attempt | is refused, and its loop ends |
 //! | is agreed, so that it may yet be committed | its host lets it go without a verdict | ends the process |
 //! | is applied by `advance`, and no commit or byte has moved since | the same | ends the process |
+//!
+//! In the last two rows, a worker that may have the job's only state stays twice as long.
 
 use std::time::Duration;
 

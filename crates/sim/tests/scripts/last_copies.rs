@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_protocol::local::Finish;
-use instep_protocol::message::Command;
+use instep_protocol::message::{Command, DecisionKind};
 use instep_sim::script::{Request, Script, Setup, secs};
 
 fn is_told_to_keep_its_disk(job: &Script, host: usize) -> bool {
@@ -72,4 +72,31 @@ fn it_neither_stays_nor_warns_with_a_store_or_on_one_machine() {
             assert!(!job.has_logged("keep its disk") && !job.has_logged("keep this disk"));
         });
     }
+}
+
+#[test]
+fn a_member_with_a_notice_saves_the_only_state_although_that_takes_long() {
+    Setup { hosts: 6, copies: 2, state_bytes: 1 << 30, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let last = job.ledger().commit.step;
+        job.run_until("a record waits for its witnesses", |job| job.ledger().commit.step > last);
+        for host in 1..6 {
+            job.power_off_host(host);
+            job.lose_disk(host);
+        }
+        job.give_notice(0);
+        let is_slice = |request: Request| matches!(request, Request::WritePieces { host: 0, is_log: false });
+        job.run_until("the others are missed", |job| job.has_logged("gave up the snapshot"));
+        let writes = Vec::from_iter((0..8).map(|_| job.intercept("a slice", is_slice)));
+        for write in writes {
+            job.expect_throughout(secs(4), "the host stays", |job| job.is_running(0));
+            job.release(write);
+        }
+        job.run_until("the host has left", |job| !job.is_running(0));
+        assert!(is_told_to_keep_its_disk(job, 0));
+        job.kill_coordinator(0);
+        job.start_all();
+        job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().commit.step >= last, "committed steps are lost");
+    });
 }

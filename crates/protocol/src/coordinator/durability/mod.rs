@@ -345,9 +345,9 @@ impl Durability {
     }
 
     /// What the saved data needs of the hosts that have said goodbye. One that is not listed is free to go.
-    pub fn judge_departures(&mut self, cx: &Context) -> BTreeMap<HostId, Verdict> {
+    pub fn judge_departures(&mut self, cx: &Context, snapshots: &Snapshots) -> BTreeMap<HostId, Verdict> {
         let new = self.snapshot_copies.awaited_snapshot().filter(|_| !members::has_state(cx));
-        self.last_copies.judge(cx, new.or(self.reserve_copies.copies().awaited_snapshot()))
+        self.last_copies.judge(cx, snapshots, new.or(self.reserve_copies.copies().awaited_snapshot()))
     }
 
     /// Whether a snapshot of the newest step would wait for a host that can't copy it, although the disks that are here

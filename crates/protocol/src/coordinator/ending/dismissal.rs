@@ -24,7 +24,7 @@ pub struct Dismissal<'a> {
 impl Dismissal<'_> {
     /// Lets hosts go once the job can do without their copies, and no learner is fetching.
     pub fn dismiss(self, cx: &mut Context) {
-        let verdicts = self.durability.judge_departures(cx);
+        let verdicts = self.durability.judge_departures(cx, self.snapshots);
         for (host, verdict) in &verdicts {
             if let Verdict::Hold { why, is_moving } = *verdict {
                 cx.hold(*host, why, is_moving);

@@ -119,7 +119,7 @@ impl Worker {
         let attempt = awaited.or(self.dropped.and(self.opened)).filter(|_| self.going);
         self.detained_since = attempt.map(|_| self.detained_since.unwrap_or(cx.now));
         if let Some((attempt, since)) = attempt.zip(self.detained_since)
-            && cx.since(since) >= crate::notice::patience(&cx.job)
+            && cx.since(since) >= self.commit_patience(cx)
         {
             (self.opened, self.awaited, self.dropped) = (None, None, None);
             self.presence.leave_loop();
@@ -133,7 +133,7 @@ impl Worker {
     pub(super) fn end_stalled_flush(&mut self, cx: &mut Context, serial: Serial) {
         let is_detained = self.going && self.waits_for_commit();
         self.flush_stalled_since = is_detained.then(|| self.flush_stalled_since.unwrap_or(cx.now));
-        if self.flush_stalled_since.is_some_and(|since| cx.since(since) >= self.flush_patience(cx)) {
+        if self.flush_stalled_since.is_some_and(|since| cx.since(since) >= self.commit_patience(cx)) {
             self.is_flushing = false;
             cx.tell(serial, ToWorker::StopWaiting);
         }

@@ -119,10 +119,11 @@ impl Worker {
         old.is_some_and(|it| cx.job.hash_of_result(it.step, it.attempt).is_some())
     }
 
-    /// How long a worker with a notice stays in a flush that stands still.
-    pub(super) fn flush_patience(&self, cx: &Context) -> Duration {
-        patience(&cx.job)
-            * if self.may_have_last_copy(cx) && matches!(self.last_copy, LastCopy::MayStay) { PATIENCES } else { 1 }
+    /// How long a worker with a notice waits for a commit that stands still. The other hosts may be lost, and the leader needs
+    /// time to notice that and to order a snapshot of its state.
+    pub(super) fn commit_patience(&self, cx: &Context) -> Duration {
+        let may_be_last = self.has_state_that_the_disk_lacks(cx) && matches!(self.last_copy, LastCopy::MayStay);
+        patience(&cx.job) * if may_be_last { PATIENCES } else { 1 }
     }
 
     /// Ends the stay if one of the reasons above holds. `is_saving` says that slices are on their way to this disk.

@@ -4,6 +4,7 @@
 //!
 //! | the host has | verdict |
 //! | --- | --- |
+//! | slices of a new snapshot to write, and the staying hosts lack a part of the old data | hold |
 //! | a part that no staying host has, and there is a successor | hold |
 //! | the same, and there is none, or it has the newest state as a reserve | release: its disk must be kept |
 //! | a part that is being given further copies, which no member could save again | hold |
@@ -18,6 +19,7 @@ use super::reserve_copies::{lacks_a_piece, will_lack_a_piece};
 use super::staying::{lacks_staying_copies, staying_copies};
 use super::{copies, handover};
 use crate::coordinator::Context;
+use crate::coordinator::durability::Snapshots;
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
 use crate::departure::{COPY_STANDSTILL, KeepReason, Verdict};
@@ -55,7 +57,12 @@ impl LastCopies {
     /// called regularly also while none has, to remember the successors.
     ///
     /// `being_copied` is a snapshot that no commit record names, and whose copies are waited for.
-    pub fn judge(&mut self, cx: &Context, being_copied: Option<&Manifest>) -> BTreeMap<HostId, Verdict> {
+    pub fn judge(
+        &mut self,
+        cx: &Context,
+        snapshots: &Snapshots,
+        being_copied: Option<&Manifest>,
+    ) -> BTreeMap<HostId, Verdict> {
         if cx.sink() == Sink::Store || cx.config.embedded {
             return BTreeMap::new();
         }
@@ -82,7 +89,9 @@ impl LastCopies {
             let disk = peer.info().id.disk;
             let own = Vec::from_iter(last.iter().copied().filter(|part| is_on(disk, part)));
             let is_spreading = spreading.iter().any(|part| is_on(disk, part));
-            if own.is_empty() {
+            if !last.is_empty() && snapshots.is_being_written_by(peer.info().id) {
+                Verdict::Hold { why: KeepReason::LastCopy, is_moving: is_moving || is_copying(cx, peer) }
+            } else if own.is_empty() {
                 if is_spreading { hold } else { Verdict::Free }
             } else if !is_reserved && self.has_successor(cx, peer, &own, is_whole) {
                 hold

@@ -131,6 +131,11 @@ impl Snapshots {
         self.taking.as_ref().is_some_and(|taking| taking.involves(host))
     }
 
+    /// Whether this host has slices in memory that its disk has yet to take.
+    pub fn is_being_written_by(&self, host: HostId) -> bool {
+        self.taking.as_ref().is_some_and(|taking| taking.is_being_written_by(host))
+    }
+
     /// Whether no snapshot of the members is to be expected soon.
     pub fn is_failing(&self, cx: &Context) -> bool {
         let failure = self.taking.as_ref().and_then(|taking| taking.write_failure.as_ref());

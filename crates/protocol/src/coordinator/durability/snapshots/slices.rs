@@ -106,6 +106,11 @@ impl Slices {
         (0..).zip(&self.slices).filter(|(_, slice)| slice.copy_of(host).is_some()).map(|(index, _)| index).collect()
     }
 
+    /// Whether a host has copied some slice, and has not reported it on its disk.
+    pub fn are_in_memory_of(&self, host: HostId) -> bool {
+        self.slices.iter().any(|slice| slice.copy_of(host) == Some(Copy::InMemory))
+    }
+
     /// The objects that a host has been told to put, and has not answered for.
     pub fn puts_of(&self, host: HostId) -> Vec<u32> {
         self.slices.iter().filter(|slice| slice.put == Some(Put::Running(host))).map(|slice| slice.object).collect()

@@ -162,6 +162,10 @@ impl Taking {
         self.proof.may_all_have_borrowed(finding)
     }
 
+    pub fn is_being_written_by(&self, host: HostId) -> bool {
+        self.saved.is_none() && self.slices.are_in_memory_of(host)
+    }
+
     pub fn involves(&self, host: HostId) -> bool {
         self.saved.is_none() && self.orders.contains_key(&host)
     }
