@@ -25,6 +25,8 @@ pub const INSPECT_EVERY: Duration = ms(100);
 const RESUME_WITHIN: Duration = ms(20_000);
 /// A host that kept flapping is barred for up to 64 s, and may be the one that the job needs.
 const GATHER_WITHIN: Duration = ms(100_000);
+/// Without a store, the last hosts stay this long after their notice. Only then are their machines started again.
+const STAY_AFTER_NOTICE: Duration = ms(20_000);
 /// The 5 s of the promise, and the slowest compute.
 const BLAME_WITHIN: Duration = ms(5_000 + 3_500);
 /// Steps in one epoch that show the job to be steady.
@@ -279,7 +281,11 @@ impl Cluster {
             return Ok(());
         }
         let why = status.waiting_for.unwrap_or(if status.leading { "nothing" } else { "a leader" }.into());
-        if why.starts_with("workers") && now < calm + GATHER_WITHIN {
+        let awaits_successor = staff == 0
+            && status.store.is_none()
+            && !self.world.scenario.embedded
+            && oracle.notices.latest().is_some_and(|notice| now < notice + STAY_AFTER_NOTICE);
+        if awaits_successor || (why.starts_with("workers") && now < calm + GATHER_WITHIN) {
             self.progress.understaffed = now;
         }
         let deadline = self.deadline_to_resume(moved);

@@ -16,6 +16,11 @@ impl Notices {
         self.first.entry(whom.to_string()).or_insert(now);
     }
 
+    /// When the last worker or host was first told.
+    pub fn latest(&self) -> Option<Time> {
+        self.first.values().max().copied()
+    }
+
     /// When this worker, or its host, was first told.
     pub fn since(&self, worker: WorkerId) -> Option<Time> {
         [worker.to_string(), worker.host.to_string()].iter().filter_map(|name| self.first.get(name)).min().copied()
