@@ -31,6 +31,7 @@ pub mod status;
 pub mod tensor;
 pub mod trace;
 pub mod transfer;
+pub mod weight;
 pub mod worker;
 
 pub use ids::*;
