@@ -39,5 +39,6 @@ The hosts that had handed over also remained witnesses, so a coordinator that re
 
 The simulator showed one more case under other timings. A *member* with a notice gave up its step after 3 s, just as the leader found the other members lost, and took the only state along.
 Such a worker now waits twice as long if its disk lacks a piece, as a spare did. Its host is held while it writes that state, which used to end after 10 s.
+The script for that then showed that no snapshot was ordered at all if the others fell silent while a commit record waited for them. They were never removed, so their copies still counted. A lone host that lacks a piece is now always asked for one.
 
 The three scripts in `notice.rs` that were expected to fail now pass. `last_copies.rs` adds a successor that comes 15 s late, notices to the workers alone, evictions, and that member.
