@@ -19,6 +19,7 @@ pub(super) use self::sources::hears_a_member;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
 use super::replication::copies::Protection;
+use super::replication::{lone_disk, reserve_copies};
 use super::retention;
 use super::retention::disk_room;
 use crate::audit::{Finding, time_to_hash};
