@@ -19,11 +19,13 @@ pub(super) use self::sources::hears_a_member;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
 use super::replication::copies::Protection;
+use super::replication::{lone_disk, reserve_copies};
 use super::retention;
 use super::retention::disk_room;
 use crate::audit::{Finding, time_to_hash};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
+use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::job_state::Body;
@@ -41,8 +43,6 @@ const USUAL_LOG_DESCRIPTION: usize = 64 << 10;
 const USUAL_SEGMENTS: usize = 512;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
-/// How long a finished job lacks copies before they are replaced. Its hosts usually all leave within this time.
-const LEAVING_TOGETHER: Duration = ms(1_000);
 /// How long the hosts may take to delete what a snapshot has replaced, and to report the room.
 const TRIMMING: Duration = ms(3_000);
 /// The longest that the last snapshot waits for workers that are still replaying, so that they can be compared.
@@ -64,8 +64,6 @@ pub struct Snapshots {
     taking: Option<Taking>,
     /// The job's present snapshot, while it is being given further copies in place of a new one.
     recopying: Option<Arc<Manifest>>,
-    /// Since when the job has lacked copies that [`Self::repair_after_finish`] can replace.
-    lacking_since: Option<Time>,
     /// Without a store, the bytes of further steps that fitted on the disks beside `taking` when it was begun.
     room_for_log: Option<u64>,
     next_review: Time,
@@ -114,13 +112,14 @@ impl Snapshots {
         lacks_newest(cx)
     }
 
-    pub fn is_taking(&self) -> bool {
-        self.taking.is_some() || self.recopying.is_some()
+    /// Whether no step can be committed without a new snapshot, and this host's disk has let the last try down.
+    pub fn has_failed_on(cx: &Context, peer: &Peer) -> bool {
+        let has_failed = cx.lone_disk.failed_snapshot == Some(cx.job.agreed) && cx.now < peer.shunned_until;
+        has_failed && cx.config.store.is_none() && Protection::of(cx).copies == 0
     }
 
-    /// The same, apart from a [repair after the finish](Self::repair_after_finish), for which no member is removed.
-    pub fn is_awaited(&self) -> bool {
-        self.taking.is_some() || (self.recopying.is_some() && self.lacking_since.is_none())
+    pub fn is_taking(&self) -> bool {
+        self.taking.is_some() || self.recopying.is_some()
     }
 
     /// The id in the names of the objects that are being written.
@@ -131,6 +130,11 @@ impl Snapshots {
     /// Whether the snapshot that is being taken may still need this host.
     pub fn involves(&self, host: HostId) -> bool {
         self.taking.as_ref().is_some_and(|taking| taking.involves(host))
+    }
+
+    /// Whether this host has slices in memory that its disk has yet to take.
+    pub fn is_being_written_by(&self, host: HostId) -> bool {
+        self.taking.as_ref().is_some_and(|taking| taking.is_being_written_by(host))
     }
 
     /// Whether no snapshot of the members is to be expected soon.
@@ -167,6 +171,8 @@ impl Snapshots {
 
     pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
         (cx.job.commit.store.is_none() && protection.lacks_copies)
+            // Silent members' copies count until they are removed, and nobody is removed while the rest wait for a commit.
+            || (lone_disk::Wait::of(cx).is_some() && reserve_copies::lacks_a_piece(cx))
             || !cx.store_health.damaged.is_empty()
             || protection.is_log_too_long()
             || retention::needs_snapshot(cx)
@@ -247,22 +253,6 @@ impl Snapshots {
             self.recopying = recopying::remains(cx);
         }
         self.order(cx, if self.must_find_drift { Comparison::Whole } else { Comparison::of(cx) });
-    }
-
-    /// Replaces lost copies of a finished job's snapshot from the other disks. The members are not asked for a new one,
-    /// since their programs may have changed the state after the loop.
-    pub fn repair_after_finish(&mut self, cx: &Context) {
-        let job = &cx.job;
-        let applies = job.finished && job.commit.store.is_none() && !job.membership.is_empty();
-        let Some(remains) = applies.then(|| recopying::remains_after_finish(cx)).flatten() else {
-            if self.lacking_since.take().is_some() {
-                self.recopying = None;
-            }
-            return;
-        };
-        if cx.since(*self.lacking_since.get_or_insert(cx.now)) >= LEAVING_TOGETHER && self.may_order(cx) {
-            self.recopying = Some(remains);
-        }
     }
 
     /// Orders a snapshot from workers outside the membership, if the members are gone and the disks that are left lack a piece.
