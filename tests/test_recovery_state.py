@@ -77,7 +77,9 @@ def train_with_two_optimizers(join_gets_both):
             optimizer.zero_grad()
 
     model, optimizers = build()
-    with instep.torch.join(model, optimizers if join_gets_both else optimizers[1], batch=8) as job:
+    with instep.torch.join(
+        model, optimizers if join_gets_both else optimizers[1], batch=8, shared_losses=join_gets_both
+    ) as job:
         for step in job.steps(until=TORCH_STEPS):
             if join_gets_both:
                 # The same on every worker, so that the average is the reference's gradient.
