@@ -54,6 +54,9 @@ The fuzzer in `tests/test_state_fuzz.py` loads every step of each accepted progr
 - **A tie onto a first container.** The load gave that container a new view in place of its first array. The first fix went by the array's identity, and broke entries that begin as one array. It now goes by the path.
 - **An entry replaced by a view of itself** was no longer known as a first value.
 
+After those fixes, 12,000 programs gave no wrong result: 6,392 were exact, and 5,606 were refused before any load. Two, of one seed, were refused only after a load.
+They assign an outside variable the array that it has already, by way of a second entry, which a load makes a view.
+
 Reading a generator's `f_locals` changed what the generator refers to, so a loop that advanced a `DataLoader` was refused. The walk now asks the garbage collector.
 
 An error from `apply` first left a mark in the ledger, like a change by the loop, and the mended program needed `--mended`. Every replay shows such a mistake again, so there is no mark any more.
