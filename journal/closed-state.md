@@ -66,8 +66,12 @@ Their hashes cover the old record of ties. The tree's outermost node now has `"l
 Every worker changes to the new record in the first step that format 4 did not take. With the records that 759261fb itself made for 3,016 programs, all 1,633 that are still accepted replayed byte for byte.
 `tests/test_released_ties.py` keeps some of them.
 
-One kind of log can't be replayed: that of steps which stored one of the program's own arrays or containers. The old hashes name that object, and the upgraded program stores a copy.
-Accepting those steps would need the old reading of bytecode. The error says to end the job with `instep stop` under 759261fb, after which its snapshot opens.
+The old hashes also name each constant of the program that a step has stored, where the upgraded program stores a copy. A program that has always stored copies looks the same, and only the hashes can tell.
+So if a replay of format 4 fails, the worker's next load replays with one stand-in for all copies of each constant (`_format4_constants.py`). That is a guess, but the saved hashes check it, and it ends with the old log.
+The other way was to accept the unchanged program in those steps. Its user would then have had to store the constant up to one step, and a copy after that.
+
+A log still can't be replayed if its steps stored both a constant and copies of it, if they changed a stored object through its own name, or if the old version had another name for the constant, as for one in a class.
+Such a job stays as 759261fb left it. After `instep stop` under that version, its snapshot opens.
 
 ## Limits
 These break the contract where no check can see it. Plain PyTorch resumes them wrongly too, and the hashes remain the backstop.

@@ -4,6 +4,7 @@ The saved hashes depend on every line here that touches a state. So a program ma
 only as the changelog tells users to change theirs.
 """
 
+import copy
 import hashlib
 import time
 from collections.abc import Callable
@@ -77,6 +78,32 @@ def arrays(until: int, hang: bool = False, upgraded: bool = True, factor: int = 
     log("result", state=summary(state), plain=summary(plain))
 
 
+ZEROS, PHASES = np.zeros(3), [{"rate": np.full(3, 0.5), "betas": [0.9]}, {"rate": np.full(3, 0.25), "betas": [0.5]}]
+
+
+def constants(until: int, hang: bool = False, upgraded: bool = True) -> None:
+    """`apply` stores constants of the program: one from the first step on, and others only after the last snapshot."""
+    stored = copy.deepcopy if upgraded else lambda constant: constant
+
+    def build():
+        state = {"w": np.ones(3), "recent": [], "phase": {"rate": np.ones(3)}}
+
+        def apply(step):
+            state["recent"] = [*state["recent"][-2:], stored(ZEROS)]
+            if step > FINISHED and step % 2:
+                state["phase"] = stored(PHASES[step // 2 % 2])
+            state["w"] += step * state["phase"]["rate"] + sum(state["recent"])
+
+        return state, apply
+
+    state, apply = build()
+    train(instep.join(state, lambda update: apply(update.step), global_batch=BATCH), id, until, hang)
+    plain, apply_plain = build()
+    for step in range(1, until + 1):
+        apply_plain(step)
+    log("result", state=digest(state["w"]), plain=digest(plain["w"]))
+
+
 def adamw(until: int, hang: bool = False, upgraded: bool = True) -> None:
     from released_torch import run, stock
 
@@ -101,6 +128,7 @@ JOBS = {
     "fleet": Job(arrays, is_fleet=True),
     "store": Job(arrays, is_fleet=True, has_store=True),
     "etcd": Job(arrays, is_fleet=True, has_etcd=True),
+    "constants": Job(constants),
     "torch": Job(adamw),
     "torch-inferred": Job(inferred),
 }

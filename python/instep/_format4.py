@@ -18,6 +18,7 @@ from typing import Any
 
 import numpy as np
 
+from ._format4_constants import StandIns
 from ._places import Path, Places, as_loaded, is_array, places
 from ._tensors import is_torch
 from ._ties import Ties, as_paths, containers_in, groups_in, json_of, tied_copies
@@ -60,7 +61,7 @@ class Format4Ties:
         return Ties(groups, self.kept if is_loaded_in_place else [], self.replaced)
 
     def begin_step(
-        self, current: Callable[[], Any], *, is_loaded_in_place: bool
+        self, current: Callable[[], Any], stand_ins: StandIns | None, *, is_loaded_in_place: bool
     ) -> Callable[[set[Path]], "Format4Ties"]:
         """Returns what makes the next record, from the arrays that `apply` has replaced."""
         state = current()
@@ -71,6 +72,7 @@ class Format4Ties:
 
         def end_step(replaced_arrays: set[Path]) -> Format4Ties:
             state = current()
+            stored = stand_ins.substitute(state, before) if stand_ins else {}
             containers, shared = _containers(state)
             made = _unlike([containers[address] for address in shared - earlier.keys()], earlier.values())
             if made and not is_loaded_in_place:
@@ -83,6 +85,8 @@ class Format4Ties:
             replaced = replaced_arrays.union(self.kept if is_loaded_in_place else ()).difference(kept)
             still_made = [rest for paths in self.made if len(rest := _stayers(paths, before, after, same)) > 1]
             just_made = [paths for paths in groups if id(after[paths[0]]) in made]
+            constants = {name: _new_places(paths, before, found) for name, paths in self.constants.items()}
+            constants |= {name: sorted({*paths, *constants.get(name, ())}) for name, paths in stored.items()}
             return Format4Ties(
                 changed=[paths for paths in groups if any(id(after[path]) in changed for path in paths)],
                 of_kept=[paths for paths in groups if not kept.isdisjoint(paths)],
@@ -90,7 +94,7 @@ class Format4Ties:
                 made=sorted([*just_made, *(paths for paths in still_made if id(after[paths[0]]) not in made)]),
                 kept=[path for path in self.kept if path in kept],
                 replaced=sorted(replaced.union(self.replaced)),
-                constants={name: _new_places(paths, before, found) for name, paths in self.constants.items()},
+                constants=constants,
             )
 
         return end_step

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from ._format4 import Format4Ties
+from ._format4_constants import StandIns
 from ._origins import Origins
 from ._places import Places, places
 from ._ties import Targets, Ties
@@ -22,6 +23,7 @@ class Structure:
         self._is_loaded_in_place = is_loaded_in_place
         self.origins = Origins(places(state), follows_apply=follows_arrays)
         self._ties: Ties | Format4Ties = Ties.at_join(places(current()), is_loaded_in_place=is_loaded_in_place)
+        self._stand_ins: StandIns | None = None
 
     @property
     def is_format_4(self) -> bool:
@@ -40,6 +42,7 @@ class Structure:
 
     def load(self, tree: Any) -> None:
         """Takes over what the job's state records."""
+        self._stand_ins = None
         root = tree if isinstance(tree, dict) else {}
         self.origins.load(root.get("kept", []))
         self._ties = (Ties.parse if "layout" in root else Format4Ties.parse)(root.get("ties", {}))
@@ -48,7 +51,13 @@ class Structure:
         """Which of the containers in `old` a load may refill."""
         return Targets(self._present_ties(), old)
 
+    def take_copies_for(self, constants: dict[str, Any]) -> None:
+        """From now on, a step of format 4 that stores a copy of such a constant counts as storing the constant."""
+        if isinstance(self._ties, Format4Ties) and self._is_loaded_in_place:
+            self._stand_ins = StandIns(constants, self._ties.constants, places(self._current()))
+
     def leave_format_4(self) -> None:
+        self._stand_ins = None
         self._ties = self._present_ties()
 
     def _present_ties(self) -> Ties:
@@ -60,7 +69,9 @@ class Structure:
         """Notes what `apply` replaces and ties."""
         if isinstance(self._ties, Format4Ties):
             replaced_arrays = self.origins.begin_step(places(self._current(), text=str))
-            next_old_ties = self._ties.begin_step(self._current, is_loaded_in_place=self._is_loaded_in_place)
+            next_old_ties = self._ties.begin_step(
+                self._current, self._stand_ins, is_loaded_in_place=self._is_loaded_in_place
+            )
             yield
             self._ties = next_old_ties(replaced_arrays(places(self._current(), text=str)))
         else:
