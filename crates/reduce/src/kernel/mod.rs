@@ -209,12 +209,19 @@ fn finish<R: Rule>(sums: &[R::Wide], divisor: Factor, out: &mut Vec<u8>) -> Resu
         return Err(OverflowAt(start + index * size_of::<R::Narrow>()));
     }
     out.resize(start + sums.len() * size_of::<R::Narrow>(), 0);
+    if divisor.weight == Weight::ZERO {
+        return Ok(false);
+    }
+    let (results, divisor) = (cast_slice_mut(&mut out[start..]), R::factor(divisor));
     let mut non_finite = 0u32;
-    if divisor.weight != Weight::ZERO {
-        let divisor = R::factor(divisor);
-        for (result, &sum) in cast_slice_mut(&mut out[start..]).iter_mut().zip(sums) {
+    for (result, &sum) in results.iter_mut().zip(sums) {
+        let (finished, is_finite) = R::finish_if_finite(sum, divisor);
+        *result = Unaligned(finished);
+        non_finite += u32::from(!is_finite);
+    }
+    if non_finite > 0 {
+        for (result, &sum) in results.iter_mut().zip(sums) {
             *result = Unaligned(R::finish(sum, divisor));
-            non_finite += u32::from(!R::is_finite(sum));
         }
     }
     Ok(non_finite > 0)

@@ -35,10 +35,10 @@ pub(super) trait Rule {
     fn fits(_sum: Self::Wide) -> bool {
         true
     }
-    /// Only a floating-point sum or mean can fail this.
+    /// A quicker `finish`, and whether its result is right. Only a floating-point sum or mean that is not finite fails.
     #[inline(always)]
-    fn is_finite(_sum: Self::Wide) -> bool {
-        true
+    fn finish_if_finite(sum: Self::Wide, divisor: Self::Wide) -> (Self::Narrow, bool) {
+        (Self::finish(sum, divisor), true)
     }
 }
 
@@ -96,8 +96,9 @@ where
     }
 
     #[inline(always)]
-    fn is_finite(sum: F::Wide) -> bool {
-        sum.is_finite()
+    fn finish_if_finite(sum: F::Wide, divisor: F::Wide) -> (F::Bits, bool) {
+        let result = sum / divisor;
+        (F::round(result), result.is_finite())
     }
 }
 
