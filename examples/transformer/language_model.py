@@ -1,6 +1,5 @@
 """A small Llama that reads bytes, and its text: the language reference that ships with Python. No instep here."""
 
-import textwrap
 from pydoc_data.topics import topics
 
 import torch
@@ -11,13 +10,13 @@ GLOBAL_BATCH = 24
 CLIP = 1.0
 SEED = 0
 PADDING = 0
+"""These passages all have one length. Shorter ones would be filled up with this token, which the loss leaves out."""
 
 
 def passages() -> torch.Tensor:
-    """One row for each sample: a line of a paragraph, padded to the same length."""
-    paragraphs = (" ".join(each.split()) for each in "\n\n".join(topics.values()).split("\n\n"))
-    lines = (line.encode()[:CONTEXT] for paragraph in paragraphs for line in textwrap.wrap(paragraph, CONTEXT))
-    return torch.tensor([[*line, *[PADDING] * (CONTEXT - len(line))] for line in lines])
+    """One row for each sample."""
+    text = torch.tensor(list(" ".join("\n".join(topics.values()).split()).encode()))
+    return text.unfold(0, CONTEXT, CONTEXT)
 
 
 def predicted_tokens(batch: torch.Tensor) -> int:
