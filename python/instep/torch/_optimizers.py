@@ -1,18 +1,14 @@
-"""Saving and loading an optimizer, so that it goes on exactly as one that was never loaded."""
+"""What `join` needs to know about optimizers, and what it refuses before a step is logged."""
 
-import contextlib
-from collections import deque
-from collections.abc import Iterable
-from typing import Any
+import inspect
+from collections.abc import Callable, Sequence
+from itertools import zip_longest
 
 import torch
+from torch.amp.grad_scaler import GradScaler
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-from ._guard import leaves
-from ._objects import Objects
-from ._values import _KIND, Unsavable, Values
-
-Loaded = dict[int, tuple[Any, Any]]
-"""Each saved container that has been loaded, and what stands for it, by the address of the saved one."""
+from .._errors import StateMismatch, UnsupportedType, UsageError
 
 
 def parameters_of(optimizer: torch.optim.Optimizer) -> list[torch.nn.Parameter]:
@@ -31,186 +27,90 @@ def inner_optimizers(optimizer: torch.optim.Optimizer) -> list[torch.optim.Optim
     return list(dict.fromkeys(found))
 
 
-def is_custom(optimizer: torch.optim.Optimizer) -> bool:
-    return not type(optimizer).__module__.startswith("torch.optim.")
+def layers_of(optimizers: Sequence[torch.optim.Optimizer]) -> list[torch.optim.Optimizer]:
+    """Each optimizer, followed by those that it wraps."""
+    return [layer for optimizer in optimizers for layer in (optimizer, *inner_optimizers(optimizer))]
 
 
-def save_optimizer(optimizer: torch.optim.Optimizer, objects: Objects | None) -> dict[str, Any]:
-    """Merely reading `optimizer.state[parameter]` adds an empty entry, which must not change the state's hash.
-
-    Args:
-        objects: For a hand-written optimizer, what encodes the entries that hold objects of the program's classes.
-    """
-    saved = optimizer.state_dict()
-    entries = sorted(saved["state"].items(), key=lambda entry: str(entry[0]))
-    state = {key: entry for key, entry in entries if not isinstance(entry, dict) or entry}
-    if objects is not None:
-        values = Values(parameters_of(optimizer))
-        for key, entry in state.items():
-            try:
-                state[key] = values.encode(entry)
-            except Unsavable:
-                # The library saves a few more types as they are, and names any other in its error.
-                with contextlib.suppress(Unsavable):
-                    state[key] = {_KIND: "objects", "entry": objects.encode(entry), "shared": objects.shared_in(entry)}
-    return saved | {"state": state}
+def is_stock(optimizer_or_scheduler: object) -> bool:
+    return type(optimizer_or_scheduler).__module__.startswith("torch.optim.")
 
 
-def plain_entries(optimizer: torch.optim.Optimizer) -> dict[int, Any]:
-    """The entries of its `state` that hold containers and are saved as they are, by the index of the parameter."""
-    parameters = parameters_of(optimizer)
-    values = Values(parameters)
-    found = {}
-    for index, entry in enumerate(map(optimizer.state.get, parameters)):
-        if isinstance(entry, dict) and any(isinstance(value, dict | list) for value in entry.values()):
-            with contextlib.suppress(Unsavable):
-                if values.encode(entry) is entry:
-                    found[index] = dict(entry)
+def optimized(model: torch.nn.Module, optimizers: Sequence[torch.optim.Optimizer]) -> dict[str, torch.nn.Parameter]:
+    """The optimizers' parameters in their own order, under the model's names. Tied weights appear once."""
+    names = {parameter: name for name, parameter in model.named_parameters()}
+    found: dict[str, torch.nn.Parameter] = {}
+    for parameters in map(parameters_of, optimizers):
+        if not parameters or not all(parameter in names for parameter in parameters):
+            raise UsageError(
+                "the optimizer's parameters must be the model's; put several models in a torch.nn.ModuleDict"
+            )
+        own = {names[parameter]: parameter for parameter in parameters}
+        if twice := own.keys() & found.keys():
+            raise UsageError(f"{min(twice)} is in two optimizers; give each parameter to one")
+        found |= own
+    if {each for layer in layers_of(optimizers) for each in parameters_of(layer)} != set(found.values()):
+        raise UsageError("an optimizer wraps one with other parameters than its own, which would get no average")
+    for name, parameter in found.items():
+        if parameter.requires_grad:
+            check_is_real(name, parameter)
     return found
 
 
-def load_optimizer(
-    optimizer: torch.optim.Optimizer, saved: dict[str, Any], made: Loaded, objects: Objects | None
+def check_is_real(name: str, parameter: torch.Tensor) -> None:
+    if parameter.is_complex():
+        raise UnsupportedType(
+            f"the parameter {name} is complex, and only real gradients can be averaged\n"
+            "hint: store torch.view_as_real() of it as the parameter, and call torch.view_as_complex() in forward"
+        )
+
+
+def check_can_step(
+    optimizers: Sequence[torch.optim.Optimizer], schedulers: Sequence[LRScheduler], scaler: GradScaler | None
 ) -> None:
-    parameters = parameters_of(optimizer)
-    values = Values(parameters)
-    olds = {index: optimizer.state.get(parameter) for index, parameter in enumerate(parameters)}
-    shared = {}
-
-    def decode(key: Any, entry: Any) -> Any:
-        if objects is not None and isinstance(entry, dict) and entry.get(_KIND) == "objects":
-            shared[key] = entry["shared"]
-            return objects.decode(entry["entry"], olds.get(key))
-        return values.decode(entry, olds.get(key))
-
-    # A first step makes the entries in the order of the parameters, and a sum over them rounds differently in another.
-    keys = sorted(saved["state"], key=lambda key: key if isinstance(key, int) else len(parameters))
-    saved = saved | {"state": {key: decode(key, saved["state"][key]) for key in keys}}
-    with _in_place(optimizer, saved), _hiding_what_cannot_be_cast(optimizer):
-        optimizer.load_state_dict(saved)
-    for index, parameter in enumerate(parameters):
-        if index in saved["state"]:
-            entry = _as_saved(optimizer.state[parameter], saved["state"][index], parameter)
-            optimizer.state[parameter] = _tied_as_saved(entry, saved["state"][index], made)
-    # PyTorch has copied the groups, which may share containers with the attributes. Those are loaded already.
-    held = {id(it): (it, it) for it in vars(optimizer).values() if isinstance(it, dict | list)} | made
-    for group, settings in zip(optimizer.param_groups, saved["param_groups"], strict=True):
-        group |= {key: held[id(value)][1] for key, value in settings.items() if id(value) in held}
-    if objects is not None:
-        for key, pairs in shared.items():
-            objects.share_again(optimizer.state[parameters[key] if key in olds else key], pairs)
+    """Refuses what would otherwise fail in `apply`, with the step already in the log."""
+    if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler in schedulers):
+        raise UsageError("ReduceLROnPlateau needs a metric: put it in extra_state=, and step it in on_apply=")
+    for scheduler in schedulers:
+        if not any(layer in optimizers for layer in layers_of([getattr(scheduler, "optimizer", optimizers[0])])):
+            raise UsageError("a scheduler belongs to an optimizer that was not given to join()")
+    for optimizer in optimizers:
+        if isinstance(optimizer, torch.optim.LBFGS | torch.optim.SparseAdam) or needs_arguments(type(optimizer).step):
+            raise UsageError(f"{type(optimizer).__name__} can't be used: it gets dense gradients, and no closure")
+        is_half = any(each.dtype == torch.float16 and each.requires_grad for each in parameters_of(optimizer))
+        if is_half and scaler is not None and scaler.is_enabled():
+            raise UsageError("a GradScaler can't unscale float16 gradients: keep the model in float32, under autocast")
+    for scheduler in schedulers:
+        if needs_arguments((kind := type(scheduler)).step):
+            raise UsageError(f"{kind.__name__}.step needs arguments: put it in extra_state=, and step it in on_apply=")
 
 
-def _tied_as_saved(loaded: Any, saved: Any, made: Loaded) -> Any:
-    """PyTorch makes a container for each place, also if several had the same."""
-    if type(loaded) is not type(saved) or type(saved) not in (dict, list, tuple) or len(loaded) != len(saved):
-        return loaded
-    if isinstance(saved, tuple):
-        return tuple(_tied_as_saved(*pair, made) for pair in zip(loaded, saved, strict=True))
-    if id(saved) not in made:
-        made[id(saved)] = saved, loaded
-        for key in loaded.keys() & saved.keys() if isinstance(saved, dict) else range(len(saved)):
-            loaded[key] = _tied_as_saved(loaded[key], saved[key], made)
-    return made[id(saved)][1]
+def needs_arguments(method: Callable[..., object]) -> bool:
+    try:
+        inspect.signature(method).bind("self")
+    except TypeError:
+        return True
+    return False
 
 
-class _Hidden:
-    """Stands in for a value while PyTorch loads the state."""
+class Order:
+    """The names of each optimizer's parameters. An optimizer's state is saved by their positions."""
 
+    def __init__(self, parameters: dict[str, torch.nn.Parameter], optimizers: Sequence[torch.optim.Optimizer]) -> None:
+        names = {parameter: name for name, parameter in parameters.items()}
+        groups = [group["params"] for optimizer in optimizers for group in optimizer.param_groups]
+        self._groups = ["\n".join(names[parameter] for parameter in group) for group in groups]
 
-def _hiding_what_cannot_be_cast(optimizer: torch.optim.Optimizer) -> contextlib.AbstractContextManager[object]:
-    """PyTorch rebuilds each iterable by calling its class with a generator, which fails for a namedtuple or an array.
+    def state_dict(self) -> list[str]:
+        return list(self._groups)
 
-    This is a hook, so that a subclass's own `load_state_dict` still gets the values.
-    """
-    if not hasattr(optimizer, "_optimizer_load_state_dict_pre_hooks"):
-        return contextlib.nullcontext()
-    count = len(parameters_of(optimizer))
-
-    def hide(value: Any) -> Any:
-        if isinstance(value, dict):
-            return {key: hide(item) for key, item in value.items()}
-        if type(value) in (list, tuple, deque):
-            return type(value)(map(hide, value))
-        is_cast_rightly = isinstance(value, torch.Tensor | set) or type(value) in (str, bytes)
-        return _Hidden() if isinstance(value, Iterable) and not is_cast_rightly else value
-
-    def hook(_: object, saved: dict[str, Any]) -> dict[str, Any]:
-        state = {key: hide(entry) if key in range(count) else entry for key, entry in saved["state"].items()}
-        return saved | {"state": state}
-
-    return optimizer.register_load_state_dict_pre_hook(hook)
-
-
-def _as_saved(loaded: Any, saved: Any, parameter: torch.nn.Parameter) -> Any:
-    """Undoes what PyTorch does to an entry of the state that it loads, at any depth.
-
-    It casts each tensor to the parameter's type, which would round the next step differently from a worker that never
-    loaded anything. It also garbles strings, drops a deque's limit, and makes a plain dict of a Counter.
-    """
-    if isinstance(loaded, _Hidden):
-        return saved
-    if isinstance(saved, torch.Tensor) and isinstance(loaded, torch.Tensor):
-        return _on_device(saved, loaded.device, parameter)
-    if isinstance(saved, dict) and isinstance(loaded, dict):
-        values = {key: _as_saved(it, saved[key], parameter) if key in saved else it for key, it in loaded.items()}
-        target = loaded if type(loaded) is type(saved) else saved
-        # The `update` of a Counter would count.
-        for key, value in values.items():
-            target[key] = value
-        return target
-    if isinstance(saved, list | tuple | deque) and type(loaded) is type(saved) and len(loaded) == len(saved):
-        items = [_as_saved(*pair, parameter) for pair in zip(loaded, saved, strict=True)]
-        return deque(items, saved.maxlen) if isinstance(saved, deque) else type(saved)(items)
-    if isinstance(saved, str) and isinstance(loaded, str):
-        return saved
-    return loaded
-
-
-def _on_device(saved: torch.Tensor, device: torch.device, parameter: torch.Tensor) -> torch.Tensor:
-    """The saved tensor with its own strides, which are part of the state.
-
-    The stride of an axis of length one is not, and fused kernels want that to be the parameter's.
-    """
-    is_like_parameter = saved.shape == parameter.shape and all(
-        extent == 1 or ours == theirs
-        for extent, ours, theirs in zip(saved.shape, saved.stride(), parameter.stride(), strict=True)
-    )
-    strides = parameter.stride() if is_like_parameter else saved.stride()
-    # The saved tensor itself is kept if it can be, since it may share memory with another.
-    if saved.device == device:
-        return saved if saved.stride() == strides else saved.as_strided(saved.shape, strides)
-    return saved.new_empty_strided(saved.shape, strides, device=device).copy_(saved)
-
-
-def _in_place(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> contextlib.AbstractContextManager[object]:
-    """Makes a load refill the optimizer's groups, its state and its tensor settings, which PyTorch would replace.
-
-    Every worker loads when it joins. A program that has kept a group or a tensor `lr`, or an optimizer that wraps
-    another, would then change objects that nothing reads. This is a hook, since a subclass may link to what it finds
-    after the load.
-    """
-    if not hasattr(optimizer, "_optimizer_load_state_dict_post_hooks"):
-        return contextlib.nullcontext()
-    groups, state = optimizer.param_groups, optimizer.state
-
-    def refill(_: object) -> None:
-        for group, loaded, values in zip(groups, optimizer.param_groups, saved["param_groups"], strict=True):
-            # The saved tensors are the group's own, refilled, wherever those fit.
-            tensors = {key: value for key, value in values.items() if _has_tensors(value)}
-            # A `__setstate__` may add defaults for old checkpoints, which a worker that has not loaded lacks.
-            kept = {key: value for key, value in loaded.items() if key in values or key in group}
-            replace_items(group, kept | tensors)
-        replace_items(state, dict(optimizer.state))
-        optimizer.param_groups, optimizer.state = groups, state
-
-    return optimizer.register_load_state_dict_post_hook(refill, prepend=True)
-
-
-def _has_tensors(value: object) -> bool:
-    return any(isinstance(leaf, torch.Tensor) for _, leaf in leaves("", value))
-
-
-def replace_items(target: dict[Any, Any], items: dict[Any, Any]) -> None:
-    target.clear()
-    target.update(items)
+    def load_state_dict(self, state: list[str]) -> None:
+        for index, groups in enumerate(zip_longest(self._groups, state, fillvalue="")):
+            for ours, jobs in zip_longest(*(group.splitlines() for group in groups), fillvalue="nothing"):
+                if ours != jobs:
+                    raise StateMismatch(
+                        f"group {index} of this worker's optimizers has {ours} where the job's has {jobs}, so one "
+                        "parameter would get another's moments\n"
+                        "hint: give the optimizer the same parameters in the same order in every process. "
+                        "If its groups are made from sets, use sorted()"
+                    )

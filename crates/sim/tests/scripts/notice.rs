@@ -379,9 +379,8 @@ fn a_handover_of_the_log_keeps_no_host_for_long_if_its_successor_leaves_or_canno
     }
 }
 
-/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+/// See journal/bugs/last-members-leave-with-every-copy.md.
 #[test]
-#[should_panic(expected = "the hosts have left with the last copies")]
 fn the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice() {
     Setup { late_hosts: 1, steady: true, timings: 1, ..Setup::default() }.play(|job| {
         start_hosts_without_the_state(job, 1);
@@ -390,14 +389,13 @@ fn the_last_hosts_wait_for_a_successor_that_was_paused_before_their_notice() {
         job.run_for(ms(500));
         (0..3).for_each(|host| job.give_notice(host));
         let mut old_hosts = vec![0, 1, 2];
-        watch_them_leave(job, &mut old_hosts, secs(30), |_, _| {});
+        watch_them_leave(job, &mut old_hosts, secs(30), |job, host| _ = job.isolate_host(host));
         assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
     });
 }
 
-/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+/// See journal/bugs/last-members-leave-with-every-copy.md.
 #[test]
-#[should_panic(expected = "the hosts have left with the last copies")]
 fn the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes() {
     Setup { late_hosts: 1, steady: true, timings: 1, ..Setup::default() }.play(|job| {
         start_hosts_without_the_state(job, 1);
@@ -406,14 +404,13 @@ fn the_last_hosts_wait_for_a_successor_that_restarts_just_as_their_notice_comes(
         job.run_for(ms(200));
         (0..3).for_each(|host| job.give_notice(host));
         let mut old_hosts = vec![0, 1, 2];
-        watch_them_leave(job, &mut old_hosts, secs(3), |_, _| {});
+        watch_them_leave(job, &mut old_hosts, secs(3), |job, host| _ = job.isolate_host(host));
         assert!(!old_hosts.is_empty(), "the hosts have left with the last copies");
     });
 }
 
-/// An open bug: journal/bugs/last-members-leave-with-every-copy.md.
+/// See journal/bugs/last-members-leave-with-every-copy.md.
 #[test]
-#[should_panic(expected = "the job goes on")]
 fn a_coordinator_that_restarts_after_a_handover_needs_no_operator() {
     Setup { late_hosts: 1, steady: true, timings: 1, ..Setup::default() }.play(|job| {
         let fetches = start_hosts_without_the_state(job, 1);
@@ -544,6 +541,7 @@ fn a_host_does_not_wait_to_hand_over_to_its_own_dead_predecessor() {
         job.start_host(0);
         job.run_for(secs(2));
         job.give_notice(0);
-        job.expect_within(secs(15), "the host has left", |job| !job.is_running(0));
+        // Any last host stays for 20 s. A successor that is away would be awaited for 40 s.
+        job.expect_within(secs(21), "the host has left", |job| !job.is_running(0));
     });
 }

@@ -12,6 +12,7 @@ use super::slices::{Lost, Saved, Slices};
 use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
+use crate::coordinator::durability::replication::disk_copies::SHUNNED;
 use crate::coordinator::durability::replication::placement::Ring;
 use crate::coordinator::shared::fleet::StoreAccess;
 use crate::coordinator::shared::members::is_leaving;
@@ -161,6 +162,10 @@ impl Taking {
         self.proof.may_all_have_borrowed(finding)
     }
 
+    pub fn is_being_written_by(&self, host: HostId) -> bool {
+        self.saved.is_none() && self.slices.are_in_memory_of(host)
+    }
+
     pub fn involves(&self, host: HostId) -> bool {
         self.saved.is_none() && self.orders.contains_key(&host)
     }
@@ -219,7 +224,11 @@ impl Taking {
         let first = self.write_failure.as_ref().map_or(cx.now, |failure| failure.first);
         self.write_failure = Some(WriteFailure { why, first, last: cx.now });
         let has_store = cx.sink() == Sink::Store;
-        if let Some(peer) = cx.fleet.get_mut(host).filter(|peer| has_store && peer.can_write(Sink::Store)) {
+        let Some(peer) = cx.fleet.get_mut(host) else { return };
+        if !has_store {
+            // A disk that is nearly full passes its probes, and would be chosen for every further try.
+            peer.shunned_until = cx.now + SHUNNED;
+        } else if peer.can_write(Sink::Store) {
             peer.store = StoreAccess::Unchecked;
         }
     }

@@ -1,0 +1,102 @@
+//! Without a store, a host with one of the last copies stays while that could be handed over. See journal/last-copies.md.
+
+use std::time::Duration;
+
+use instep_protocol::local::Finish;
+use instep_protocol::message::{Command, DecisionKind};
+use instep_sim::script::{Request, Script, Setup, secs};
+
+fn is_told_to_keep_its_disk(job: &Script, host: usize) -> bool {
+    job.has_logged(&format!("m{host} exits with 0; keep its disk"))
+}
+
+/// Runs for `time`, or until all of these hosts have left. Each loses its disk as it exits, and must not have asked for it to
+/// be kept.
+fn take_machines_as_they_exit(job: &mut Script, running: &mut Vec<usize>, time: Duration) {
+    let end = job.now() + time;
+    while !running.is_empty() && job.now() < end {
+        job.run_at_most(end - job.now(), |job| running.iter().any(|host| !job.is_running(*host)));
+        for host in Vec::from_iter(running.extract_if(.., |host| !job.is_running(*host))) {
+            assert!(!is_told_to_keep_its_disk(job, host), "host {host} has left with a last copy");
+            job.lose_disk(host);
+            // The simulator starts it again, and it would be a successor.
+            job.isolate_host(host);
+        }
+    }
+}
+
+#[test]
+fn the_last_hosts_hand_over_to_a_successor_that_arrives_after_their_notice() {
+    let notices: [fn(&mut Script); 3] = [
+        |job| (0..3).for_each(|host| job.give_notice(host)),
+        |job| (0..3).for_each(|host| job.give_worker_notice(host, 0)),
+        |job| job.status().members.into_iter().for_each(|member| job.command(Command::Evict(member))),
+    ];
+    for give_notice in notices {
+        for (copies, finish) in [(3, Finish::Commit), (1, Finish::Advance)] {
+            Setup { late_hosts: 1, copies, finish, steady: true, timings: 2, ..Setup::default() }.play(|job| {
+                job.run_steps(5);
+                give_notice(job);
+                job.run_until("the members have left", |job| job.ledger().membership.is_empty());
+                let mut old_hosts = vec![0, 1, 2];
+                take_machines_as_they_exit(job, &mut old_hosts, secs(15));
+                let step = job.committed();
+                let fetches = job.hold(|request| matches!(request, Request::Fetch { .. }));
+                job.start_host(3);
+                take_machines_as_they_exit(job, &mut old_hosts, secs(15));
+                assert_eq!(old_hosts, [], "these hosts stay without need");
+                job.release(fetches);
+                job.run_until_committed(step + 3);
+            });
+        }
+    }
+}
+
+#[test]
+fn the_last_host_says_that_its_disk_must_be_kept_if_no_successor_comes() {
+    Setup { hosts: 1, steady: true, ..Setup::default() }.play(|job| {
+        job.give_notice(0);
+        job.expect_throughout(secs(19), "the host stays", |job| job.is_running(0));
+        assert!(job.has_logged("If this host is killed first, keep this disk"));
+        job.expect_within(secs(2), "the host has left", |job| !job.is_running(0));
+        assert!(is_told_to_keep_its_disk(job, 0));
+    });
+}
+
+#[test]
+fn it_neither_stays_nor_warns_with_a_store_or_on_one_machine() {
+    for (store, embedded) in [(true, false), (false, true)] {
+        Setup { hosts: 1, store, embedded, steady: true, ..Setup::default() }.play(|job| {
+            job.give_notice(0);
+            job.expect_within(secs(5), "the host has left", |job| !job.is_running(0));
+            assert!(!job.has_logged("keep its disk") && !job.has_logged("keep this disk"));
+        });
+    }
+}
+
+#[test]
+fn a_member_with_a_notice_saves_the_only_state_although_that_takes_long() {
+    Setup { hosts: 6, copies: 2, state_bytes: 1 << 30, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let last = job.ledger().commit.step;
+        job.run_until("a record waits for its witnesses", |job| job.ledger().commit.step > last);
+        for host in 1..6 {
+            job.power_off_host(host);
+            job.lose_disk(host);
+        }
+        job.give_notice(0);
+        let is_slice = |request: Request| matches!(request, Request::WritePieces { host: 0, is_log: false });
+        job.run_until("the others are missed", |job| job.has_logged("gave up the snapshot"));
+        let writes = Vec::from_iter((0..8).map(|_| job.intercept("a slice", is_slice)));
+        for write in writes {
+            job.expect_throughout(secs(4), "the host stays", |job| job.is_running(0));
+            job.release(write);
+        }
+        job.run_until("the host has left", |job| !job.is_running(0));
+        assert!(is_told_to_keep_its_disk(job, 0));
+        job.kill_coordinator(0);
+        job.start_all();
+        job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().commit.step >= last, "committed steps are lost");
+    });
+}
