@@ -5,17 +5,13 @@
 //! | is not agreed | the leader removes the worker, which aborts the attempt | is refused, and its loop ends |
 //! | is agreed, so that it may yet be committed | its host lets it go without a verdict | ends the process |
 //! | is applied by `advance`, and no commit or byte has moved since | the same | ends the process |
+//!
+//! In the last two rows, a worker that may have the job's only state stays twice as long.
 
 use std::time::Duration;
 
 use crate::clock::ms;
 use crate::job_state::JobState;
-
-/// The longest that a leader keeps a departing host for the sake of its copies, unless they may be the last of the state.
-pub const LINGER: Duration = ms(10_000);
-/// A departing host from which such a last copy is being fetched stays until that has stood still for this long. It outlasts
-/// a stalled fetch and its repetition, or a pause of 30 s.
-pub const COPY_STANDSTILL: Duration = ms(40_000);
 
 /// A few seconds, or three steps' time if that is longer.
 pub fn patience(job: &JobState) -> Duration {
