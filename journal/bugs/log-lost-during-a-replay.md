@@ -27,7 +27,9 @@ in 300 s, although four disks worked. Without the wait they go on in 4 s. That b
 **Test.** `a_host_keeps_the_log_that_it_has_read_until_its_worker_has_replayed_it` in `crates/sim/tests/scripts/unconfirmed_results.rs`, and the five scripts after it: a long log, a disk that is full or hangs,
 the loss of the log beside such a disk, and a worker that dies in the replay. A host whose disk fails outright is no witness, so that job needs `instep recover`, which gives up nothing.
 The review's case, on real processes, now goes on by itself with one new host. The simulator has neither downloads from memory nor a disk that takes only small writes.
+`tests/test_tight_disk.py` has the third change. Serving a snapshot from memory has only a unit test.
 On real processes the copy was run by hand, with the limit set to zero, also with a restart of every process during the replay. It goes into that log's own file, and was deleted with it. No test does that.
 
 **Cost.** Up to 512 MiB of one host's memory during that replay. A longer log takes its size on that host's disk until the next snapshot, about twice the state, and the replay waits for that write: half a minute for 32 GB at 1 GB/s, by arithmetic.
-Beside a full disk it takes that much memory instead. A host that lacks it is killed during the read, when the other copies still exist, which costs time and no step.
+Beside a full disk it takes that much memory instead. Nothing checks that the host has it. One that lacks it should be killed during the read, when the other copies still exist, but that was not tried.
+Members whose hashes are tied or disputed still reload without such a read, since neither state can be believed.
