@@ -24,7 +24,7 @@ On the development machine, one run each:
 | with all but the last | 4,355 ms | 143 ms | 52 s |
 
 That stall was luck. With the last change too, three runs had stalls of 0.29, 1.58 and 2.64 s, and admitted the joiner after 22 to
-42 s ([docs/performance.md](../docs/performance.md)). We have not found out which of its reads still get in the log's way.
+42 s ([docs/performance.md](../journal/runs/performance.md)). We have not found out which of its reads still get in the log's way.
 
 ## What it costs, and what is left
 The joiner pays: it reads a snapshot and some ten steps in the gaps of a disk that is nearly full with the log. Pushing it

@@ -1,6 +1,6 @@
 # Open findings
 
-The bugs that are open are ranked under [Known issues](../README.md#known-issues) in the README, and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
+The bugs that are open are ranked under [Known issues](../docs/limitations.md) in the README, and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
 This page has the smaller findings that are still open, worst first, by what they can cost a user. None is known to lose a committed step by itself, or to give a wrong answer.
 The entries were last compared with the code just after `9b1c4605`, mostly by reading. A † marks one that rests on an earlier run, which was not repeated.
 
@@ -13,7 +13,7 @@ Each of these leaves less slack, so that a further fault costs more.
 - A witness whose disk is late is left out for 30 s if the others survive as many lost disks. "Fewer than half of the hosts" then means half of the others.
 - The leader looks for a segment's objects by name only. If a store confirms a put and truncates it, the step gets its receipt, and the damage is left to the scrub, whose listing has the sizes.
 - In a bucket, another job's commit record can be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records). That job's ledger and hosts repair it.
-- At 15.8 GB, only one host without a store [has run](../docs/performance.md#the-real-size-on-one-machine). The other figures for that size in this journal are arithmetic, or the simulator's.
+- At 15.8 GB, only one host without a store [has run](../journal/runs/performance.md#the-real-size-on-one-machine). The other figures for that size in this journal are arithmetic, or the simulator's.
 - Nothing was run against Amazon's S3. Uploads over TLS were tried once by hand, against a local server, and no test covers them.
 
 ## Waits and lost time
@@ -48,7 +48,7 @@ Each of these leaves less slack, so that a further fault costs more.
 - An outage of the store of more than 10 s costs the snapshot in progress, and one of more than 15 s may cost an export its hold.
 - While a job takes steps, one learner that can't download causes a snapshot every 2 s.
 - Snapshots are not put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
-- Looking the log up in the store takes one more round trip before each commit. It doubled the median commit lag of the main job, to 0.63 s ([performance.md](../docs/performance.md)). †
+- Looking the log up in the store takes one more round trip before each commit. It doubled the median commit lag of the main job, to 0.63 s ([performance.md](../journal/runs/performance.md)). †
 - Each batch of new hashes rewrites and broadcasts the whole entry of a [contest](bugs/contest-missed-by-a-new-leader.md). If 511 removed members return one by one before two have hashed the whole state, that is about 3 GB by arithmetic. No script covers what that delays.
 - In PyTorch, each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 

@@ -159,7 +159,7 @@ attack, and was awaited in vain. The time is no longer looked at. No demand on t
 A learner that hangs in its first step after a load is called stalled only after 30 s, not 5. That is meant, and `docs/fleet.md` now says so.
 
 **The repeat.** After the last fixes, all five campaigns were run once on `aa33e57`, with seeds that were fixed beforehand. All 52 jobs passed;
-[docs/verification.md](../docs/verification.md) has the counts. The slowest recovery after a burst was 17 s, where the check of `605f230` had 5.7. That was on another
+[docs/verification.md](../journal/runs/verification.md) has the counts. The slowest recovery after a burst was 17 s, where the check of `605f230` had 5.7. That was on another
 machine, and these had a load of up to 80 on eight cores in the earlier runs. We did not look for the cause.
 
 ## The check of the newer safeguards
@@ -190,7 +190,7 @@ machine, and these had a load of up to 80 on eight cores in the earlier runs. We
 Two workers in `rollbacks`, seed 16380, raised `Unreachable` for a forgotten verdict. Their host was paused during step 25, and the ledger was restored before it woke up. That is the one error that
 `docs/api.md` allows, and the first run that needed the checker's exception for it.
 
-**The repeats.** Each had seeds that were fixed beforehand, and was run once. [docs/verification.md](../docs/verification.md) lists them all.
+**The repeats.** Each had seeds that were fixed beforehand, and was run once. [docs/verification.md](../journal/runs/verification.md) lists them all.
 
 The first, on `24cf2c0`, found a wrong answer. In `safeguards`, seed 20577, a state that the loops had borrowed at a `break` was saved, exported and trained on, with no fault and every disk intact.
 [The cause and the fix](snapshot-proof.md#members-that-break-one-after-another) are with that rule, and the reviewer wrote the fix. Real processes rarely meet this case: 64 such endings on that commit did not show it again,

@@ -26,7 +26,7 @@ differ by about 2 ms on a quiet machine. [trade-offs.md](trade-offs.md) has repe
 | Huge pages for the arenas (`MADV_COLLAPSE`) | 331 ms, and one step of 900 | |
 | `submit` copies with non-temporal stores | **328 ms** against 332; 4.7 cores, not 5.3 | |
 | Reports every 8 ms, not 20 | **325 ms** against 331 | |
-| Kept: fifths, the announced last round, 64 KiB, non-temporal stores, reports every 4 ms in the last third | **322 ms** | see [performance](../docs/performance.md) |
+| Kept: fifths, the announced last round, 64 KiB, non-temporal stores, reports every 4 ms in the last third | **322 ms** | see [performance](../journal/runs/performance.md) |
 
 ## Wrong guesses
 - **That fewer rounds would be quicker.** Halving gives four rounds instead of eight, but the first is 2 MiB and can't

@@ -62,4 +62,4 @@ the median step is 321 ms, the same as with an instant store; under `commit` it 
 Goodput under churn is 0.904 to 0.908 in three runs of 180 s, which misses the target of 0.94.
 
 With an instant store we could show no gain: 90eb60a also takes 321 ms, although by a more lenient clock. These figures are by the
-[run-queue clock](../docs/performance.md#current-figures). By the strict one, the main job has 0.768 with an instant store.
+[run-queue clock](../journal/runs/performance.md#current-figures). By the strict one, the main job has 0.768 with an instant store.

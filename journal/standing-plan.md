@@ -40,7 +40,7 @@ of each tensor's signature, so a tensor with another shape or type is simply not
 
 ## What it gained
 About 4 ms a step, and a quarter of the leader's CPU. These are three runs of 15 s each of the calm job, in turns on a quiet 32-core
-machine. Both versions had the [run-queue clock](../docs/performance.md#current-figures), and they differ in more than the plan.
+machine. Both versions had the [run-queue clock](../journal/runs/performance.md#current-figures), and they differ in more than the plan.
 
 | | median step, ms | last round, ms | leader's cores |
 | --- | --- | --- | --- |

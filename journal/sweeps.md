@@ -1,6 +1,6 @@
 # Long sweeps
 
-A seed shows its failure only on the commit of its sweep, since almost any change gives it another run. [The README](../README.md#known-issues) lists what is open.
+A seed shows its failure only on the commit of its sweep, since almost any change gives it another run. [The README](../docs/limitations.md) lists what is open.
 The sections after the first six are history: "open" there means that a seed had not been traced at the time.
 
 ## On `005b9ed6`

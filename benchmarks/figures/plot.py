@@ -1,4 +1,4 @@
-"""Draw docs/images/scaling.svg from the `scale-*` runs that docs/performance.md reports."""
+"""Draw journal/runs/scaling.svg from the `scale-*` runs that journal/runs/performance.md reports."""
 
 import math
 from pathlib import Path
@@ -47,4 +47,4 @@ if __name__ == "__main__":
         *panel(460, "The leader's load, in cores", LEADER_CORES, 0.3, 2),
         "</svg>\n",
     ]
-    Path("docs/images/scaling.svg").write_text("\n".join(lines))
+    Path("journal/runs/scaling.svg").write_text("\n".join(lines))

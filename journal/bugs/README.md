@@ -2,7 +2,7 @@
 
 One file for each bug that has been found since `17b4704`: how it showed, its cause, the fix, its test and its cost. A number is that of a scenario in
 [tests/attacks](../../tests/attacks). K and a number is a finding of the earlier reviews, and L and a number is one of [the limits](../../docs/promises.md#the-limits).
-The README ranks [what is still open](../../README.md#known-issues).
+The README ranks [what is still open](../../docs/limitations.md).
 
 ## Open, or partly fixed
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md) (partly fixed)

@@ -15,7 +15,7 @@ that a commit needs, and in `status`. If one piece is missing, none counts, as b
 behind the steps.
 
 **Test.** `crates/sim/tests/scripts/restarts.rs`. Its first script holds the new snapshot back, and fails without the fix. The second takes one piece
-from a disk. [The benchmark of the real size](../../docs/performance.md#the-real-size-on-one-machine) times the restart.
+from a disk. [The benchmark of the real size](../../journal/runs/performance.md#the-real-size-on-one-machine) times the restart.
 
 **Cost.** A field in the heartbeat. A restarted host keeps the keys that it found until their pieces are deleted, and goes through the needed
 pieces once for each commit record meanwhile: about 1,000 slices and 1,200 shards a step at the real size.

@@ -18,7 +18,7 @@ That covers an order that was ignored for a rival's sake, and a hung disk, which
 
 **Tests.** `a_leaving_host_stays_until_a_slow_copy_of_its_reserve_is_complete` and `a_starting_leader_asks_no_further_host_while_a_copy_takes_a_second` in `crates/sim/tests/scripts/removed_member.rs` were expected to fail, and now pass.
 The five scripts after the second cover a change of leader, a copy that never advances, failing fetches, a hung disk and an ignored order. `the_last_host_stays_while_its_replacement_downloads_the_state_and_no_longer` in `notice.rs` covers a learner.
-[docs/verification.md](../../docs/verification.md) has the runs on real processes.
+[docs/verification.md](../../journal/runs/verification.md) has the runs on real processes.
 
 **A first attempt** also reported the copies of a job's first snapshot, and a report outlasted the return of members. A host that was then cut off stayed for up to 40 s without need. It also gave a paused learner only 10 s.
 A second waited 40 s even after the learner had got the state, which broke D56 in the check of the promises. That wait is now 10 s.

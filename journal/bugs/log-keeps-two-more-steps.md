@@ -11,7 +11,7 @@ asks for six, and whatever is committed while a snapshot is saved, which was two
 
 **Test.** `the_steps_that_are_kept_from_before_a_snapshot_count_towards_the_log_of_twice_the_state` in `snapshots/mod.rs`, and
 `the_whole_log_of_a_job_with_large_and_slow_steps_is_twice_the_state` in `crates/sim/tests/scripts/retention.rs`. Both fail without the fix.
-[docs/performance.md](../../docs/performance.md#heavy-and-its-disks) has the drill's runs.
+[docs/performance.md](../../journal/runs/performance.md#heavy-and-its-disks) has the drill's runs.
 
 **Cost.** Where steps take over two thirds of a second and are a third of the state, a snapshot comes every four steps instead of every six.
 

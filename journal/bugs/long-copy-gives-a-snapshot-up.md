@@ -13,7 +13,7 @@ report for progress. Hashing still shows none, so the leader's wait has half a s
 
 **Test.** `a_copy_that_takes_long_is_reported_in_batches_and_a_quick_one_at_once` in `worker/src/chores.rs`, and
 `slices_are_saved_batch_by_batch_as_long_as_they_come_in_the_order_asked_for` in `host/saving.rs`, which fails without the fix. No quick
-test makes a real copy last 10 s. [The benchmark of the real size](../../docs/performance.md#the-real-size-on-one-machine) does.
+test makes a real copy last 10 s. [The benchmark of the real size](../../journal/runs/performance.md#the-real-size-on-one-machine) does.
 
 **Cost.** A snapshot waits 7.5 s longer for a worker that hangs, at the real size. A copy that takes under a quarter of a second sends no further message.
 

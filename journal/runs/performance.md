@@ -1,8 +1,10 @@
-# Performance
+# Measurements up to 759261fb
+
+Every run up to the first release, as it was recorded then. [docs/performance.md](../../docs/performance.md) has the current figures.
 
 ## Current figures
 512 workers on a quiet 32-core machine, with TLS and fresh seeds. A figure is the **median / worst** of three runs, and every run
-passed the checker. **The goodput targets are missed.** Goodput depends on the stand-in's clock ([journal/checker.md](../journal/checker.md)):
+passed the checker. **The goodput targets are missed.** Goodput depends on the stand-in's clock ([journal/checker.md](../checker.md)):
 
 - The **strict** clock (`cc62c5b`) charges the runtime for all the time in its calls, even a wait for a core behind other stand-ins.
 - The **run-queue** clock (`2336f25`, the present one) counts that wait as compute. It also excuses waits that the runtime's own threads cause.
@@ -26,7 +28,7 @@ Beyond its 300 ms of compute, a calm step waits about 10 ms for the slowest work
 The longest stall in lumenfold-s3 was 0.38 s.
 
 **Since those runs,** snapshots are proved, and the leader looks each part of the log up in the store before it commits it
-([journal/copies.md](../journal/copies.md)). Three runs of 60 s of lumenfold-s3 for each commit, in turns and on the run-queue clock,
+([journal/copies.md](../copies.md)). Three runs of 60 s of lumenfold-s3 for each commit, in turns and on the run-queue clock,
 show no change in goodput, and a longer commit lag. The machine's host was busy during the first three of the six runs.
 
 | lumenfold-s3, 60 s | `41f3ca2` | `29f918c` |
@@ -49,7 +51,7 @@ change of a point or two would not show.
 
 **The fixes since `17b4704`** were timed in the same way, with runs of 60 s on a machine of its own. They show no change in goodput, and about half a core more
 for the runtime. Every run passed the checker, and removed no healthy worker. `2cfbe91` has most of those fixes, the hashes of the state among them.
-The stand-in's state has 12 MiB, so these runs don't show [what hashing a state of 15.8 GB costs](upgrading.md#costs-in-time-and-room).
+The stand-in's state has 12 MiB, so these runs don't show [what hashing a state of 15.8 GB costs](costs-of-the-fixes.md#costs-in-time-and-room).
 
 | lumenfold-s3, 60 s, in the order of the runs | `17b4704` | `2cfbe91` |
 | --- | --- | --- |
@@ -60,7 +62,7 @@ The stand-in's state has 12 MiB, so these runs don't show [what hashing a state 
 | cores that the runtime used | 5.8, 6.0, 5.8 | 6.7, 6.4, 6.4 |
 | seconds for which the cores waited for the host | 161, 36, 35 | 102, 11, 79 |
 
-Later fixes keep a result from the loop [until all of it has been hashed](../journal/bugs/303-503-loop-changes-the-state.md). These runs were made in the same way, each beside `17b4704`.
+Later fixes keep a result from the loop [until all of it has been hashed](../bugs/303-503-loop-changes-the-state.md). These runs were made in the same way, each beside `17b4704`.
 
 | lumenfold-s3, 60 s | `17b4704` | the later commit | share of CPU time that the host took |
 | --- | --- | --- | --- |
@@ -119,14 +121,14 @@ On `005b9ed6` the whole size passed once more with one worker, at a load of 150,
 After the restart, the first step was on offer in 145 s, and its receipt came 38 s later. The export took 128 s. The run used at most 44 GB of memory and 105 GB of disk.
 The run with two workers has not been repeated on later code. Several hosts, a store and a power loss have not run at this size.
 
-These are all the other runs. "Fixed" means with the fix for [a long copy](../journal/bugs/long-copy-gives-a-snapshot-up.md) and [the one for restarts](../journal/bugs/commits-wait-after-a-restart.md). Each had two workers, but for those of `8162577`, which had one.
+These are all the other runs. "Fixed" means with the fix for [a long copy](../bugs/long-copy-gives-a-snapshot-up.md) and [the one for restarts](../bugs/commits-wait-after-a-restart.md). Each had two workers, but for those of `8162577`, which had one.
 
 | code | scale; the job's disk, GB | load | outcome |
 | --- | --- | --- | --- |
 | `05eda2c` | 0.02; 5 | 92 | Passed. |
 | `05eda2c` | 1; 40 | 71 | **The first snapshot was given up twice.** Stopped by hand after 114 s. |
 | `05eda2c`, fixed | 1; 40 | 134 | Stopped by the script in step 2, since the machine's disk was nearly full. |
-| the same | 0.1; 4.05 | 119 | **The disk filled at step 5, and the job waited** until it was stopped. It held 2.5 states, and [fleet.md](fleet.md#what-the-store-keeps) asks for over 4. |
+| the same | 0.1; 4.05 | 119 | **The disk filled at step 5, and the job waited** until it was stopped. It held 2.5 states, and [fleet.md](../../docs/fleet.md#what-the-store-keeps) asks for over 4. |
 | the same | 0.05; 2.72 | 128 | **The same after the restart,** with room for 3.4 states. |
 | the same | 0.05; 3.26 | 134 | Passed, with room for 4.1 states. |
 | the same | 1; 120 | 99 | Stopped by hand in step 1, since the file system did not compress. |
@@ -136,14 +138,14 @@ These are all the other runs. "Fixed" means with the fix for [a long copy](../jo
 | `8162577` | 1; 120 | about 140 | Stopped by hand during the first snapshot. The image had been formatted on the btrfs, which did not compress it. |
 
 ### Heavy and its disks
-For heavy's state of 3 GiB, [fleet.md](fleet.md#what-the-store-keeps) asks for 12 GiB a host, and 1 GiB for each step that is committed while a snapshot is saved.
+For heavy's state of 3 GiB, [fleet.md](../../docs/fleet.md#what-the-store-keeps) asks for 12 GiB a host, and 1 GiB for each step that is committed while a snapshot is saved.
 A learner may hold up to 18 GiB more, which a full disk drops. **With room to spare, a host still took 18.6 GiB (20 GB)** once learners had held the log, and
 12 to 13 GiB before that. **With disks of 14 GiB the drill passed too:** two of them filled once, a snapshot was given up, and the job went on.
 That run had only 8 steps in its 120 s, since the drill got few cores. The disks were tmpfs, but for the joiner's at the whole size.
 
 | code | the drill | load | outcome | most on one host, GiB |
 | --- | --- | --- | --- | --- |
-| `05eda2c`, fixed | half the bytes | 130 | Passed, with goodput 0.69. The log was [two steps too long](../journal/bugs/log-keeps-two-more-steps.md). | 8.2 |
+| `05eda2c`, fixed | half the bytes | 130 | Passed, with goodput 0.69. The log was [two steps too long](../bugs/log-keeps-two-more-steps.md). | 8.2 |
 | the same | two hosts on 38 GB | 142 | **Stopped at 114 s,** since those two had nearly filled it. Its agents waited for a core six times as long as they ran. | 17.9 |
 | as under \* | two hosts on 42 GB, one on 19 | 69 | Passed, with goodput 0.67. | 18.6 |
 | `f94d6d0` | each host on 14 GiB | 147 | Passed, with goodput 0.21. | 14.0 |
@@ -184,7 +186,7 @@ These figures date from before TLS was on by default. To repeat them, give the d
 ## On one machine
 Measured at `4956a6c` on 32-core AMD EPYC VMs with 125 GiB, with saving on and fresh seeds. Every run passed the checker but
 those named under [Large tensors](#large-tensors). A figure is the **median / worst** of three runs, unless it says otherwise.
-`baseline` is the first version that ran ([journal/baseline.md](../journal/baseline.md)), and took turns on the same VM.
+`baseline` is the first version that ran ([journal/baseline.md](../baseline.md)), and took turns on the same VM.
 
 **The VMs' hosts were busy:** the cores spent 1 to 6% of the time waiting for the host in the first seven rows, 21% in the
 ten-minute run, and 4 to 15% in the rest. No run was left out for that. Goodput moves in units of 0.005 in a run of 60 s.
@@ -247,7 +249,7 @@ disk**; the other two had more, and passed. That disk writes about 1.2 GB/s, so 
 | agents' sampled RSS, GiB | 15 | 13.8, 14.6, 15.0 | **missed**: it leaves out slices not yet written |
 | goodput; a kill's stall, s | | 0.65, 0.61, 0.62; 5.5, 7.8, 7.0 | |
 
-Joiners took 22 to 42 s, and no healthy worker was removed. [journal/large-steps.md](../journal/large-steps.md) says where the time goes.
+Joiners took 22 to 42 s, and no healthy worker was removed. [journal/large-steps.md](../large-steps.md) says where the time goes.
 
 On the AMD VMs, the floors for 1 GiB are 0.07 s to copy, 0.49 s over one loopback TCP stream, and
 0.68 s to write and sync.
@@ -276,13 +278,13 @@ The mean step in milliseconds, from the run with the median goodput.
 - **The spot trace** has a median step of 323 ms, and some 160 epochs in 228 s. Its run on the quietest host scored 0.880.
 
 ### From 8 to 2,048 workers
-![Step time and leader load against workers](images/scaling.svg)
+![Step time and leader load against workers](scaling.svg)
 
 No faults, 1 MiB a step, runs of 4 or 5 s; dots are runs. The fleets are 4 x 2, 8 x 4, 8 x 16, 32 x 16 and 128 x 16.
 At 2,048 there are 64 workers to a core, and most of the extra time is waiting for the last of them, so that point is not
 what 128 machines would do. Those runs had 7, 1 and 8 epochs, with no healthy worker removed; we did not look into why.
 
-The design's trade-offs, a slow store among them, are in [journal/trade-offs.md](../journal/trade-offs.md).
+The design's trade-offs, a slow store among them, are in [journal/trade-offs.md](../trade-offs.md).
 
 ### To reproduce
 The runner prints each seed that it draws.
@@ -300,7 +302,7 @@ python3 benchmarks/figures/plot.py                                              
 ```
 
 The spot trace is lumenfold on 32 hosts of 8, whose only fault replays eleven hours of a real AWS p3 fleet
-180 times faster. Its data is not in this repository; [drill.md](drill.md) says how to replay a trace of your own.
+180 times faster. Its data is not in this repository; [drill.md](../../docs/drill.md) says how to replay a trace of your own.
 
 ## On many machines
 
@@ -364,18 +366,18 @@ On 192 one-core VMs, wide ran three times for 25 to 30 s, with builds close to `
 
 Of a step of 464 ms, 313 pass until the first host is done, 32 until the last is, 95 in two rounds and 7 in etcd. These machines
 were slow at every message: one round of 112 KiB took bare TCP 24 ms, and variants of ours with more rounds were slower
-still ([journal/rounds.md](../journal/rounds.md)). An earlier, quicker set of machines had a median step of 345 ms.
+still ([journal/rounds.md](../rounds.md)). An earlier, quicker set of machines had a median step of 345 ms.
 
 **Wide at 512 and 1,000 machines was not run.** 132 machines were refused when we asked, and we did not ask for more.
 
-To reproduce, run the workloads as [drill.md](drill.md#on-many-machines) says, 25 s apart and on different ports, and
+To reproduce, run the workloads as [drill.md](../../docs/drill.md#on-many-machines) says, 25 s apart and on different ports, and
 `benchmarks/floor.rs` for bare TCP.
 
 ## Peers
 
 Side by side and in turns on one 32-core Intel VM, at `7131ee4`, with about two cores busy with other work. Medians of three,
 with the worst in brackets. Every runtime does the same generating and applying; only instep saves anything.
-[benchmarks/peers](../benchmarks/peers/README.md) says what favours whom.
+[benchmarks/peers](../../benchmarks/peers/README.md) says what favours whom.
 
 | flat-out, steps/s | 128 workers | 512 workers |
 | --- | ---: | ---: |
@@ -390,7 +392,7 @@ instep is ahead of Open MPI over TCP, and 2.2 and 2.5 times the best elastic pee
 bound by memory and the same for every runtime. With one worker a host, instep loses to Gloo and only ties Open MPI. In
 earlier runs on this machine under other load, Open MPI reached 15 steps/s over TCP and 17 on shared memory at 128 workers,
 and 4.0 over TCP at 512, so its figures above may flatter us. DDP, torchft and Horovod were slower than the Gloo row in
-those runs ([journal/peers.md](../journal/peers.md)).
+those runs ([journal/peers.md](../peers.md)).
 
 | 32 workers, 300 ms of compute; a 30 s pause, a kill and a silent loss in 45 s | goodput | stall, s |
 | --- | ---: | ---: |

@@ -1,10 +1,10 @@
-# Hardening
+# Hostile input, fuzzing and the soak, up to 759261fb
 
 What happens when the bytes that reach instep are wrong, and when a job runs for long.
 
 A stranger, a damaged disk and a worker's stray writes must never crash a process or change an answer. Whoever holds the
 token is trusted not to lie, and so is a worker's own tensor: a wrong gradient is summed like any other. A worker runs as
-the agent's user, so nothing here stops one that means harm. [journal/fuzzing.md](../journal/fuzzing.md) has the reasons.
+the agent's user, so nothing here stops one that means harm. [journal/fuzzing.md](../fuzzing.md) has the reasons.
 
 ## Real processes
 `tests/test_hostile.py` does each of these to a running job, on a coordinator's port and on an agent's. The job must keep
