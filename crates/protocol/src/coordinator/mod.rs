@@ -23,6 +23,7 @@ use self::election::leader_change::Handover;
 use self::election::{new_job, reading};
 use self::ending::finish;
 use self::leader::Leader;
+use self::membership::removal_log::RemovalLog;
 use self::operator::{advancing, explain};
 use self::recovery::Recovery;
 pub use self::shared::action::{Action, Config, FILLERS, Page, StoreAnswer, StoreRequest, Uptime};
@@ -89,6 +90,7 @@ pub struct Coordinator {
     /// How many more pages must be read before a change in the ledger shows a live leader.
     stale_pages: u32,
     uptime_check: new_job::UptimeCheck,
+    removals: RemovalLog,
 }
 
 impl Coordinator {
@@ -114,6 +116,7 @@ impl Coordinator {
             own_claim: None,
             stale_pages: 0,
             uptime_check: Default::default(),
+            removals: RemovalLog::default(),
         }
     }
 
@@ -300,6 +303,7 @@ impl Coordinator {
         if self.cx.job.apply(&entry).is_err() {
             return self.step_down("our own entry doesn't follow our record".into());
         }
+        self.removals.handle_entry(self.cx.now, &entry.body, self.cx.job.epoch());
         match &mut self.role {
             Role::Claiming => {
                 let is_trusted = self.trusted.take() == Some(self.cx.job.commit.id);
