@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Puts etcd into .tools/bin, for the tests and for drills with several coordinators. Needs no root.
+# Puts etcd and etcdctl into .tools/bin, for the tests and for drills with several coordinators. Needs no root.
 # The tests' S3 server is s3s-fs, a dev-dependency of instep-storage, so Cargo fetches that one.
 set -euo pipefail
 bin="$(cd "$(dirname "$0")/.." && pwd)/.tools/bin"
@@ -12,11 +12,11 @@ usable() {
     [[ -n $version && ! $version =~ ^(2\.|3\.[0-3]\.|3\.5\.[0-2]$) ]]
 }
 
-if usable "$bin/etcd"; then
+if usable "$bin/etcd" && [[ -x $bin/etcdctl ]]; then
     exit 0
 fi
-if found=$(command -v etcd) && usable "$found"; then
-    ln -sf "$found" "$bin/etcd"
+if found=$(command -v etcd) && usable "$found" && client=$(command -v etcdctl); then
+    ln -sf "$found" "$client" "$bin"
     exit 0
 fi
 if ! command -v apt-get >/dev/null; then
@@ -28,14 +28,15 @@ fi
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cd "$scratch"
-if ! apt-get -qq download etcd-server 2>/dev/null; then
+if ! apt-get -qq download etcd-server etcd-client 2>/dev/null; then
     # A fresh machine has no package lists, or stale ones. Private lists leave the system's alone.
     mkdir -p lists/partial cache
     private=(-o "Dir::State::Lists=$scratch/lists" -o "Dir::Cache=$scratch/cache")
     apt-get -qq "${private[@]}" update
-    apt-get -qq "${private[@]}" download etcd-server
+    apt-get -qq "${private[@]}" download etcd-server etcd-client
 fi
 dpkg -x etcd-server_*.deb unpacked
-rm -f "$bin/etcd"
-install -m 755 unpacked/usr/bin/etcd "$bin/etcd"
+dpkg -x etcd-client_*.deb unpacked
+rm -f "$bin/etcd" "$bin/etcdctl"
+install -m 755 unpacked/usr/bin/{etcd,etcdctl} "$bin"
 usable "$bin/etcd" || { echo "error: this distribution's etcd is too old; put etcd 3.4 or later on PATH" >&2; exit 1; }

@@ -24,8 +24,8 @@ def shell(cluster):
 
 @pytest.mark.alone
 def test_the_demo_passes():
-    demo, test = (line.split("#")[0].split() for line in MAKE.splitlines())
-    assert test == ["make", "test"], "which is what runs this"
+    build, demo, test = (line.split("#")[0].split() for line in MAKE.splitlines())
+    assert (build, test) == (["make", "build"], ["make", "test"]), "which is what runs this"
     done = subprocess.run(demo, cwd=ROOT, capture_output=True, text=True, check=False)
     assert done.returncode == 0 and "report.html" in done.stdout, done.stdout + done.stderr
 

@@ -1,0 +1,135 @@
+"""The manual's commands, as written but for addresses and paths, and its links and flags.
+
+test_readme.py runs the README's samples, and test_torch_example.py those of docs/pytorch.md.
+"""
+
+import re
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import INSTEP, wait_until
+from harness.cluster import ROOT
+
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+
+
+def samples(page, language):
+    return re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
+
+
+class Operator:
+    """Types the manual's commands. Its three control machines are addresses of the cluster's part of loopback."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        addresses = {port: cluster.free_address() for port in ("2379", "2380", "7000", "7080", "7100")}
+        self.subnet = addresses["7000"].rpartition(".")[0]
+        self.replacements = {f":{port}": ":" + address.split(":")[1] for port, address in addresses.items()} | {
+            "10.0.0.": f"{self.subnet}.",
+            "0.0.0.0": "$IP",
+            "/etc/instep": str(cluster.dir),
+            "/var/lib": f"{cluster.dir}/$NAME",
+            "/mnt/local": f"{cluster.dir}/$NAME",
+            "/opt/train/.venv/bin": str(Path(INSTEP).parent),
+            "/opt/train": str(cluster.dir),
+            "%H": "$NAME",
+            "my-bucket": "bucket",
+            "--min-workers 64": "--min-workers 4",
+            "--workers 8": "--workers 2",
+        }
+        cluster.env["PATH"] = f"{Path(INSTEP).parent}:{ROOT / '.tools/bin'}:{cluster.env['PATH']}"
+
+    def local(self, text):
+        return re.sub("|".join(map(re.escape, self.replacements)), lambda found: self.replacements[found[0]], text)
+
+    def start(self, name, script, machine=1):
+        env = {"NAME": f"c{machine}", "IP": f"{self.subnet}.{machine}"}
+        return self.cluster.spawn(f"{name}-{machine}", ["bash", "-ec", self.local(script)], env, cwd=self.cluster.dir)
+
+    def run(self, script):
+        process = self.start("operator", script)
+        assert process.wait() == 0, process.output()
+        return process.output_since_start()
+
+
+def test_a_fleet_is_set_up_watched_repaired_and_stopped_as_the_manual_says(cluster):
+    token, etcd, coordinator, init = samples("fleet.md", "sh")
+    status, export, timeline = samples("operations.md", "sh")
+    replace_member, move, recover = samples("recovery.md", "sh")
+    (unit,) = samples("fleet.md", "ini")
+    program = samples("api.md", "python")[0].replace("until=100):", "):\n        __import__('time').sleep(0.05)")
+    (cluster.dir / "train.py").write_text(program)
+    cluster.s3()
+    operator = Operator(cluster)
+
+    operator.run(token)
+    members = [operator.start("etcd", "exec " + etcd, machine) for machine in (1, 2, 3)]
+    for machine in (1, 2, 3):
+        operator.start("coordinator", "exec " + coordinator, machine)
+    wait_until(lambda: operator.start("init", init).wait() == 0, "the job to be created")
+    command = re.search(r"ExecStart=(.*?[^\\])\n", unit, re.DOTALL)[1]
+    hosts = [operator.start("host", "exec " + command, machine) for machine in (4, 5)]
+    wait_until(lambda: "step 5 is saved" in hosts[0].output() + hosts[1].output(), "five steps")
+
+    cluster.env["INSTEP_TOKEN"] = (cluster.dir / "token").read_text().strip()
+    wait_until(lambda: "the store has every committed step" in operator.run(status), "the store to be listed")
+    operator.run(export + timeline)
+    assert all((cluster.dir / name).stat().st_size > 0 for name in ("state.safetensors", "timeline.json"))
+
+    members[2].kill()
+    start_again = etcd.replace("state new", "state existing").rstrip()
+    before, after = re.split(r"# Now start etcd.*\n", replace_member)
+    assert operator.start("remove", before, machine=3).wait() == 0
+    operator.start("learner", "exec " + start_again, machine=3)
+    assert "promoted" in operator.run("\n".join([*before.splitlines()[:2], after]))
+
+    assert "s3://bucket/moved" in operator.run(move)
+    assert "Nothing is lost" in operator.run(recover)
+    operator.run("instep resize --join 10.0.0.1:7000 --min-workers 2 && instep evict --join 10.0.0.1:7000 c5")
+    assert hosts[1].wait() == 0
+    operator.run("instep stop --join 10.0.0.1:7000")
+    assert hosts[0].wait() == 0
+
+
+@pytest.mark.own_cores
+def test_the_drill_of_the_manual_passes(cluster):
+    (cluster.dir / "workloads").symlink_to(ROOT / "workloads")
+    (drill,) = samples("drill.md", "sh")
+    assert "report.html" in Operator(cluster).run(drill)
+
+
+@pytest.mark.parametrize("page", ["api.md", "migrating.md"])
+def test_the_python_samples_run_on_two_workers(cluster, page):
+    assert samples(page, "python")
+    for sample in samples(page, "python"):
+        cluster.finish(cluster.host([sys.executable, "-c", sample], workers=2))
+
+
+def test_no_other_page_has_a_sample_that_nothing_runs():
+    def pages_with(language):
+        return {page.stem for page in ROOT.glob("docs/*.md") if samples(page.name, language)}
+
+    assert pages_with("sh") == {"fleet", "operations", "recovery", "drill"}
+    assert pages_with("python") == {"api", "migrating", "pytorch"}
+
+
+def test_every_flag_in_the_manual_exists(cluster):
+    commands = re.findall(r"^  (\w+)  ", cluster.command("--help").stdout, re.MULTILINE)
+    helps = {command: cluster.command(command, "--help").stdout for command in commands}
+    for page in PAGES:
+        for span in re.findall(r"(?<!`)`((?:instep |--)[^`\n]*)`", page.read_text()):
+            known = helps[span.split()[1]] if span.startswith("instep") else "".join(helps.values())
+            flags = set(re.findall(r"--[a-z-]+", span.split('"')[0])) - {"--rdzv-endpoint", "--nnodes"}
+            assert flags <= set(re.findall(r"--[a-z-]+", known)), f"{page.name}: {span}"
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_every_link_leads_somewhere(page):
+    for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
+        target = page.parent / path if path else page
+        assert target.exists(), path
+        if anchor:
+            headings = re.findall(r"^#+ (.*)", target.read_text(), re.MULTILINE)
+            assert anchor in [re.sub(r"[^\w -]", "", it.lower()).replace(" ", "-") for it in headings], (path, anchor)
