@@ -94,7 +94,7 @@ impl Control {
                 }
                 Action::Append { position, after, item } => {
                     if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
-                        self.claim = Some(Page { first: position, items: vec![item.clone()], pulse: 0 });
+                        self.claim = Some(Page::decode(position, [item.to_saved()], 0).expect("our own item"));
                     }
                     outputs.push(Output::Append(position, after, Keyed::new(item)))
                 }
@@ -134,7 +134,7 @@ impl Control {
         let end = self.now + LONGEST_WAIT;
         assert!(self.now < LONGEST_LIFE, "a timer keeps firing, so the search would have no end");
         // It is dropped unread, and so is a sign of life and nothing else.
-        let sign = ToLeader::Report(AttemptId::default(), Report::Vote { digest: 0 });
+        let sign = ToLeader::Report(AttemptId::default(), Report::Vote { digest: 0, gradients: Vec::new() });
         let mut outputs = Vec::new();
         while outputs.is_empty() && self.now < end {
             self.now += TICK;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::cursor::Cursor;
+use crate::format::Format;
 use crate::lineage::{Ballot, Fence, Lineage, Shared};
 use crate::piece::{Location, Owner, Replicas};
 use crate::saved::{AgreedStep, Manifest, Segment};
@@ -20,6 +21,7 @@ pub type Witnesses = BTreeSet<DiskId>;
 
 /// Names a commit record. A newer record has a greater id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RecordId {
     pub generation: Generation,
     pub term: Term,
@@ -30,9 +32,13 @@ pub struct RecordId {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CommitRecord {
     pub job: JobId,
     pub id: RecordId,
+    /// The format in which it is saved.
+    #[serde(default)]
+    pub format: Format,
     pub lineage: Lineage,
     /// The generation that the last accepted loss began. A change of the store also begins one, but gives nothing up.
     pub last_loss: Generation,
@@ -66,6 +72,7 @@ pub struct CommitRecord {
 
 /// The hash of the whole state after an agreed attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ResultHash {
     pub attempt: AttemptId,
     pub hash: u64,
@@ -73,6 +80,7 @@ pub struct ResultHash {
 
 /// The hosts that a starting leader must hear from when no store can say where the job stands.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Quorums {
     /// Without a store, the record is committed once all of these have synced it.
     pub witnesses: Witnesses,
@@ -111,6 +119,7 @@ impl Quorums {
 
 /// How a commit record differs from the one before. The ledger and the hosts are sent only this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CommitUpdate {
     /// Oldest first. One whose steps are committed already is named again, with further replica hosts.
     pub segments: Vec<Arc<Segment>>,
@@ -123,6 +132,9 @@ pub struct CommitUpdate {
     pub changed_after: Option<AttemptId>,
     pub ended_after: Option<AttemptId>,
     pub store: StoreChange,
+    /// The hash in the next record's id. `None` while the job is of format 4.
+    #[serde(default)]
+    pub hash: Option<u64>,
 }
 
 impl CommitUpdate {
@@ -133,6 +145,7 @@ impl CommitUpdate {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NewSnapshot {
     pub manifest: Arc<Manifest>,
     pub keep_from: Step,
@@ -204,6 +217,12 @@ impl CommitRecord {
     /// Whether replaying the log takes the state after `step` to the newest.
     pub fn replays_from(&self, step: Step) -> bool {
         step == self.step || self.logged(step.next()).is_some()
+    }
+
+    /// Whether a worker that loads the snapshot must then replay steps that the release of format 4 has agreed.
+    pub fn replays_format_4(&self) -> bool {
+        let first = self.snapshot.as_ref().and_then(|snapshot| self.logged(snapshot.step.next()));
+        first.is_some_and(|step| step.format == Format::V4)
     }
 
     /// The segments with steps that the snapshot doesn't cover, oldest first.
@@ -298,7 +317,8 @@ impl CommitRecord {
     pub fn updated(&self, update: &CommitUpdate) -> Self {
         let mut next = self.clone();
         next.id.sequence = self.id.sequence.saturating_add(1);
-        next.id.hash = XxHash3_64::oneshot(&encode(&(self.id, update)));
+        next.id.hash = update.next_hash(self.id);
+        next.format = if update.hash.is_some() { Format::NEWEST } else { self.format };
         next.epoch_limit = update.epoch_limit;
         next.confirmed = update.confirmed;
         next.confirmed_samples = update.confirmed.and_then(|step| self.samples_after(step)).unwrap_or_default();

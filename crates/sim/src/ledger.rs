@@ -117,6 +117,18 @@ impl Ledger {
         self.rewind(end);
     }
 
+    /// Appends a checkpoint, and lets all before it go.
+    pub fn compact_to(&mut self, checkpoint: Item) {
+        self.first = self.items.len();
+        fold(&mut self.state, &checkpoint);
+        self.items.push(checkpoint);
+    }
+
+    /// The bytes of the items that it has not let go.
+    pub fn saved(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.items[self.first..].iter().map(Item::to_saved)
+    }
+
     /// Becomes what it was when it had this length.
     fn rewind(&mut self, end: usize) {
         self.items.truncate(end);
@@ -130,7 +142,7 @@ impl Ledger {
 
     fn read(&self, from: u64) -> Page {
         let first = (from as usize).clamp(self.first, self.items.len());
-        Page { first: first as u64, items: self.items[first..].to_vec(), pulse: self.pulse }
+        Page::decode(first as u64, self.items[first..].iter().map(Item::to_saved), self.pulse).expect("our own items")
     }
 }
 
