@@ -1,6 +1,7 @@
 # The adapter misread an optimizer's source
 
-**Status:** fixed. What no reading can find is listed [with the first fix](optimizer-state-in-globals.md).
+**Status:** fixed. No source is read any more. `tests/test_torch_look_alikes.py` has each of these optimizers, with and without its declaration.
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent review of that fix compared resumed workers with a plain loop. These optimizers gave a wrong model, or a state with another hash:
 
@@ -24,7 +25,7 @@ These sound programs were refused, or their workers had different states:
 | One rank collects norms for `add_histogram`, a plot or a queue. | More names count as reports. |
 | One rank imports a module that has a variable with a counter's name. | Another file counts only if it names the counter as an attribute or imports it. |
 
-**Test.** `tests/test_torch_read_source.py`, where the case for each row fails without the fix. One case that is left is expected to fail.
+**Test.** `tests/test_torch_look_alikes.py`, where the case for each row fails without the fix. One case that is left is expected to fail.
 
 **Cost.** A large container that the step updates is walked in every step. Without a source, statistics that the step reads are state, so the loop must leave them alone.
 Reports are still known by their names. Statistics that go to a call with another name, such as `callback(norms)`, are state too.
