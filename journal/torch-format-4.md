@@ -11,5 +11,8 @@
 
 The first new step carries an [amendment](torch-closed-state.md), at which every worker changes the layout.
 
-**What is left.** The old version hashed a formula in place of each time, which only the marked clocks can work out. The writer repeats the placeholders that the snapshot has. So the log of an optimizer that keeps
-times replays only if the snapshot already has each of them. Otherwise the worker gets an error which says to stop the job cleanly on the old version, and the job is as it was.
+**Times.** The old version hashed a formula in place of each time. The first writer only repeated the placeholders that the snapshot had, and so could not replay a step that stores a time for the first time.
+The clocks are therefore still marked while such a step is replayed, and at no other time.
+
+**What is left.** The old version decided from the source which variables steer an optimizer, and which names hold times. If the upgraded program declares them otherwise, the hashes differ. The worker then gets
+an error which says so, and that a clean stop on the old version leaves nothing to replay.

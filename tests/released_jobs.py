@@ -116,6 +116,12 @@ def inferred(until: int, hang: bool = False, upgraded: bool = True) -> None:
     run(hand_written, until, hang, upgraded)
 
 
+def timed(until: int, hang: bool = False, upgraded: bool = True) -> None:
+    from released_torch import run, wrapped_and_timed
+
+    run(wrapped_and_timed, until, hang, upgraded)
+
+
 class Job(NamedTuple):
     program: Callable
     is_fleet: bool = False
@@ -131,6 +137,7 @@ JOBS = {
     "constants": Job(constants),
     "torch": Job(adamw),
     "torch-inferred": Job(inferred),
+    "torch-timed": Job(timed),
 }
 
 

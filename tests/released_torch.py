@@ -1,5 +1,6 @@
 """The PyTorch programs of `released_jobs.py`, which says how they may change."""
 
+import time
 from collections.abc import Callable
 
 import torch
@@ -36,6 +37,27 @@ class HandWritten(torch.optim.Optimizer):
         for each in group["params"]:
             momentum = self.state[each].setdefault("momentum", torch.zeros_like(each))
             each.sub_(momentum.mul_(0.5).add_(each.grad) * self.warmup.gain * rate)
+
+
+class Timed(torch.optim.Optimizer):
+    """Wraps another, and keeps times. The released version hashed a formula or a blank in place of each."""
+
+    def __init__(self, inner):
+        self.inner, self.param_groups, self.durations = inner, inner.param_groups, []
+
+    def zero_grad(self):
+        self.inner.zero_grad()
+
+    def step(self):
+        began = time.perf_counter()
+        self.inner.step()
+        self.durations.append(time.perf_counter() - began)
+        self.next_report, self.stamp = time.time() + 60, int(time.time())
+
+
+def wrapped_and_timed(model, upgraded: bool):
+    optimizer = Timed(torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.5))
+    return optimizer, {"local": ["durations", "next_report", "stamp"]} if upgraded else {}
 
 
 def stock(model, upgraded: bool):

@@ -107,6 +107,10 @@ class Helpers:
         """Whether that attribute of the optimizer itself is saved here."""
         return (ROOT, name) in self._saved or self._is_bound(self._optimizer, name)
 
+    def namespaces(self) -> list[object]:
+        """The objects and the modules in which a step may find a clock."""
+        return [*self._holders.values(), *(it for name, it in sys.modules.copy().items() if self._is_own(name))]
+
     def is_the_loops(self, value: object) -> bool:
         return id(value) in self._outsiders or _is_logger(value)
 

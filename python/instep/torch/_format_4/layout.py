@@ -17,6 +17,7 @@ from .._freezing import Freezing
 from .._optimizers import Order, inner_optimizers, is_stock, layers_of
 from .._schedulers import shows_in
 from .._trees import by_name
+from .clocks import marking_clocks
 from .freezing import Changes
 from .optimizers import Attributes, contents, load_optimizer, plain_entries, save_optimizer
 from .times import Times
@@ -43,6 +44,8 @@ class Format4:
         parameters: dict[str, torch.nn.Parameter],
         freezing: Freezing,
         unchanged: Mapping[str, Stateful],
+        *,
+        reads_a_clock: bool,
     ) -> None:
         """`unchanged` are the parts whose layout is still the same."""
         self._program = program
@@ -53,7 +56,8 @@ class Format4:
         self._changes = Changes(list(parameters))
         self._fixed_parts: dict[str, Stateful] = {"order": Order(parameters, self._layers), **unchanged}
         self._fixed_parts |= {"freezing": self._changes, **by_name("scheduler", program.schedulers)}
-        self._times = Times(program.local.names)
+        self._times = Times(program.local)
+        self._reads_a_clock = reads_a_clock
         hooks = [vars(it).get(f"_optimizer_step_{when}_hooks") for it in self._layers for when in ("pre", "post")]
         is_all_stock = all(map(is_stock, (*self._layers, *program.schedulers)))
         self.runs_own_code = program.has_on_apply or any(hooks) or not is_all_stock
@@ -93,15 +97,15 @@ class Format4:
 
     def state_dict(self) -> dict[str, Any]:
         state = {name: part.state_dict() for name, part in self._parts.items()}
-        state |= {name: custom.state_dict() for name, custom in self._custom.items()}
-        state |= {name: save_optimizer(each, self._last_pass(each)) for name, each in self._innermost.items()}
-        return dict(self._times.saved(state))
+        own = {name: custom.state_dict() for name, custom in self._custom.items()}
+        own |= {name: save_optimizer(each, self._last_pass(each)) for name, each in self._innermost.items()}
+        return state | (self._times.saved(own, with_blanks=self._reads_a_clock) if self._custom else own)
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._arrange({name: it for name, it in self._program.extra_state.items() if f"extra/{name}" in state})
         if odd := state.keys() ^ {"model", *self._innermost, *self._custom, *self._parts}:
             raise StateMismatch(f"only one of this worker and the job has: {', '.join(sorted(odd))}")
-        state = self._times.loaded(state) if self._custom else state
+        state = state | self._times.loaded({name: state[name] for name in (*self._custom, *self._innermost)})
         for name, part in self._parts.items():
             part.load_state_dict(state[name])
         for name, custom in self._custom.items():
@@ -125,7 +129,8 @@ class Format4:
         """What the optimizers change in this block becomes part of the state."""
         for custom in self._custom.values():
             custom.helpers.begin_step()
-        yield
+        with marking_clocks(each for custom in self._custom.values() for each in custom.helpers.namespaces()):
+            yield
         for custom in self._custom.values():
             custom.helpers.end_step()
 

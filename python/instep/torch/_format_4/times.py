@@ -1,51 +1,58 @@
-"""Format 4 has a placeholder, or a one or an empty string, in place of each time that an optimizer keeps."""
+"""Format 4 has a placeholder in place of each time that an optimizer keeps (`clocks.py`).
 
-import json
-import time
-from collections.abc import Callable, Container
+A time in an array, a string or a whole number has lost its mark. Format 4 found its name in the source, and has a blank
+in its place, which is a one or an empty string. The upgraded program gives such names in `local=`.
+"""
+
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 import torch
 
 from ..._classes import copied
-
-_PLACEHOLDER = "instep: a time "
-_NO_TIME = 0.001
-_CLOCKS = [
-    name + unit for name in "time perf_counter monotonic process_time thread_time".split() for unit in ("", "_ns")
-]
+from ..._local import Local
+from ..._objects import attributes_of
+from .clocks import from_placeholder, to_placeholder
+from .values import KIND
 
 _Path = tuple[object, ...]
-"""The keys that lead to a value, without the positions in lists, which a step may add to."""
+"""The keys that lead to a value."""
 
 
 class Times:
-    def __init__(self, local_names: Container[str]) -> None:
-        self._local_names = local_names
-        self._stand_ins: dict[_Path, object] = {}
+    def __init__(self, local: Local) -> None:
+        attributes = (name for each in local.items if not isinstance(each, str) for name in attributes_of(each))
+        self._blank_names: set[object] = {*local.names, *attributes}
 
     def loaded(self, state: Any) -> Any:
-        """The state with a number for each placeholder. It notes where those are."""
+        """The state with a number for each placeholder. A name under which it has any other value has no blanks."""
         return _mapped(state, (), self._load, {})
 
-    def saved(self, state: Any) -> Any:
-        """The state with the stand-ins that the snapshot had."""
-        return _mapped(state, (), self._stand_ins.get, {}) if self._stand_ins else state
+    def saved(self, state: Any, *, with_blanks: bool) -> Any:
+        def save(path: _Path, leaf: Any) -> Any:
+            saved = to_placeholder(leaf)
+            return _blank(leaf) if saved is leaf and with_blanks and not self._blank_names.isdisjoint(path) else saved
+
+        return _mapped(state, (), save, {})
 
     def _load(self, path: _Path, leaf: Any) -> Any:
-        if type(leaf) is str and leaf.startswith(_PLACEHOLDER):
-            self._stand_ins[path] = leaf
-            is_integer, offset, scale, clock = json.loads(leaf.removeprefix(_PLACEHOLDER))
-            value = offset + scale * getattr(time, clock)() if clock in _CLOCKS else offset
-            return (round(value) or 1) if is_integer else (value or _NO_TIME)
-        # The key of a helper's attribute has the helper's path first.
-        if any((key[-1] if isinstance(key, tuple) and key else key) in self._local_names for key in path):
-            if isinstance(leaf, torch.Tensor | np.ndarray) and (leaf == 1).all():
-                self._stand_ins[path] = leaf.clone() if isinstance(leaf, torch.Tensor) else leaf.copy()
-            elif type(leaf) in (int, float, str) and leaf in (1, ""):
-                self._stand_ins[path] = leaf
-        return leaf
+        number = from_placeholder(leaf)
+        if number is leaf and not self._blank_names.isdisjoint(path):
+            is_blank = leaf == _blank(leaf)
+            if not (is_blank if isinstance(is_blank, bool) else is_blank.all()):
+                self._blank_names.difference_update(path)
+        return number
+
+
+def _blank(leaf: Any) -> Any:
+    if isinstance(leaf, torch.Tensor):
+        return torch.ones_like(leaf)
+    if isinstance(leaf, np.ndarray):
+        return np.ones_like(leaf)
+    if isinstance(leaf, str):
+        return ""
+    return type(leaf)(1) if type(leaf) in (int, float) or isinstance(leaf, np.number) else leaf
 
 
 def _mapped(tree: Any, path: _Path, replace: Callable[[_Path, Any], Any], done: dict[int, Any]) -> Any:
@@ -53,9 +60,8 @@ def _mapped(tree: Any, path: _Path, replace: Callable[[_Path, Any], Any], done: 
     if not isinstance(tree, dict | list | tuple):
         return replace(path, tree)
     if id(tree) not in done:
-        is_dict = isinstance(tree, dict)
         items = list(tree.items() if isinstance(tree, dict) else enumerate(tree))
-        news = [_mapped(item, (*path, key) if is_dict else path, replace, done) for key, item in items]
+        news = [_mapped(item, _below(path, tree, key), replace, done) for key, item in items]
         done[id(tree)] = tree
         if changes := {key: new for (key, old), new in zip(items, news, strict=True) if new is not old}:
             duplicate = list(tree) if isinstance(tree, tuple) else copied(tree)
@@ -63,3 +69,12 @@ def _mapped(tree: Any, path: _Path, replace: Callable[[_Path, Any], Any], done: 
                 duplicate[key] = new
             done[id(tree)] = getattr(tree, "_make", type(tree))(duplicate) if isinstance(tree, tuple) else duplicate
     return done[id(tree)]
+
+
+def _below(path: _Path, container: object, key: object) -> _Path:
+    if not isinstance(container, dict):
+        return path
+    if KIND in container:
+        return path if key == "items" else ()
+    # The key of a helper's attribute has the helper's path first.
+    return (*path, key[-1] if isinstance(key, tuple) and key else key)
