@@ -48,6 +48,7 @@ mod store_damage;
 mod store_targets;
 mod stragglers;
 mod stuck_disk;
+mod sweep_findings;
 mod takeovers;
 mod transfers;
 mod unconfirmed_results;

@@ -19,6 +19,7 @@ use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::operator::decisions::describe_earlier_loss;
 use crate::job_state::{Contest, JobState};
+use crate::coordinator::durability::store::scan::Listing;
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Decision, Holdup};
 
@@ -120,6 +121,25 @@ impl Recovery {
         Ok(Accepted { record, is_new_generation, report })
     }
 
+    /// Reads the store during the wait for the last leader, so that the two times don't add up. A leader that is alive
+    /// writes a record within a quarter of that wait, and deletes objects, so nothing is read until it has missed one.
+    pub(super) fn search_store_early(
+        &mut self,
+        cx: &mut Context,
+        decision: u64,
+        chosen: &CommitRecord,
+        listing: &Listing,
+        store: Option<&str>,
+    ) {
+        if listing.unchanged_for < cx.config.takeover_wait / 3 {
+            self.search = None;
+            return;
+        }
+        let search = self.search.get_or_insert_with(|| Search::begin(decision, chosen, store));
+        search.seek(chosen);
+        search.read_store(cx);
+    }
+
     /// Waits until the ledger has the forecast. The next command may come from another machine.
     fn record_forecast(&mut self, cx: &Context, forecast: &Forecast) -> Result<(), Holdup> {
         if cx.job.forecast.as_ref() == Some(forecast) {
@@ -183,7 +203,7 @@ impl Recovery {
         let named = self.newest_state(cx, chosen).reserve.clone();
         let have_archives_answered = self.seek_in_archives(cx, chosen);
         let hosts_reserves = self.hosts_reserves(cx, chosen);
-        let search = self.search.get_or_insert_with(|| Search::begin(cx, decision, chosen, store));
+        let search = self.search.get_or_insert_with(|| Search::begin(decision, chosen, store));
         let searching = || wait("the hosts and the store, to check every piece that they hold");
         search.seek(chosen);
         search.advance(cx);

@@ -125,7 +125,11 @@ impl Recovery {
             if let Some(scan) = self.scan.as_ref().filter(|_| listing.record.is_some() && is_ledger_old(cx, &commit)) {
                 scan.list_objects(cx);
             }
-            self.check_last_leader(cx, &commit, listing)?;
+            let last_leader = self.check_last_leader(cx, &commit, listing);
+            if let Some(decision) = recovering.as_ref().filter(|_| last_leader.is_err()) {
+                self.search_store_early(cx, decision.id, &commit, listing, store.as_deref());
+            }
+            last_leader?;
             let readable = check_newest_readable(&commit, listing).and_then(|()| check_some_record_readable(listing));
             overrule(Doubt::DamagedRecord, readable)?;
         }

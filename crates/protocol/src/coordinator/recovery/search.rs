@@ -51,8 +51,9 @@ pub struct Search {
     /// The commit records that were read from the store.
     pub older: Vec<Arc<CommitRecord>>,
     store: Option<String>,
-    began: Time,
-    deadline: Time,
+    /// When the search of the disks began. That of the store may begin earlier.
+    hosts_asked: Option<Time>,
+    time_for_disks: Duration,
     asked: BTreeSet<HostId>,
     unanswered: BTreeSet<HostId>,
     searched: BTreeSet<DiskId>,
@@ -68,15 +69,15 @@ pub struct Search {
 
 impl Search {
     /// The size of `record` says how long the disks may take.
-    pub fn begin(cx: &Context, decision: u64, record: &CommitRecord, store: Option<&str>) -> Self {
+    pub fn begin(decision: u64, record: &CommitRecord, store: Option<&str>) -> Self {
         let bytes = record.needed().map(|location| location.len).fold(0, u64::saturating_add);
         Self {
             decision,
             found: Found::default(),
             older: Vec::new(),
             store: store.map(String::from),
-            began: cx.now,
-            deadline: cx.now + READING.0 + ms(bytes / READING.1),
+            hosts_asked: None,
+            time_for_disks: READING.0 + ms(bytes / READING.1),
             asked: BTreeSet::new(),
             unanswered: BTreeSet::new(),
             searched: BTreeSet::new(),
@@ -155,8 +156,8 @@ impl Search {
         true
     }
 
-    /// Asks what is due.
-    pub fn advance(&mut self, cx: &mut Context) {
+    /// Sends the store the requests that are due.
+    pub fn read_store(&mut self, cx: &mut Context) {
         while self.reading.len() < READS_AT_ONCE
             && let Some(url) = &self.store
             && self.queued.front().is_some_and(|read| read.due <= cx.now)
@@ -165,8 +166,14 @@ impl Search {
             cx.call_store_once(url, read.request.clone());
             self.reading.insert(cx.store_calls.last_id(), read);
         }
+    }
+
+    /// Asks the store and the hosts what is due.
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.read_store(cx);
+        self.hosts_asked.get_or_insert(cx.now);
         // After that time no disk is searched twice, so that hosts in a crash loop can't prolong this.
-        let arriving = cx.since(self.began) < ARRIVAL;
+        let arriving = self.waited_for_hosts(cx) < ARRIVAL;
         let due = cx.fleet.ids().filter(|host| arriving || !self.searched.contains(&host.disk));
         for host in due.filter(|host| self.asked.insert(*host)).collect::<Vec<_>>() {
             self.unanswered.insert(host);
@@ -176,15 +183,19 @@ impl Search {
         self.unanswered.retain(|host| cx.fleet.get(*host).is_some_and(|peer| cx.since(peer.heard) < ARRIVAL));
     }
 
+    fn waited_for_hosts(&self, cx: &Context) -> Duration {
+        self.hosts_asked.map_or(Duration::ZERO, |at| cx.since(at))
+    }
+
     /// Whether every object and every host that is here has answered or is past waiting for.
     pub fn is_idle(&self, cx: &Context) -> bool {
-        let have_hosts_answered = self.unanswered.is_empty() || cx.now >= self.deadline;
+        let have_hosts_answered = self.unanswered.is_empty() || self.waited_for_hosts(cx) >= self.time_for_disks;
         have_hosts_answered && self.queued.is_empty() && self.reading.is_empty()
     }
 
     /// Whether hosts that are still starting have had their time.
     pub fn has_waited_for_hosts(&self, cx: &Context) -> bool {
-        cx.since(self.began) >= ARRIVAL || (cx.config.embedded && !self.asked.is_empty())
+        self.waited_for_hosts(cx) >= ARRIVAL || (cx.config.embedded && !self.asked.is_empty())
     }
 
     /// Whether the search has gone on to the store's older records.

@@ -29,6 +29,8 @@ struct Begun {
     order: CopyOrder,
     /// `None` once the pieces are being written.
     fetching_since: Option<Time>,
+    /// How many fetches are under way. The first to succeed counts.
+    fetches: u32,
 }
 
 /// Hosts that are being probed, beside a few members. An answer from any of them, or from any member, ends that.
@@ -50,8 +52,9 @@ impl Copying {
     pub fn handle_order(&mut self, cx: &mut Context, order: CopyOrder) {
         // The leader saves one segment and one snapshot at a time, so it has given up any earlier one.
         self.queued.retain(|old| old.id.kind != order.id.kind || (old.id.of == order.id.of && old.id != order.id));
-        if !self.begun.contains_key(&order.id) {
-            self.queued.push_back(order);
+        match self.begun.get_mut(&order.id) {
+            Some(begun) => begun.fetch_from_new_sources(cx, order),
+            None => self.queued.push_back(order),
         }
         self.begin_next(cx);
     }
@@ -64,24 +67,8 @@ impl Copying {
                 cx.send(ToLeader::Copied { id: order.id, error: Some(CopyError::Write("its disk is failing".into())) });
                 continue;
             }
-            let replicas: Replicas = order.sources.iter().map(|source| source.id).collect();
-            let pieces = order.pieces.iter().map(|piece| {
-                let StoredAt { object, offset } = piece.stored.unwrap_or_default();
-                Location {
-                    key: piece.key,
-                    len: piece.len,
-                    hash: piece.hash,
-                    replicas: replicas.clone(),
-                    object,
-                    offset,
-                }
-            });
-            cx.out.push_back(Action::FetchCopy {
-                id: order.id,
-                pieces: pieces.collect(),
-                peers: order.sources.clone(),
-            });
-            self.begun.insert(order.id, Begun { order, fetching_since: Some(cx.now) });
+            cx.out.push_back(fetch(&order));
+            self.begun.insert(order.id, Begun { order, fetching_since: Some(cx.now), fetches: 1 });
         }
     }
 
@@ -91,8 +78,14 @@ impl Copying {
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, id: CopyId, outcome: Result<(), String>) {
-        let Some(Begun { order, fetching_since }) = self.begun.get_mut(&id) else { return };
+        let Some(Begun { order, fetching_since: fetching_since @ Some(_), fetches }) = self.begun.get_mut(&id) else {
+            return;
+        };
         if let Err(missing) = outcome {
+            *fetches -= 1;
+            if *fetches > 0 {
+                return;
+            }
             let sources = std::mem::take(&mut order.sources);
             // The orders that wait for the same sources would fail a few at a time. The leader may know of others by now.
             let has_other_source = |order: &CopyOrder| order.sources.iter().any(|source| !sources.contains(source));
@@ -161,6 +154,27 @@ impl Copying {
     }
 }
 
+impl Begun {
+    /// The order is repeated. If it names other sources, the first ones may be dead, which would take seconds to show.
+    fn fetch_from_new_sources(&mut self, cx: &mut Context, mut repeated: CopyOrder) {
+        repeated.sources.retain(|source| !self.order.sources.contains(source));
+        if self.fetching_since.is_some() && !repeated.sources.is_empty() {
+            cx.out.push_back(fetch(&repeated));
+            self.order.sources.append(&mut repeated.sources);
+            self.fetches += 1;
+        }
+    }
+}
+
+fn fetch(order: &CopyOrder) -> Action {
+    let replicas: Replicas = order.sources.iter().map(|source| source.id).collect();
+    let pieces = order.pieces.iter().map(|piece| {
+        let StoredAt { object, offset } = piece.stored.unwrap_or_default();
+        Location { key: piece.key, len: piece.len, hash: piece.hash, replicas: replicas.clone(), object, offset }
+    });
+    Action::FetchCopy { id: order.id, pieces: pieces.collect(), peers: order.sources.clone() }
+}
+
 impl Probing {
     fn send(&mut self, cx: &mut Context) {
         let members = cx.job.membership.hosts.iter().map(|crew| &crew.host);
@@ -205,6 +219,21 @@ mod tests {
         assert_eq!(fetches(&mut cx), []);
         copying.handle_written(&mut cx, first, None);
         assert_eq!(fetches(&mut cx), [(3, 0)]);
+    }
+
+    #[test]
+    fn a_repeated_order_fails_only_once_its_old_and_its_new_sources_have() {
+        let (mut cx, mut copying) = (Context::default(), Copying::default());
+        let mut order = order(PieceKind::Slice, 1, 0);
+        for disk in [7, 7, 8] {
+            order.sources[0].id.disk = disk;
+            copying.handle_order(&mut cx, order.clone());
+        }
+        assert_eq!(fetches(&mut cx).len(), 2);
+        for is_last in [false, true] {
+            copying.handle_fetched(&mut cx, order.id, Err("it".into()));
+            assert_eq!(copying.begun.is_empty(), is_last);
+        }
     }
 
     #[test]

@@ -1,0 +1,95 @@
+//! Waits that random sweeps found to be too long. See journal/bugs/failing-seeds.md.
+
+use instep_protocol::Step;
+use instep_protocol::local::Finish;
+use instep_protocol::message::{Answer, DecisionKind, SnapshotReport, ToHost, ToLeader};
+use instep_protocol::piece::PieceKind;
+use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
+
+fn have_all_left(job: &Script, hosts: usize) -> bool {
+    (0..hosts).all(|host| !job.is_running(host))
+}
+
+#[test]
+fn a_copy_whose_source_has_vanished_is_fetched_at_once_from_the_sources_of_a_repeated_order() {
+    Setup { hosts: 1, spares: 2, state_bytes: 64, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_for(secs(3));
+        let old = job.snapshot();
+        let order = job.intercept("an order to copy a snapshot", |request| {
+            matches!(request, Request::ToHost { host: 2, message: ToHost::Copy(order), .. }
+                if order.id.kind == PieceKind::Slice)
+        });
+        let pause = job.pause_host(2);
+        job.release(order);
+        job.run_for(ms(100));
+        job.power_off_host(0);
+        job.run_for(ms(700));
+        job.end(pause);
+        job.expect_within(secs(2), "the snapshot has its copies", |job| job.snapshot() > old);
+    });
+}
+
+#[test]
+fn recover_reads_the_store_while_it_waits_for_the_last_leader() {
+    let setup = Setup { store: true, store_delay: ms(150), takeover_wait: secs(10), steady: true, ..Setup::default() };
+    setup.play(|job| {
+        job.run_steps(3);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.run_for(secs(1));
+        let slice = job.ledger().commit.needed().next().unwrap();
+        job.make_unreadable(slice.object);
+        job.kill_coordinator(0);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_all();
+        job.begin_decision(DecisionKind::Recover, true);
+        job.expect_within(setup.takeover_wait + secs(4), "the operator is told of the object", |job| {
+            matches!(job.answer(), Some(Answer::Refused(why)) if why.contains("is unreadable in the store"))
+        });
+    });
+}
+
+#[test]
+fn a_worker_that_reaches_the_end_finishes_a_job_whose_last_member_has_vanished() {
+    for (store, successor) in [(false, 0), (true, 0), (true, 1)] {
+        let setup = Setup { hosts: 1, late_hosts: successor, store, last_step: Some(5), ..Setup::default() };
+        Setup { finish: Finish::Advance, store_delay: ms(30), disk_delay: ms(30), ..setup }.play(|job| {
+            let copied = job.intercept("the last snapshot is copied", |request| {
+                matches!(request, Request::ToCoordinator { message: ToLeader::Snapshot(_, SnapshotReport::Copied(_)), .. })
+            });
+            job.pause_worker(0, 0);
+            job.release(copied);
+            job.run_until("the last step has a snapshot", |job| job.snapshot() == Some(5));
+            job.power_off_host(0);
+            job.run_for(secs(1));
+            assert!(!job.ledger().finished && !job.ledger().membership.is_empty());
+            job.start_host(successor);
+            job.expect_within(secs(10), "the host leaves", |job| !job.is_running(successor));
+            assert!(job.ledger().finished, "the job waits for {}", job.waiting_for());
+        });
+    }
+}
+
+#[test]
+fn a_second_run_of_a_finished_job_with_a_large_state_ends_soon() {
+    Setup { store: true, last_step: Some(3), state_bytes: 6 << 30, ..Setup::default() }.play(|job| {
+        job.run_until("the hosts leave", |job| have_all_left(job, 3));
+        job.start_all();
+        job.expect_within(secs(10), "the hosts leave again", |job| have_all_left(job, 3));
+    });
+}
+
+/// The first run leaves a reserve on one disk, which the second run copies to the other.
+#[test]
+fn the_hosts_of_a_second_run_do_not_stay_for_a_copy_that_has_succeeded() {
+    Setup { hosts: 2, copies: 2, last_step: Some(3), finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_until("the last step is applied", |job| job.applied_on(0) == [Step(3)]);
+        job.kill_coordinator(0);
+        job.kill_host(1);
+        job.start_coordinator(0);
+        job.run_until("a host has saved a reserve", |job| job.ledger().reserve.is_some());
+        job.start_host(1);
+        job.run_until("the hosts leave", |job| have_all_left(job, 2));
+        job.start_all();
+        job.expect_within(secs(5), "the hosts leave again", |job| have_all_left(job, 2));
+    });
+}
