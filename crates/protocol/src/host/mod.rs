@@ -706,6 +706,11 @@ impl Host {
         self.tend_workers();
     }
 
+    /// Whether the pieces of this copy are still awaited. A second fetch of them may end after the first has succeeded.
+    pub fn is_fetching_copy(&self, id: CopyId) -> bool {
+        self.copying.is_fetching(id)
+    }
+
     /// Answers [`Action::FetchCopy`]. `outcome` names the piece that could not be had.
     pub fn handle_copy_fetched(&mut self, id: CopyId, outcome: Result<(), String>) {
         self.copying.handle_fetched(&mut self.cx, id, outcome);

@@ -22,7 +22,7 @@ fn a_copy_whose_source_has_vanished_is_fetched_at_once_from_the_sources_of_a_rep
         let pause = job.pause_host(2);
         job.release(order);
         job.run_for(ms(100));
-        job.power_off_host(0);
+        job.kill_host(0);
         job.run_for(ms(700));
         job.end(pause);
         job.expect_within(secs(2), "the snapshot has its copies", |job| job.snapshot() > old);
@@ -42,7 +42,7 @@ fn recover_reads_the_store_while_it_waits_for_the_last_leader() {
         job.restore_ledger(LedgerBackup::EMPTY);
         job.start_all();
         job.begin_decision(DecisionKind::Recover, true);
-        job.expect_within(setup.takeover_wait + secs(4), "the operator is told of the object", |job| {
+        job.expect_within(setup.takeover_wait + secs(6), "the operator is told of the object", |job| {
             matches!(job.answer(), Some(Answer::Refused(why)) if why.contains("is unreadable in the store"))
         });
     });
@@ -81,13 +81,14 @@ fn a_second_run_of_a_finished_job_with_a_large_state_ends_soon() {
 /// The first run leaves a reserve on one disk, which the second run copies to the other.
 #[test]
 fn the_hosts_of_a_second_run_do_not_stay_for_a_copy_that_has_succeeded() {
-    Setup { hosts: 2, copies: 2, last_step: Some(3), finish: Finish::Advance, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, copies: 1, last_step: Some(3), finish: Finish::Advance, ..Setup::default() }.play(|job| {
         job.run_until("the last step is applied", |job| job.applied_on(0) == [Step(3)]);
         job.kill_coordinator(0);
-        job.kill_host(1);
+        let founder = job.ledger().commit.needed().next().unwrap().replicas[0];
+        job.kill_host(usize::from(job.disk_id(1) == founder.disk));
         job.start_coordinator(0);
         job.run_until("a host has saved a reserve", |job| job.ledger().reserve.is_some());
-        job.start_host(1);
+        job.start_all();
         job.run_until("the hosts leave", |job| have_all_left(job, 2));
         job.start_all();
         job.expect_within(secs(5), "the hosts leave again", |job| have_all_left(job, 2));

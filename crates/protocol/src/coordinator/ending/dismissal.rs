@@ -62,6 +62,8 @@ impl Dismissal<'_> {
             }
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
             let saving = saving || self.durability.reserve_copies.is_under_way();
+            // Its roster may be the only sign that a loop has reached its end.
+            let saving = saving || finish::awaits_only_silent_members(cx);
             // After a crash, a starting leader would wait for a witness that has left.
             let sets = || cx.job.commit.quorums.all().chain(cx.committed.quorums.all());
             let is_witness = !idle && cx.config.store.is_none() && sets().any(|set| set.contains(&host.disk));

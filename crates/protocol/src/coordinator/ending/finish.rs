@@ -31,6 +31,15 @@ pub fn is_finished_without_members(cx: &Context) -> bool {
         && rosters().all(|roster| roster.candidates.is_empty() && (is_exhausted || roster.resting.is_empty()))
 }
 
+/// Whether such a worker has exited, and only members whose hosts are all silent keep the job from finishing.
+pub fn awaits_only_silent_members(cx: &Context) -> bool {
+    let job = &cx.job;
+    !job.finished
+        && !job.membership.is_empty()
+        && job.membership.hosts.iter().all(|members| !cx.fleet.is_heard(cx.now, members.host.id))
+        && cx.fleet.awake(cx.now).any(|(_, roster)| roster.finished_by == Some(job.last_agreed))
+}
+
 /// Whether a worker has closed a finished job at its newest step, and the ledger has yet to say so.
 pub fn is_closed_by_a_worker(cx: &Context) -> bool {
     let job = &cx.job;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::Context;
 use super::durability::replication::lone_disk;
 use super::durability::{Durability, Protection, Snapshots};
+use super::ending::finish;
 use super::ending::dismissal::Dismissal;
 use super::ending::early_leavers::EarlyLeavers;
 use super::ending::last_snapshot::LastSnapshot;
@@ -302,7 +303,7 @@ impl Leader {
         census.relief |= self.durability.unreachable_for(cx) > lateness(cx);
         // Nobody else would notice that the members are gone, and the snapshot would be ordered from them.
         census.has_ended_spare = awaits_last_snapshot(cx);
-        census.relief |= census.has_ended_spare;
+        census.relief |= census.has_ended_spare || finish::awaits_only_silent_members(cx);
         // A snapshot waits for every member's hash, and no step is running that would remove a silent one. That may
         // also be so while commits wait for a snapshot, since the other members may be waiting for those commits.
         let awaits_snapshot = self.durability.is_held_back || (!cx.job.can_step() && self.snapshots.is_awaited());

@@ -77,6 +77,10 @@ impl Copying {
         alike.map(|begun| begun.order.bytes()).fold(0, u64::saturating_add) < MOST_BYTES
     }
 
+    pub fn is_fetching(&self, id: CopyId) -> bool {
+        self.begun.get(&id).is_some_and(|begun| begun.fetching_since.is_some())
+    }
+
     pub fn handle_fetched(&mut self, cx: &mut Context, id: CopyId, outcome: Result<(), String>) {
         let Some(Begun { order, fetching_since: fetching_since @ Some(_), fetches }) = self.begun.get_mut(&id) else {
             return;
