@@ -81,16 +81,25 @@ fn a_second_run_of_a_finished_job_with_a_large_state_ends_soon() {
 /// The first run leaves a reserve on one disk, which the second run copies to the other.
 #[test]
 fn the_hosts_of_a_second_run_do_not_stay_for_a_copy_that_has_succeeded() {
-    Setup { hosts: 2, copies: 1, last_step: Some(3), finish: Finish::Advance, ..Setup::default() }.play(|job| {
-        job.run_until("the last step is applied", |job| job.applied_on(0) == [Step(3)]);
+    Setup { hosts: 1, spares: 1, copies: 1, last_step: Some(3), ..Setup::default() }.play(|job| {
+        let writes = job.hold(|request| matches!(request, Request::WritePieces { is_log: false, .. }));
+        job.run_until("the last result's hash is saved", |job| job.ledger().hash_after(Step(3)).is_some());
+        job.run_for(ms(100));
         job.kill_coordinator(0);
-        let founder = job.ledger().commit.needed().next().unwrap().replicas[0];
-        job.kill_host(usize::from(job.disk_id(1) == founder.disk));
+        job.kill_host(0);
+        job.release(writes);
         job.start_coordinator(0);
         job.run_until("a host has saved a reserve", |job| job.ledger().reserve.is_some());
+        let with_reserve = job.disk(1).clone();
         job.start_all();
         job.run_until("the hosts leave", |job| have_all_left(job, 2));
+        // As if that host had left before it was told to delete the reserve.
+        job.damage_disk(1, |disk| {
+            disk.pieces.extend(with_reserve.pieces);
+            disk.reserve = with_reserve.reserve;
+        });
         job.start_all();
-        job.expect_within(secs(5), "the hosts leave again", |job| have_all_left(job, 2));
+        job.run_until("the ledger names the reserve again", |job| job.ledger().reserve.is_some());
+        job.expect_within(secs(5), "its host leaves again", |job| !job.is_running(1));
     });
 }
