@@ -9,7 +9,6 @@ COORDINATOR = Path(__file__).parents[1] / "crates/protocol/src/coordinator"
 LAYERS = ["shared", "durability", "recovery", "integrity", "ending", "membership", "step", "operator", "leader"]
 # Any layer reaches these through the coordinator's root, which has them from `shared`.
 FROM_SHARED = {"Action", "Config", "Context", "FILLERS", "Page", "Restart", "StoreAnswer", "StoreRequest", "Uptime"}
-EXCEPTIONS = {("shared/context.rs", "durability")}
 
 
 def imported(path):
@@ -27,4 +26,4 @@ def test_a_folder_imports_only_the_layers_below_it(layer):
     files = [path for path in (COORDINATOR / layer).rglob("*.rs") if path.name != "tests.rs"]
     imports = {(str(path.relative_to(COORDINATOR)), name) for path in files for name in imported(path)}
     assert imports
-    assert {(file, name) for file, name in imports if name not in allowed} <= EXCEPTIONS
+    assert not {(file, name) for file, name in imports if name not in allowed}

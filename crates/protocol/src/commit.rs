@@ -11,7 +11,7 @@ use twox_hash::XxHash3_64;
 
 use crate::cursor::Cursor;
 use crate::lineage::{Ballot, Fence, Lineage, Shared};
-use crate::piece::{Location, Owner, Replicas};
+use crate::piece::{Location, ObjectName, Owner, Replicas};
 use crate::saved::{AgreedStep, Manifest, Segment};
 use crate::{AttemptId, DiskId, Epoch, Generation, JobId, Step, Term, encode};
 
@@ -62,6 +62,9 @@ pub struct CommitRecord {
     pub changed_after: Option<AttemptId>,
     /// With a store, the last attempt after which the job has ended while that step had no snapshot.
     pub ended_after: Option<AttemptId>,
+    /// A copy of [`crate::job_state::JobState::damaged`], which outlives the ledger.
+    #[serde(default)]
+    pub damaged: BTreeSet<ObjectName>,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -122,6 +125,9 @@ pub struct CommitUpdate {
     pub result_hash: Option<ResultHash>,
     pub changed_after: Option<AttemptId>,
     pub ended_after: Option<AttemptId>,
+    /// `None` if they stay as they were.
+    #[serde(default)]
+    pub damaged: Option<BTreeSet<ObjectName>>,
     pub store: StoreChange,
 }
 
@@ -307,6 +313,9 @@ impl CommitRecord {
         next.ended_after = update.ended_after.or(self.ended_after);
         if let Some(quorums) = &update.quorums {
             next.quorums.clone_from(quorums);
+        }
+        if let Some(damaged) = &update.damaged {
+            next.damaged.clone_from(damaged);
         }
         for segment in &update.segments {
             if segment.last > self.step {

@@ -17,6 +17,7 @@ use crate::cursor::{Cursor, Pace, SampleAssignment};
 use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
 use crate::mismatch::Mismatch;
+use crate::piece::ObjectName;
 use crate::reserve::Reserve;
 use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::{AttemptId, Epoch, HostId, JobId, SAVED_FORMAT, Step, Term, WorkerId, decode, encode};
@@ -100,6 +101,8 @@ pub enum Body {
     SnapshotBegun(Step, u64),
     /// See [`JobState::contest`].
     Contest(Arc<Contest>),
+    /// See [`JobState::damaged`].
+    Damaged(BTreeSet<ObjectName>),
 }
 
 /// Hashes of the last agreed step's result that differ, while no replay can show which is right.
@@ -290,6 +293,10 @@ pub struct JobState {
     pub opened: VecDeque<(Step, u64)>,
     /// It is kept until a commit record names a new snapshot, or one of its steps is agreed anew.
     pub reserve: Option<Reserve>,
+    /// Needed objects that the store lists with their full size, and can't give back. A new leader would find them only by
+    /// reading everything, and would commit steps on top of them meanwhile.
+    #[serde(default)]
+    pub damaged: BTreeSet<ObjectName>,
 }
 
 impl JobState {
@@ -506,6 +513,7 @@ impl JobState {
             }
             Body::Deserted => self.deserted = true,
             Body::SnapshotBegun(step, id) => self.note_opened(*step, *id),
+            Body::Damaged(objects) => self.damaged.clone_from(objects),
             Body::Contest(contest) => self.contest = Some(contest.clone()),
             Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
             Body::ReplayLimit(limit) => self.replay_limit = *limit,
@@ -692,6 +700,7 @@ impl Body {
             Self::LaterPieces(_) | Self::Reserve(_) | Self::FailedReplay(..) | Self::SnapshotBegun(..) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
             Self::Closed | Self::Deserted | Self::StateChanged | Self::ProgramWrong | Self::Contest(_) => None,
+            Self::Damaged(_) => None,
         }
     }
 }

@@ -327,6 +327,7 @@ fn describe(item: &Item, state: &JobState) -> String {
         Body::LaterPieces(pieces) => format!("later pieces {pieces:?}"),
         Body::Closed => "closed".into(),
         Body::Deserted => "deserted".into(),
+        Body::Damaged(objects) => format!("{} objects are damaged", objects.len()),
         Body::Contest(_) => "the newest result is contested".into(),
         Body::SnapshotBegun(step, _) => format!("a snapshot of step {step} is begun"),
         Body::Reserve(reserve) => format!("a reserve of step {}", reserve.snapshot.step),

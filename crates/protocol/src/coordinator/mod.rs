@@ -30,6 +30,7 @@ use self::shared::context::{Context, Restart};
 use self::shared::fleet::PING_EVERY;
 use self::shared::fleet::Peer;
 use self::shared::start::Start;
+use self::shared::store_health::StoreHealth;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
 use crate::job_state::{Body, Entry, Item, JobState};
@@ -329,6 +330,7 @@ impl Coordinator {
         cx.lone_disk = Default::default();
         cx.lone_disk.is_accepted = start.outcome.is_some();
         cx.config.store.clone_from(&start.store);
+        cx.store_health = StoreHealth::inherited(&cx.job);
         self.remembered = None;
         self.role = Role::Leading(Box::new(Leader::new(cx, start, began)));
         self.welcome(self.cx.fleet.ids().collect(), false);

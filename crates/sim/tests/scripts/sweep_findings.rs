@@ -42,9 +42,11 @@ fn recover_reads_the_store_while_it_waits_for_the_last_leader() {
         job.restore_ledger(LedgerBackup::EMPTY);
         job.start_all();
         job.begin_decision(DecisionKind::Recover, true);
-        job.expect_within(setup.takeover_wait + secs(6), "the operator is told of the object", |job| {
-            matches!(job.answer(), Some(Answer::Refused(why)) if why.contains("is unreadable in the store"))
-        });
+        job.expect_within(
+            setup.takeover_wait + secs(6),
+            "the operator is told of the object",
+            |job| matches!(job.answer(), Some(Answer::Refused(why)) if why.contains("is unreadable in the store")),
+        );
     });
 }
 
@@ -54,7 +56,10 @@ fn a_worker_that_reaches_the_end_finishes_a_job_whose_last_member_has_vanished()
         let setup = Setup { hosts: 1, late_hosts: successor, store, last_step: Some(5), ..Setup::default() };
         Setup { finish: Finish::Advance, store_delay: ms(30), disk_delay: ms(30), ..setup }.play(|job| {
             let copied = job.intercept("the last snapshot is copied", |request| {
-                matches!(request, Request::ToCoordinator { message: ToLeader::Snapshot(_, SnapshotReport::Copied(_)), .. })
+                matches!(
+                    request,
+                    Request::ToCoordinator { message: ToLeader::Snapshot(_, SnapshotReport::Copied(_)), .. }
+                )
             });
             job.pause_worker(0, 0);
             job.release(copied);

@@ -29,10 +29,9 @@ use self::retention::Deleter;
 pub use self::snapshots::{ReportedHashes, Snapshots};
 use self::store::change::PendingChange;
 use self::store::checks;
-pub use self::store::recheck::Recheck;
 use self::store::scrub::Scrub;
-pub use self::store::scrub::StoreHealth;
 pub use self::store::scrub_reads::handle_failed_download;
+pub use self::store::verification::Verification;
 use super::shared::fleet::REDIAL;
 use super::shared::members;
 use super::shared::names::some_of;
@@ -163,6 +162,10 @@ impl Durability {
         self.records.is_snapshot_named_once
     }
 
+    pub fn verification(&self) -> &Verification {
+        &self.scrub.verification
+    }
+
     pub fn lacks_witnesses(&self) -> bool {
         self.records.missing.is_some()
     }
@@ -262,8 +265,7 @@ impl Durability {
             _ => {
                 self.deleter.handle_store(cx, &answered, &self.ids_being_saved(snapshots));
                 self.scrub.handle_store(cx, answered);
-                // The store may have lost the records that name the snapshot, too.
-                self.records.is_snapshot_named_once |= std::mem::take(&mut self.scrub.has_restored);
+                self.records.is_snapshot_named_once |= self.scrub.take_wish_for_record();
             }
         }
     }
@@ -298,7 +300,7 @@ impl Durability {
         self.window.handle_committed(cx.committed.step);
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
-            self.scrub.handle_snapshot(cx);
+            cx.store_health.forget_unneeded(&cx.committed);
         }
         if let Some((id, report)) = self.outcome.take() {
             cx.note(format!("an operator's decision is carried out: {}", report.replace('\n', " ")));
@@ -401,8 +403,11 @@ impl Durability {
         }
     }
 
-    /// The entry of the next commit record, if one is due.
+    /// The entry of the next commit record, or of damage in the store, if one is due.
     pub fn decide(&mut self, cx: &mut Context, snapshots: &Snapshots) -> Option<Body> {
+        if let Some(body) = store::scrub::record_faults(cx) {
+            return Some(body);
+        }
         if !self.records.has_read_back(cx) || cx.now < cx.earliest_record {
             return None;
         }
@@ -459,6 +464,7 @@ impl Durability {
             self.handover.add_to(cx, &mut update);
             update.result_hash = self.new_result_hash(cx, update.last_step(&cx.job.commit));
             update.changed_after = unsaved_change(cx);
+            update.damaged = (cx.job.damaged != cx.job.commit.damaged).then(|| cx.job.damaged.clone());
             update.ended_after = cx.job.unsaved_end(&cx.job.commit);
         }
         update

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::Time;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::durability::{Recheck, Snapshots};
+use crate::coordinator::durability::Snapshots;
 use crate::coordinator::shared::members::awaits_last_snapshot;
 use crate::message::ToHost;
 
@@ -26,9 +26,7 @@ impl LastSnapshot {
     /// `is_awaited`: workers whose loops have ended stay for it. `is_dispensable`: it lacks a copy that no host can
     /// make now, and the disks that are here have every committed step without it.
     pub fn handle_tick(&mut self, cx: &mut Context, is_awaited: bool, is_dispensable: bool) {
-        let is_needless = is_awaited && is_snapshot_needless(cx);
-        let is_rechecking = Recheck::advance(cx, is_needless);
-        if is_needless && !is_rechecking {
+        if is_awaited && is_snapshot_needless(cx) {
             cx.send_to_all(ToHost::SkipSnapshot(cx.job.agreed));
         }
         let is_saved = cx.committed.snapshot.as_ref().is_none_or(|snapshot| snapshot.step == cx.job.agreed);
@@ -61,5 +59,5 @@ impl LastSnapshot {
 fn is_snapshot_needless(cx: &Context) -> bool {
     let is_saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.job.agreed);
     let is_asked = awaits_last_snapshot(cx) || cx.committed.may_store_lack_snapshot_of(cx.job.agreed);
-    cx.committed.store.is_some() && cx.store_health.is_listed && is_saved && is_asked && !Snapshots::lacks_newest(cx)
+    cx.committed.store.is_some() && cx.store_health.is_listed() && is_saved && is_asked && !Snapshots::lacks_newest(cx)
 }

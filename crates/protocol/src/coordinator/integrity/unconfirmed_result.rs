@@ -42,7 +42,7 @@ pub fn lacks_saved_data(cx: &Context) -> bool {
     let commit = &cx.job.commit;
     let is_outdated = commit.snapshot.as_ref().is_none_or(|it| it.owner.generation != commit.id.generation);
     let lacks_a_piece = match commit.store {
-        Some(_) => !cx.store_health.damaged.is_empty(),
+        Some(_) => cx.store_health.has_faults(),
         None => Protection::of(cx).copies == 0,
     };
     is_outdated || lacks_a_piece

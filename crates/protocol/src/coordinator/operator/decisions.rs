@@ -55,12 +55,12 @@ fn stays_on_one_disk(cx: &Context) -> bool {
 
 /// The store may have been lost just before the command was given, so an earlier listing shows nothing.
 fn is_store_checked_for(cx: &Context, decision: &Decision) -> bool {
-    cx.job.commit.store.is_none() || cx.store_health.listed_during == Some(decision.id)
+    cx.job.commit.store.is_none() || cx.store_health.last_listing().is_some_and(|it| it.decision == Some(decision.id))
 }
 
 /// Whether the store has lost objects that the committed steps need, and no member is there to save a new snapshot.
 fn is_store_beyond_repair(cx: &Context) -> bool {
-    !cx.store_health.damaged.is_empty() && !members::has_state(cx)
+    cx.store_health.has_faults() && !members::has_state(cx)
 }
 
 fn options_of(url: &str) -> Option<&str> {

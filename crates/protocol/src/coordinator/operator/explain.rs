@@ -285,13 +285,13 @@ fn survives(cx: &Context, protection: Protection) -> String {
     match protection {
         _ if cx.job.commit.snapshot.is_none() => "nothing is saved yet".into(),
         Protection { stored: true, .. } => "the loss of every host: the store has every committed step".into(),
-        _ if let Some(suspect) = &cx.store_health.suspect => {
+        _ if let Some(suspect) = cx.store_health.suspect() => {
             format!("AT RISK: part of what is committed can't be read from the store: {}", suspect.error)
         }
         _ if let Some(trouble) = cx.store_calls.listing_trouble(cx.now) => {
             format!("AT RISK: what is committed can't be listed in {trouble}")
         }
-        _ if !cx.store_health.damaged.is_empty() => {
+        _ if cx.store_health.has_faults() => {
             "AT RISK: the store has lost part of what is committed, until a new snapshot is saved".into()
         }
         Protection { copies: 0, .. } => "no loss: part of the snapshot or log has no copy on a reachable host".into(),

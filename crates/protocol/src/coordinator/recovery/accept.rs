@@ -17,9 +17,9 @@ use super::search::Search;
 use crate::Step;
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
+use crate::coordinator::durability::store::scan::Listing;
 use crate::coordinator::shared::decisions::describe_earlier_loss;
 use crate::job_state::{Contest, JobState};
-use crate::coordinator::durability::store::scan::Listing;
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Decision, Holdup};
 

@@ -15,7 +15,7 @@ use super::room::Room;
 use super::store_calls::{OnFailure, StoreCalls};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
-use crate::coordinator::durability::StoreHealth;
+use crate::coordinator::shared::store_health::StoreHealth;
 use crate::job_state::JobState;
 use crate::message::{Sink, ToHost};
 use crate::{HostId, JobId, Time};

@@ -15,3 +15,4 @@ pub mod quorum;
 pub mod room;
 pub mod start;
 pub mod store_calls;
+pub mod store_health;

@@ -160,7 +160,7 @@ impl Protection {
         let Some(snapshot) = &commit.snapshot else {
             return Self { copies: 0, lacks_copies: false, stored: false, log_description };
         };
-        let is_in_doubt = || cx.store_health.suspect.is_some() || cx.store_calls.listing_trouble(cx.now).is_some();
+        let is_in_doubt = || cx.store_health.suspect().is_some() || cx.store_calls.listing_trouble(cx.now).is_some();
         let stored = commit.store.is_some() && cx.store_health.is_sound() && !is_in_doubt();
         // What was saved before an operator's decision may have been only a cache, or found by luck.
         if snapshot.owner.generation != commit.id.generation {
@@ -210,7 +210,7 @@ pub fn why_unprotected(cx: &Context) -> &'static str {
         "a snapshot, since the log has grown too long"
     } else if cx.job.commit.store.is_none() {
         "a snapshot, since part of the log has no reachable copy"
-    } else if cx.store_health.is_listed {
+    } else if cx.store_health.is_listed() {
         "a snapshot, since the store has lost part of what is committed"
     } else {
         "the store, to list what it holds"

@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use self::proof::Comparison;
 pub use self::proof::ReportedHashes;
-pub(super) use self::sources::hears_a_member;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
 use super::replication::copies::Protection;
@@ -167,7 +166,7 @@ impl Snapshots {
 
     pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
         (cx.job.commit.store.is_none() && protection.lacks_copies)
-            || !cx.store_health.damaged.is_empty()
+            || cx.store_health.has_faults()
             || protection.is_log_too_long()
             || retention::needs_snapshot(cx)
             || self.missing.as_ref().is_some_and(|(_, at)| *at > self.ended + 10 * BREATHER)

@@ -165,8 +165,8 @@ pub fn is_gone(cx: &Context, host: HostId) -> bool {
 pub fn lacks_newest(cx: &Context) -> bool {
     let (commit, newest) = (&cx.job.commit, cx.job.agreed);
     commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < newest)
-        || (commit.may_store_lack_snapshot_of(newest) && !cx.store_health.damaged.is_empty())
-        || (!cx.store_health.damaged.is_empty() && !hears_a_member(cx))
+        || (commit.may_store_lack_snapshot_of(newest) && cx.store_health.has_faults())
+        || (cx.store_health.has_faults() && !hears_a_member(cx))
 }
 
 /// Whether some member's host is heard. The members of a run that has ended may never have been removed.

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::scrub::report_damage;
 use super::scrub_reads;
 use crate::clock::ms;
 use crate::coordinator::durability::replication::copies;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::shared::store_calls::Answered;
+use crate::coordinator::shared::store_health::Fault;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, StoredAt, ToHost};
 use crate::piece::{Location, ObjectName, PieceKind, Replicas};
@@ -82,7 +82,7 @@ impl ObjectCopier {
             self.copied.insert(object);
         } else {
             self.not_before = cx.now + READ_AGAIN_AFTER;
-            report_damage(cx, [object].into(), "damaged");
+            cx.store_health.report(cx.now, [object], Fault::Damaged);
         }
         self.advance(cx);
     }

@@ -50,9 +50,9 @@ impl Restoring {
         self.uploads.retain(|object, upload| {
             let has_lost_writer =
                 matches!(upload.stage, Stage::Ordered(_)) && !cx.fleet.is_heard(cx.now, upload.writer);
-            cx.store_health.damaged.contains(object) && !has_lost_writer
+            cx.store_health.fault_of(*object).is_some() && !has_lost_writer
         });
-        if cx.store_health.damaged.is_empty() || is_replacing || !have_loops_ended(cx) {
+        if !cx.store_health.has_faults() || is_replacing || !have_loops_ended(cx) {
             return;
         }
         for (object, pieces) in damaged_objects(cx) {
@@ -137,7 +137,7 @@ impl Restoring {
                 upload.stage = Stage::Failed(cx.now);
                 return true;
             }
-            cx.store_health.damaged.remove(object);
+            cx.store_health.handle_restored(*object);
             restored += 1;
             false
         });
@@ -158,14 +158,14 @@ fn damaged_objects(cx: &Context) -> BTreeMap<ObjectName, Vec<Location>> {
     let slices = cx.committed.snapshot.iter().flat_map(|snapshot| snapshot.locations());
     let log = cx.committed.log_since_snapshot().flat_map(|segment| segment.locations());
     let mut objects = BTreeMap::<_, Vec<_>>::new();
-    for piece in slices.chain(log).filter(|piece| cx.store_health.damaged.contains(&piece.object)) {
+    for piece in slices.chain(log).filter(|piece| cx.store_health.fault_of(piece.object).is_some()) {
         objects.entry(piece.object).or_default().push(piece);
     }
     objects
 }
 
 /// Whether programs have left their loops, and no member is there to save a new snapshot.
-fn have_loops_ended(cx: &Context) -> bool {
+pub fn have_loops_ended(cx: &Context) -> bool {
     let has_ended = |peer: &Peer| {
         let is_resting = peer.roster.as_ref().is_some_and(|it| !it.resting.is_empty() && it.flushing.is_empty());
         is_resting || peer.goodbye.is_some()

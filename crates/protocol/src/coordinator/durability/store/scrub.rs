@@ -8,14 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::recheck::Recheck;
 use super::restoring::Restoring;
-use super::scrub_reads::{ScrubReads, Suspect};
+use super::scrub_reads::ScrubReads;
+use super::verification::{self, Verification};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::shared::store_calls::Answered;
+use crate::coordinator::shared::store_health::{Fault, ListingStart};
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
+use crate::job_state::Body;
 use crate::piece::{Location, ObjectName, PIECE_HEADER_BYTES};
 
 const LIST_EVERY: Duration = ms(2_000);
@@ -23,38 +25,18 @@ const LIST_EVERY: Duration = ms(2_000);
 /// record. If no record can be read, another term could not begin.
 const FENCE_ERRORS: (u32, Duration) = (3, ms(8_000));
 
-/// What is known of the objects that the committed steps need.
-#[derive(Clone, Debug, Default)]
-pub struct StoreHealth {
-    /// The store has been listed in this term.
-    pub is_listed: bool,
-    /// The id of the operator's decision that was under way when the last complete listing began.
-    pub listed_during: Option<u64>,
-    /// Lost, damaged or unreadable.
-    pub damaged: BTreeSet<ObjectName>,
-    pub suspect: Option<Suspect>,
-    pub recheck: Option<Recheck>,
-}
-
-impl StoreHealth {
-    pub fn is_sound(&self) -> bool {
-        self.is_listed && self.damaged.is_empty()
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Scrub {
     /// This term's first record. Hosts read it to make sure that they share our store.
     fence: Arc<CommitRecord>,
-    /// The record that was committed when the listing in progress began.
-    listing: Option<Arc<CommitRecord>>,
-    /// The id of the operator's decision that was under way then.
-    listing_during: Option<u64>,
+    /// The listing in progress, with the record that was committed when it began.
+    listing: Option<(ListingStart, Arc<CommitRecord>)>,
     next_listing: Time,
     reads: ScrubReads,
     pub restoring: Restoring,
-    /// A listing has just shown that slices are back in the store.
-    pub has_restored: bool,
+    pub verification: Verification,
+    /// The store may have lost the records that name the snapshot.
+    wants_record: bool,
     /// When the fence was last read, and how many of its errors have counted since.
     fence_read: Time,
     fence_errors: u32,
@@ -67,11 +49,11 @@ impl Scrub {
         Self {
             fence: cx.job.commit.clone(),
             listing: None,
-            listing_during: None,
             next_listing: cx.now,
             reads: ScrubReads::default(),
             restoring: Restoring::default(),
-            has_restored: false,
+            verification: Verification::default(),
+            wants_record: false,
             fence_read: cx.now,
             fence_errors: 0,
             other_read: None,
@@ -82,11 +64,9 @@ impl Scrub {
         &self.fence
     }
 
-    /// A new snapshot is committed.
-    pub fn handle_snapshot(&mut self, cx: &mut Context) {
-        let needed: BTreeSet<ObjectName> = cx.committed.needed().map(|location| location.object).collect();
-        cx.store_health.damaged.retain(|object| needed.contains(object));
-        cx.store_health.suspect.take_if(|suspect| !needed.contains(&suspect.object));
+    /// Whether another commit record should be written, since the store may have lost the last ones.
+    pub fn take_wish_for_record(&mut self) -> bool {
+        std::mem::take(&mut self.wants_record)
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
@@ -96,24 +76,28 @@ impl Scrub {
             return;
         }
         let read_fence = StoreRequest::GetRecord(self.fence.id.sequence);
-        let is_due = cx.now >= self.next_listing || self.restoring.awaits_listing();
+        let is_due = cx.now >= self.next_listing || self.restoring.awaits_listing() || verification::awaits_listing(cx);
         if self.listing.is_none() && is_due && !cx.store_calls.is_pending(|it| *it == read_fence) {
-            self.listing = Some(cx.committed.clone());
-            self.listing_during = cx.decisions.current().map(|decision| decision.id);
+            let start = ListingStart { at: cx.now, decision: cx.decisions.current().map(|decision| decision.id) };
+            self.listing = Some((start, cx.committed.clone()));
             self.restoring.handle_listing_begun();
             cx.call_store(&url, StoreRequest::ListObjects);
             // Only once, so that a fence that gives errors does not hold up the next listing.
             cx.call_store_once(&url, read_fence);
         }
         self.reads.handle_tick(cx, &url);
+        self.verification.handle_tick(cx, &url);
     }
 
     pub fn handle_store(&mut self, cx: &mut Context, Answered { id, url, request, answer }: Answered) {
         let (sequence, record) = (self.fence.id.sequence, self.fence.clone());
         match (request, answer) {
+            (_, answer) if self.verification.has_asked(id) => {
+                self.wants_record |= self.verification.handle_answer(cx, &url, id, answer);
+            }
             (StoreRequest::ListObjects, StoreAnswer::Objects(sizes)) => self.compare(cx, &sizes),
             (StoreRequest::ListObjects, _) => self.compare(cx, &BTreeMap::new()),
-            (StoreRequest::ReadObject(object), answer) => self.reads.handle_read(cx, object, answer),
+            (StoreRequest::ReadObject(_), answer) => self.reads.handle_read(cx, id, answer),
             (_, StoreAnswer::Record(_)) if self.other_read == Some(id) => self.count_fence_error(cx),
             (StoreRequest::GetRecord(other), _) if other != sequence => {}
             (StoreRequest::GetRecord(_), StoreAnswer::Absent) => {
@@ -131,7 +115,7 @@ impl Scrub {
             }
             (StoreRequest::GetRecord(_), StoreAnswer::Record(_)) => {
                 (self.fence_read, self.fence_errors, self.other_read) = (cx.now, 0, None);
-                ScrubReads::handle_other_read(cx);
+                cx.store_health.handle_other_read();
             }
             (StoreRequest::GetRecord(_), StoreAnswer::Failed(_)) if cx.committed.id.sequence != sequence => {
                 cx.call_store_once(&url, StoreRequest::GetRecord(cx.committed.id.sequence));
@@ -151,27 +135,29 @@ impl Scrub {
     }
 
     fn compare(&mut self, cx: &mut Context, sizes: &BTreeMap<ObjectName, u64>) {
-        let Some(before) = self.listing.take() else { return };
+        let Some((start, before)) = self.listing.take() else { return };
         self.next_listing = cx.now + LIST_EVERY;
-        cx.store_health.is_listed = true;
-        cx.store_health.listed_during = self.listing_during;
+        cx.store_health.handle_listed(start);
         // The listing may lack objects that were committed, or deleted, while it ran.
         let is_listed = |piece: &Location| {
             let end = piece.offset.saturating_add(PIECE_HEADER_BYTES).saturating_add(piece.len);
             sizes.get(&piece.object).is_some_and(|size| *size >= end)
         };
         let missing: BTreeSet<_> = before.needed().filter(|it| !is_listed(it)).map(|it| it.object).collect();
-        self.has_restored |= self.restoring.handle_listed(cx, |object| missing.contains(object));
+        self.wants_record |= self.restoring.handle_listed(cx, |object| missing.contains(object));
         let lost = cx.committed.needed().map(|location| location.object).filter(|object| missing.contains(object));
-        report_damage(cx, lost.collect(), "lost");
+        cx.store_health.report(cx.now, lost, Fault::Lost);
     }
 }
 
-/// No further step is committed until a new snapshot has replaced these objects.
-pub fn report_damage(cx: &mut Context, objects: BTreeSet<ObjectName>, how: &str) {
-    let new = objects.difference(&cx.store_health.damaged).count();
-    if new > 0 {
-        cx.note(format!("{new} object(s) of committed steps are {how} in the store; a new snapshot will replace them"));
-        cx.store_health.damaged.extend(objects);
+/// The entry that brings the ledger's list of damaged objects up to date. Faults are logged only once it is.
+pub fn record_faults(cx: &mut Context) -> Option<Body> {
+    let damaged = cx.store_health.to_remember();
+    if damaged != cx.job.damaged {
+        return Some(Body::Damaged(damaged));
     }
+    for line in cx.store_health.take_news() {
+        cx.note(line);
+    }
+    None
 }

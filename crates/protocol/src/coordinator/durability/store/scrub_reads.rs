@@ -13,8 +13,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::recheck::Recheck;
-use super::scrub::report_damage;
+use super::restoring::have_loops_ended;
 use crate::clock::ms;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::piece::{ObjectName, PieceKey, PieceKind};
@@ -23,23 +22,8 @@ use crate::{HostId, Time};
 
 /// The pause after reading an object: this long, and a millisecond for every so many bytes.
 const PAUSE: (Duration, u64) = (ms(100), 4_000);
-/// The pause in a job without members, which reads only a suspect object.
+/// The pause in an idle job, which reads only a doubtful object.
 const IDLE_PAUSE: Duration = ms(2_000);
-/// An object is unreadable after so many errors. A store that fails half of all requests at random seldom gets that far.
-const MOST_ERRORS: u32 = 10;
-/// Errors may be slow to come, so fewer are enough once they have gone on for this long.
-const SLOW_ERRORS: (u32, Duration) = (3, ms(20_000));
-
-/// An object whose last read failed.
-#[derive(Clone, Debug)]
-pub struct Suspect {
-    pub object: ObjectName,
-    pub error: String,
-    /// The errors that each came after a successful read of something else, and when the first of them did.
-    errors: u32,
-    since: Time,
-    has_store_answered: bool,
-}
 
 /// Whose turn it is. The log may grow faster than it is read, so the snapshot has turns of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,19 +34,69 @@ enum Turn {
     Suspect,
 }
 
+/// A read of a whole object that is under way.
+#[derive(Clone, Copy, Debug)]
+pub struct Read {
+    pub call: u64,
+    pub object: ObjectName,
+    pub began: Time,
+}
+
+/// What a read has shown of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Sound {
+        bytes: u64,
+    },
+    Damaged,
+    /// The error counts against it.
+    Suspect,
+    /// Nothing, since another object fails too, or this one is no longer needed.
+    Unknown,
+}
+
+impl Read {
+    pub fn begin(cx: &mut Context, url: &str, object: ObjectName) -> Self {
+        cx.call_store_once(url, StoreRequest::ReadObject(object));
+        Self { call: cx.store_calls.last_id(), object, began: cx.now }
+    }
+
+    /// Judges the store's answer, and enters that in the store's health.
+    pub fn end(self, cx: &mut Context, answer: StoreAnswer) -> Outcome {
+        let needed: Vec<_> = cx.committed.needed().filter(|location| location.object == self.object).collect();
+        match answer {
+            _ if needed.is_empty() => Outcome::Unknown,
+            StoreAnswer::Pieces(found) => {
+                let found: BTreeSet<PieceKey> = found.into_iter().collect();
+                if needed.iter().any(|location| !found.contains(&location.key)) {
+                    cx.store_health.handle_damaged_read(cx.now, self.object);
+                    return Outcome::Damaged;
+                }
+                cx.store_health.handle_sound_read(self.object, self.began);
+                Outcome::Sound { bytes: needed.iter().map(|location| location.len).sum() }
+            }
+            StoreAnswer::Failed(failure) => {
+                let counts = cx.store_health.handle_failed_read(cx.now, self.object, failure.message);
+                if counts { Outcome::Suspect } else { Outcome::Unknown }
+            }
+            _ => Outcome::Unknown,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct ScrubReads {
     turn: Turn,
     /// The objects that were read last.
     last_slice: ObjectName,
     last_part: ObjectName,
-    reading: Option<ObjectName>,
+    reading: Option<Read>,
     next_read: Time,
 }
 
 impl ScrubReads {
     pub fn handle_tick(&mut self, cx: &mut Context, url: &str) {
-        if self.reading.is_some() || (cx.now < self.next_read && Recheck::next_slice(cx).is_none()) {
+        if self.reading.is_some() || cx.now < self.next_read {
             return;
         }
         for _ in 0..3 {
@@ -71,20 +105,18 @@ impl ScrubReads {
                 Turn::Log => Turn::Suspect,
                 Turn::Suspect => Turn::Snapshot,
             };
-            self.reading = self.next_object(cx);
-            if let Some(object) = self.reading {
-                return cx.call_store_once(url, StoreRequest::ReadObject(object));
+            if let Some(object) = self.next_object(cx) {
+                self.reading = Some(Read::begin(cx, url, object));
+                return;
             }
         }
     }
 
     fn next_object(&self, cx: &Context) -> Option<ObjectName> {
-        let suspect = cx.store_health.suspect.as_ref().map(|suspect| suspect.object);
+        let suspect = cx.store_health.suspect().map(|suspect| suspect.object);
         let (kind, last) = match self.turn {
-            Turn::Suspect => return suspect,
-            Turn::Snapshot if let Some(slice) = Recheck::next_slice(cx) => return Some(slice),
-            // Only members can repair anything, so an idle job is not read over and over.
-            _ if cx.job.membership.is_empty() => return None,
+            Turn::Suspect => return cx.store_health.doubtful_object(),
+            _ if is_idle(cx) => return None,
             Turn::Snapshot => (PieceKind::Slice, self.last_slice),
             Turn::Log => (PieceKind::Shard, self.last_part),
         };
@@ -93,40 +125,16 @@ impl ScrubReads {
         objects().filter(|object| *object > last).min().or_else(|| objects().min())
     }
 
-    /// The store has given something else, such as a commit record.
-    pub fn handle_other_read(cx: &mut Context) {
-        cx.store_health.suspect.iter_mut().for_each(|suspect| suspect.has_store_answered = true);
-    }
-
-    pub fn handle_read(&mut self, cx: &mut Context, object: ObjectName, answer: StoreAnswer) {
-        if self.reading.take_if(|reading| *reading == object).is_none() {
-            return;
-        }
-        Recheck::handle_read(cx, object, &answer);
-        let needed: Vec<_> = cx.committed.needed().filter(|location| location.object == object).collect();
-        self.next_read = cx.now + if cx.job.membership.is_empty() { IDLE_PAUSE } else { PAUSE.0 };
-        match answer {
-            StoreAnswer::Pieces(found) => {
-                if cx.store_health.suspect.take_if(|suspect| suspect.object == object).is_some() {
-                    cx.store_health.damaged.remove(&object);
-                }
-                // A suspect is judged by the reads between its own, so those are hurried until it has been.
-                if cx.store_health.suspect.is_none() || !cx.store_health.damaged.is_empty() {
-                    self.next_read += ms(needed.iter().map(|location| location.len).sum::<u64>() / PAUSE.1);
-                }
-                Self::handle_other_read(cx);
-                let found: BTreeSet<PieceKey> = found.into_iter().collect();
-                if needed.iter().any(|location| !found.contains(&location.key)) {
-                    report_damage(cx, [object].into(), "damaged");
-                }
+    pub fn handle_read(&mut self, cx: &mut Context, call: u64, answer: StoreAnswer) {
+        let Some(read @ Read { object, .. }) = self.reading.take_if(|read| read.call == call) else { return };
+        self.next_read = cx.now + if is_idle(cx) { IDLE_PAUSE } else { PAUSE.0 };
+        match read.end(cx, answer) {
+            // A suspect is judged by the reads between its own, so those are hurried until it has been.
+            Outcome::Sound { bytes } if cx.store_health.suspect().is_none() || cx.store_health.has_faults() => {
+                self.next_read += ms(bytes / PAUSE.1);
             }
-            StoreAnswer::Failed(failure) if !needed.is_empty() => {
-                // With two that fail, it is likelier the store. The second is not passed over, so it is read again.
-                if cx.store_health.suspect.as_ref().is_some_and(|suspect| suspect.object != object) {
-                    return;
-                }
-                count_error(cx, object, failure.message);
-            }
+            // It is not passed over, so it is read again.
+            Outcome::Unknown => return,
             _ => {}
         }
         match self.turn {
@@ -139,8 +147,8 @@ impl ScrubReads {
 
 /// A host could not read this object. The scrub reads it next, since its turn may be an hour away in a large snapshot.
 pub fn suspect(cx: &mut Context, object: ObjectName, error: String) {
-    if cx.store_health.suspect.is_none() && cx.committed.needed().any(|location| location.object == object) {
-        count_error(cx, object, error);
+    if cx.store_health.suspect().is_none() && cx.committed.needed().any(|location| location.object == object) {
+        cx.store_health.handle_failed_read(cx.now, object, error);
     }
 }
 
@@ -149,27 +157,15 @@ pub fn suspect(cx: &mut Context, object: ObjectName, error: String) {
 pub fn handle_failed_download(cx: &mut Context, host: HostId, failure: &FetchFailure) {
     let piece = failure.piece.filter(|_| cx.committed.store.is_some() && failure.error.is_none());
     let Some(location) = piece.and_then(|piece| cx.committed.needed().find(|it| it.key == piece)) else { return };
-    if !cx.store_health.damaged.contains(&location.object) {
+    if cx.store_health.fault_of(location.object).is_none() {
         let error = format!("{} found no sound copy of {}", cx.fleet.name(host), failure.what);
         suspect(cx, location.object, error);
     }
 }
 
-fn count_error(cx: &mut Context, object: ObjectName, error: String) {
-    let first = Suspect { object, error: String::new(), errors: 0, since: cx.now, has_store_answered: false };
-    let suspect = cx.store_health.suspect.get_or_insert(first);
-    suspect.error = error;
-    if !std::mem::take(&mut suspect.has_store_answered) {
-        return;
-    }
-    if suspect.errors == 0 {
-        suspect.since = cx.now;
-    }
-    suspect.errors = suspect.errors.saturating_add(1);
-    let has_lasted = suspect.errors >= SLOW_ERRORS.0 && cx.now >= suspect.since + SLOW_ERRORS.1;
-    if suspect.errors >= MOST_ERRORS || has_lasted {
-        report_damage(cx, [object].into(), "unreadable");
-    }
+/// Whether nobody is there who could repair anything. Such a job is not read over and over.
+fn is_idle(cx: &Context) -> bool {
+    cx.job.membership.is_empty() && !have_loops_ended(cx)
 }
 
 #[cfg(test)]
@@ -197,15 +193,15 @@ mod tests {
         for _ in 0..100 {
             cx.now += ms(100);
             if has_records {
-                ScrubReads::handle_other_read(cx);
+                cx.store_health.handle_other_read();
             }
             cx.store_calls.retry(cx.now, &mut cx.out);
             reads.handle_tick(cx, "s3://store");
             while let Some(action) = cx.out.pop_front() {
-                if let Action::Store { id, request: StoreRequest::ReadObject(object), .. } = action
+                if let Action::Store { id, request: StoreRequest::ReadObject(_), .. } = action
                     && let Some(answered) = cx.store_calls.handle(cx.now, id, answer.clone())
                 {
-                    reads.handle_read(cx, object, answered.answer);
+                    reads.handle_read(cx, id, answered.answer);
                 }
             }
         }
@@ -221,7 +217,7 @@ mod tests {
             (failure(FailureKind::Other), false, (true, false)),
             (failure(FailureKind::Other), true, (true, true)),
         ];
-        let verdict = |cx: &Context| (cx.store_health.suspect.is_some(), !cx.store_health.damaged.is_empty());
+        let verdict = |cx: &Context| (cx.store_health.suspect().is_some(), cx.store_health.has_faults());
         for (first, has_records, expected) in rows {
             let (mut cx, mut reads) = job();
             answer(&mut cx, &mut reads, &first, has_records);
