@@ -22,7 +22,7 @@ use tokio::net::TcpStream;
 use crate::{Error, Reader, Security, Writer, same_user};
 
 /// Raised whenever a message between machines changes its meaning or encoding.
-pub const VERSION: u16 = 4;
+pub const VERSION: u16 = 5;
 
 const MAGIC: &[u8; 6] = b"instep";
 const PROOF_BYTES: usize = 32;
@@ -107,7 +107,7 @@ fn frame(
     (read, write): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
     (local, peer): (SocketAddr, Option<SocketAddr>),
 ) -> (Reader, Writer) {
-    (Reader::new(read, local, peer), Writer::new(write))
+    (Reader::new(read, local, peer), Writer::new(write, true))
 }
 
 /// Returns both greetings, the dialler's first. The listener answers even one that it will refuse, to say why.

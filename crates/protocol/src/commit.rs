@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::cursor::Cursor;
+use crate::format::Format;
 use crate::lineage::{Ballot, Fence, Lineage, Shared};
 use crate::piece::{Location, ObjectName, Owner, Replicas};
 use crate::saved::{AgreedStep, Manifest, Segment};
@@ -20,6 +21,7 @@ pub type Witnesses = BTreeSet<DiskId>;
 
 /// Names a commit record. A newer record has a greater id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RecordId {
     pub generation: Generation,
     pub term: Term,
@@ -30,9 +32,13 @@ pub struct RecordId {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CommitRecord {
     pub job: JobId,
     pub id: RecordId,
+    /// The format in which it is saved.
+    #[serde(default)]
+    pub format: Format,
     pub lineage: Lineage,
     /// The generation that the last accepted loss began. A change of the store also begins one, but gives nothing up.
     pub last_loss: Generation,
@@ -69,6 +75,7 @@ pub struct CommitRecord {
 
 /// The hash of the whole state after an agreed attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ResultHash {
     pub attempt: AttemptId,
     pub hash: u64,
@@ -76,6 +83,7 @@ pub struct ResultHash {
 
 /// The hosts that a starting leader must hear from when no store can say where the job stands.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Quorums {
     /// Without a store, the record is committed once all of these have synced it.
     pub witnesses: Witnesses,
@@ -114,6 +122,7 @@ impl Quorums {
 
 /// How a commit record differs from the one before. The ledger and the hosts are sent only this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CommitUpdate {
     /// Oldest first. One whose steps are committed already is named again, with further replica hosts.
     pub segments: Vec<Arc<Segment>>,
@@ -129,6 +138,9 @@ pub struct CommitUpdate {
     #[serde(default)]
     pub damaged: Option<BTreeSet<ObjectName>>,
     pub store: StoreChange,
+    /// The hash in the next record's id. `None` while the job is of format 4.
+    #[serde(default)]
+    pub hash: Option<u64>,
 }
 
 impl CommitUpdate {
@@ -139,6 +151,7 @@ impl CommitUpdate {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NewSnapshot {
     pub manifest: Arc<Manifest>,
     pub keep_from: Step,
@@ -304,7 +317,8 @@ impl CommitRecord {
     pub fn updated(&self, update: &CommitUpdate) -> Self {
         let mut next = self.clone();
         next.id.sequence = self.id.sequence.saturating_add(1);
-        next.id.hash = XxHash3_64::oneshot(&encode(&(self.id, update)));
+        next.id.hash = update.next_hash(self.id);
+        next.format = if update.hash.is_some() { Format::NEWEST } else { self.format };
         next.epoch_limit = update.epoch_limit;
         next.confirmed = update.confirmed;
         next.confirmed_samples = update.confirmed.and_then(|step| self.samples_after(step)).unwrap_or_default();

@@ -16,7 +16,8 @@ use crate::coordinator::shared::moving;
 use crate::coordinator::shared::names::some_of;
 use crate::message::{Holdup, Stage, ToHost};
 use crate::mismatch::spans;
-use crate::status::{HostStatus, Phase, Status, WorkerState};
+use crate::status::{HostStatus, NetworkCounts, Phase, Status, WorkerState};
+use crate::transfer::Flow;
 use crate::{HostId, Rank, WorkerId};
 
 pub fn status(cx: &Context, view: &View) -> Status {
@@ -76,6 +77,8 @@ pub fn status(cx: &Context, view: &View) -> Status {
         max_workers: Some(job.limits.max_workers).filter(|most| *most != u32::MAX),
         hosts,
         epochs: job.history.iter().cloned().collect(),
+        removals: view.removals.recent(cx.now),
+        network: NetworkCounts::default(),
         steps: leader.iter().flat_map(|leader| leader.timing.steps.iter().cloned()).collect(),
     }
 }
@@ -325,6 +328,10 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
             cannot_reach: cannot_reach(cx, leader, info.id),
+            network: NetworkCounts {
+                messages: peer.activity.moved()[Flow::Messages],
+                handshakes: peer.activity.moved()[Flow::Handshakes],
+            },
             workers: roster
                 .alive
                 .iter()

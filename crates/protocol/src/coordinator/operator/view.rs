@@ -8,6 +8,7 @@ use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::integrity::replays::Replays;
 use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::coordinator::membership::failure_detector::FailureDetector;
+use crate::coordinator::membership::removal_log::RemovalLog;
 use crate::coordinator::recovery::Recovery;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving::FailedDownloads;
@@ -18,6 +19,7 @@ use crate::coordinator::step::timing::Timing;
 
 #[derive(Clone, Copy)]
 pub struct View<'a> {
+    pub removals: &'a RemovalLog,
     pub role: RoleView<'a>,
     /// A read or an append has gone unanswered for unusually long.
     pub is_ledger_silent: bool,
