@@ -24,6 +24,10 @@ pub enum KeepReason {
     /// The job has ended at this step, and its store has neither the last snapshot nor a record that says so. To an
     /// export, that store looks like one of a job that was killed.
     EndUnsaved(Step),
+    /// The store has lost or damaged part of the committed steps, and no member is left to save them anew.
+    StoreDamaged,
+    /// The store has not been seen to have the committed steps since the host's programs exited.
+    StoreUnchecked,
 }
 
 impl KeepReason {
@@ -31,7 +35,8 @@ impl KeepReason {
     pub fn is_failure(self, has_notice: bool) -> bool {
         match self {
             Self::LastCopy => false,
-            Self::EndUnsaved(_) => !has_notice,
+            Self::EndUnsaved(_) | Self::StoreUnchecked => !has_notice,
+            Self::StoreDamaged => true,
         }
     }
 }
@@ -42,6 +47,16 @@ impl fmt::Display for KeepReason {
             Self::LastCopy => f.write_str(
                 "the job has no store, and this host may have one of the last copies of its committed steps. They are \
                  needed to resume the job or to export it",
+            ),
+            Self::StoreDamaged => f.write_str(
+                "the store has lost or damaged part of the job's last state, and the hosts could not put it back\nhint: \
+                 once the store takes writes, run the job again on all of its last hosts, which repair the store from \
+                 their disks. If those have lost it too, nothing can, and `instep recover` says what is left",
+            ),
+            Self::StoreUnchecked => f.write_str(
+                "the job's last state could not be read back from the store, since the store or the coordinator didn't \
+                 answer\nhint: once both work, run the job again on the same disks. That checks the store, and repairs it \
+                 if it must",
             ),
             Self::EndUnsaved(step) => write!(
                 f,

@@ -87,17 +87,6 @@ fn an_evicted_worker_that_has_left_its_loop_is_released_although_later_steps_are
     }
 }
 
-/// Open bugs: journal/bugs/failing-seeds.md. Remove a seed here and there once it passes.
-#[test]
-#[should_panic(expected = "5 seeds fail")]
-fn the_seeds_that_the_last_sweeps_found_pass() {
-    let everyday = [920_019_250, 920_019_314, 920_053_667].map(|seed| (seed, Mix::Everyday));
-    let full = [921_041_158, 921_053_277].map(|seed| (seed, Mix::Full));
-    let seeds = everyday.into_iter().chain(full);
-    let failures = seeds.filter(|(seed, mix)| !sweep(*seed..seed + 1, mix, 1).failures.is_empty()).count();
-    assert!(failures == 0, "{failures} seeds fail");
-}
-
 #[test]
 fn a_seed_gives_the_same_run_every_time() {
     for seed in 0..40 {

@@ -174,7 +174,10 @@ impl Host {
     fn own_keep_reason(&self) -> Option<KeepReason> {
         let commit = self.witness.newest()?;
         if commit.store.is_some() {
-            return self.unsaved_end();
+            let job = &self.cx.job;
+            let has_ended = job.has_ended() || job.is_over() || self.finished_by == Some(job.last_agreed);
+            let is_unchecked = has_ended && commit.snapshot.is_some();
+            return self.unsaved_end().or(is_unchecked.then_some(KeepReason::StoreUnchecked));
         }
         let has_a_piece = commit.needed_replicas().flatten().any(|host| host.disk == self.cx.id().disk);
         (has_a_piece || self.has_reserve()).then_some(KeepReason::LastCopy)

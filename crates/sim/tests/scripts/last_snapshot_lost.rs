@@ -114,9 +114,7 @@ fn hosts_whose_disks_have_lost_it_too_leave_all_the_same() {
     });
 }
 
-/// Known issue: journal/bugs/last-snapshot-lost-by-the-store.md. The loss comes after the leader's last listing.
 #[test]
-#[should_panic(expected = "the hosts have left a store without the snapshot")]
 fn a_loss_just_before_the_hosts_leave_is_repaired() {
     setup().play(|job| {
         job.run_until("the job has finished", |job| job.ledger().finished);
@@ -192,9 +190,7 @@ fn a_second_run_ends_although_the_store_answers_no_read() {
     });
 }
 
-/// Known issue: journal/bugs/last-snapshot-lost-by-the-store.md. The workers don't wait for a store that is silent.
 #[test]
-#[should_panic(expected = "a slice is still damaged")]
 fn a_second_run_replaces_a_damaged_slice_although_a_read_takes_long() {
     setup().play(|job| {
         let reads = hold_reads(job);

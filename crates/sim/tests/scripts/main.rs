@@ -47,6 +47,7 @@ mod status_samples;
 mod store_change;
 mod store_damage;
 mod store_targets;
+mod store_verification;
 mod stragglers;
 mod stuck_disk;
 mod sweep_findings;

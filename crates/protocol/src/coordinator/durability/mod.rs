@@ -30,7 +30,7 @@ use self::store::change::PendingChange;
 use self::store::checks;
 use self::store::scrub::Scrub;
 pub use self::store::scrub_reads::handle_failed_download;
-pub use self::store::verification::Verification;
+use self::store::verification::Verification;
 use super::shared::fleet::REDIAL;
 use super::shared::members;
 use super::shared::names::some_of;
@@ -165,6 +165,11 @@ impl Durability {
         &self.scrub.verification
     }
 
+    /// Whether the hosts' disks may have all that the store has lost.
+    pub fn can_restore(&self) -> bool {
+        self.scrub.restoring.has_all_sources()
+    }
+
     pub fn lacks_witnesses(&self) -> bool {
         self.records.missing.is_some()
     }
@@ -199,7 +204,7 @@ impl Durability {
         if let ToLeader::Copied { id, error } = &message
             && self.scrub.restoring.has_ordered(*id)
         {
-            return self.scrub.restoring.handle_copied(cx.now, host, *id, error.is_none());
+            return self.scrub.restoring.handle_copied(cx.now, host, *id, error.as_ref());
         }
         // The answer to an order that nobody waits for any more counts too.
         if let (ToLeader::Copied { id, error }, Some(peer)) = (&message, cx.fleet.get_mut(host)) {

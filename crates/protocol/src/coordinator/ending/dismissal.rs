@@ -1,6 +1,6 @@
 //! When a host that has said goodbye may exit.
 
-use super::finish;
+use super::{finish, store_verdict};
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::replication::handover;
@@ -11,6 +11,7 @@ use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::moving::FailedDownloads;
 use crate::departure::{LINGER, Verdict};
 use crate::message::ToHost;
+use crate::{HostId, Time};
 
 /// The parts of the leader that may still need a departing host.
 pub struct Dismissal<'a> {
@@ -57,6 +58,9 @@ impl Dismissal<'_> {
         let writers = self.durability.writers();
         let relieved = handover::relieved_hosts(cx);
         for (host, since) in departing {
+            if !self.can_store_spare(cx, host, since) {
+                continue;
+            }
             let keep = match verdicts.get(&host).copied().unwrap_or_default() {
                 Verdict::Hold { .. } => continue,
                 Verdict::Release(why) => Some(why),
@@ -79,5 +83,16 @@ impl Dismissal<'_> {
                 cx.send(host, ToHost::Dismissed { keep });
             }
         }
+    }
+
+    /// If it can't, this holds the host, or sends it away with the reason to keep its disk.
+    fn can_store_spare(&self, cx: &mut Context, host: HostId, goodbye: Time) -> bool {
+        match store_verdict::judge(cx, self.durability, self.snapshots, goodbye) {
+            Verdict::Free => return true,
+            Verdict::Hold { why, is_moving } => cx.hold(host, why, is_moving),
+            Verdict::Release(why) if cx.since(goodbye) > LINGER => cx.send(host, ToHost::Dismissed { keep: Some(why) }),
+            Verdict::Release(_) => {}
+        }
+        false
     }
 }

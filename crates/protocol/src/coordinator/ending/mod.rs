@@ -5,4 +5,5 @@ pub mod early_leavers;
 pub mod final_snapshot;
 pub mod finish;
 pub mod last_snapshot;
+mod store_verdict;
 pub mod wind_down;

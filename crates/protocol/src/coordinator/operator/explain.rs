@@ -152,6 +152,9 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<String> {
         let is_both = lacks_workers && !job.finished && !job.can_step() && lone_disk::Wait::of(cx).is_some();
         return Some(if is_both { format!("{}; and for {reason}", awaited_workers(cx, leader)) } else { reason });
     }
+    if let Some(reason) = leader.durability.verification().holdup(cx) {
+        return Some(reason);
+    }
     if let Some(wait) = leader.result_hashes.awaited_opinion(cx) {
         return Some(wait.describe(cx));
     }

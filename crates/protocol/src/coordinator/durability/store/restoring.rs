@@ -5,7 +5,7 @@
 //! commit record has its checksum. So it is written again under its own name, and counts once the scrub has listed it.
 //! A part of the log is put back in the same way, for a job that has ended without a snapshot of its last step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::clock::ms;
@@ -13,7 +13,7 @@ use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::members;
 use crate::membership::HostInfo;
-use crate::message::{CopiedPiece, CopyId, CopyOrder, Sink, StoredAt, ToHost};
+use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, StoredAt, ToHost};
 use crate::piece::{Location, ObjectName};
 use crate::{HostId, Time};
 
@@ -40,6 +40,8 @@ struct Upload {
 #[derive(Clone, Debug, Default)]
 pub struct Restoring {
     uploads: BTreeMap<ObjectName, Upload>,
+    /// The objects that no disk could give at the last try.
+    without_source: BTreeSet<ObjectName>,
     /// Names this term's orders.
     id: Option<u64>,
 }
@@ -52,6 +54,7 @@ impl Restoring {
                 matches!(upload.stage, Stage::Ordered(_)) && !cx.fleet.is_heard(cx.now, upload.writer);
             cx.store_health.fault_of(*object).is_some() && !has_lost_writer
         });
+        self.without_source.retain(|object| cx.store_health.fault_of(*object).is_some());
         if !cx.store_health.has_faults() || is_replacing || !have_loops_ended(cx) {
             return;
         }
@@ -75,6 +78,9 @@ impl Restoring {
         let heard = || cx.fleet.heard(cx.now);
         let sources: Vec<HostInfo> = heard().map(Peer::info).filter(|host| has_slice(host.id)).cloned().collect();
         let writers: Vec<HostId> = heard().filter(|peer| peer.can_write(Sink::Store)).map(|it| it.info().id).collect();
+        if sources.is_empty() {
+            self.without_source.insert(object);
+        }
         if sources.is_empty() || writers.is_empty() {
             return;
         }
@@ -103,9 +109,21 @@ impl Restoring {
         self.id == Some(id.of)
     }
 
-    pub fn handle_copied(&mut self, now: Time, host: HostId, id: CopyId, is_written: bool) {
-        for upload in self.uploads.values_mut().filter(|it| it.writer == host && it.stage == Stage::Ordered(id)) {
-            upload.stage = if is_written { Stage::Written } else { Stage::Failed(now) };
+    pub fn has_all_sources(&self) -> bool {
+        self.without_source.is_empty()
+    }
+
+    pub fn handle_copied(&mut self, now: Time, host: HostId, id: CopyId, error: Option<&CopyError>) {
+        for (object, upload) in &mut self.uploads {
+            if upload.writer != host || upload.stage != Stage::Ordered(id) {
+                continue;
+            }
+            upload.stage = if error.is_none() { Stage::Written } else { Stage::Failed(now) };
+            if let Some(CopyError::Fetch(_)) = error {
+                self.without_source.insert(*object);
+            } else {
+                self.without_source.remove(object);
+            }
         }
     }
 
