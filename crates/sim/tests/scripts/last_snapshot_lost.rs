@@ -182,11 +182,14 @@ fn hold_reads(job: &mut Script) -> Hold {
 }
 
 #[test]
-fn a_second_run_ends_although_the_store_answers_no_read() {
+fn a_second_run_ends_with_an_error_if_the_store_answers_no_read() {
     setup().play(|job| {
-        hold_reads(job);
         damage_and_run_again(job, true);
-        run_until_the_hosts_have_left(job);
+        hold_reads(job);
+        // 20 s, and the time of 40 MiB at 1 MB/s.
+        job.expect_within(secs(65), "the hosts leave", |job| {
+            (0..3).all(|host| job.has_logged(&format!("m{host} exits with 1; keep its disk")))
+        });
     });
 }
 
