@@ -53,7 +53,8 @@ impl Facts {
 pub fn judge(cx: &Context, durability: &Durability, snapshots: &Snapshots, goodbye: Time) -> Verdict {
     let (verification, depth) = (durability.verification(), Depth::of(cx));
     let has_faults = cx.store_health.has_faults();
-    let patience = STANDSTILL + ms(verification.bytes_under_way() / SLOWEST_READ);
+    let bytes_under_way = if cx.store_calls.is_failing(cx.now) { 0 } else { verification.bytes_under_way() };
+    let patience = STANDSTILL + ms(bytes_under_way / SLOWEST_READ);
     let facts = Facts {
         is_safe: match depth {
             Some(depth) => verification.has_passed(cx, depth, goodbye),
