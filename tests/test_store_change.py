@@ -1,5 +1,6 @@
 """`instep store` moves a job between stores with no step lost, and a store that was left never passes for the job."""
 
+import contextlib
 import shutil
 import time
 
@@ -234,6 +235,32 @@ def test_a_snapshot_that_the_store_loses_while_the_program_evaluates_is_replaced
     cluster.flag("leave")
     cluster.finish(host)
     assert_exports_five(cluster, "--store", store)
+
+
+def overwrite(paths) -> None:
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            file.write(b"\xff" * path.stat().st_size)
+
+
+def test_a_snapshot_that_is_damaged_just_before_the_program_exits_is_put_back(cluster):
+    (store,) = stores(cluster, "store")
+    host = cluster.host(count_to_five_and_evaluate, store=store)
+    cluster.wait_events("evaluating")
+    overwrite((cluster.dir / "store" / "data").iterdir())
+    cluster.flag("leave")
+    cluster.finish(host)
+    assert_exports_five(cluster, "--store", store)
+
+
+def test_a_run_fails_if_its_last_snapshot_is_lost_and_its_disk_cannot_put_it_back(cluster):
+    host = cluster.host(count_to_five_and_evaluate, store=cluster.store())
+    cluster.wait_events("evaluating")
+    overwrite(cluster.dir.rglob("pieces/snapshot-*"))
+    delete_objects(cluster)
+    cluster.flag("leave")
+    assert host.wait() == 1
+    assert "keep this disk" in host.output() and "could not put it back" in host.output()
 
 
 def delete_objects(cluster) -> None:

@@ -1,17 +1,19 @@
-# Five seeds of the last sweeps fail
+# Five seeds of the sweeps failed
 
-**Status:** open. There was no time to trace them fully, or to try a fix.
+**Status:** fixed.
 
-**How it showed.** An independent review found them in the sweeps of `005b9ed6` ([sweeps.md](../sweeps.md)). They have been seen in the simulator only, and each takes 5 to 28 faults.
+**How it showed.** An independent review found them in the sweeps of `005b9ed6` ([sweeps.md](../sweeps.md)). Each takes 5 to 28 faults, and gives this run only up to `759261fb`.
+The five have five causes. None loses data, and one is a wait without an end.
 
-| arguments of `instep-sim` | what the oracle objects to |
-| --- | --- |
-| `--trace 921053277` | A lost copy of a piece of step 32 is not replaced within 5 s. One copy remains. |
-| `--trace 921041158` | `instep recover` takes 23 s to answer, where 20 s are allowed, because of an unreadable object. |
-| `--everyday --trace 920053667` | The only member's machine restarts, and the job still waits for a sign of life from the dead process 20 s later. |
-| `--everyday --trace 920019314` | A finished job is run again. A host whose workers have ended is not dismissed within 20 s, and `status` gives no reason. By reading, it leaves after 40 s. |
-| `--everyday --trace 920019250` | A finished job with a large state is run again. Its workers wait for over 20 s while the leader [reads the last snapshot back](last-snapshot-damaged-by-the-store.md), and `status` gives no reason. |
+| seed | what the oracle objected to | cause | fix |
+| --- | --- | --- | --- |
+| 920053667, everyday | The job waits for a sign of life from a dead member. | The only member vanished after the last snapshot. A silent member is removed only if somebody waits for it, and a new worker that loads the last step and exits waits for nobody. So the job **never** finished. | Such a worker counts as waiting (`finish::awaits_only_silent_members`). Its host stays until the members are removed, since only its roster says that a loop has ended. |
+| 921053277 | A lost copy is not replaced in time. | A paused host woke up to two orders for one copy. The first named a dead source. The second named live ones, and was dropped as a repetition, so the copy waited 3 s for the first to fail. | A repeated order fetches from its new sources at once, and the first success counts (`Begun::fetch_from_new_sources`). |
+| 921041158 | `instep recover` takes 23 s to answer. | The ledger was lost during the command. The new leader waited 10 s for the last one to stop, and only then spent 6 s on an unreadable object. | The store is read during that wait, once the last leader has missed a sign of life (`search_store_early`). |
+| 920019314, everyday | A host of a finished job stays for 40 s. | It was kept between a failed copy of its reserve and the next try, although the copy had succeeded and no host was staying. | A host is held only while some other could take its copies (`replication/last_copies.rs`). |
+| 920019250, everyday | A second run with a 6 GiB state waits for over 20 s, and `status` gives no reason. | The leader read the snapshot back at one slice a tick, which is 20 slices a second on any store. | [The verification](../verifying-the-store.md) reads 32 at a time, begins each read when the last ends, and shows in `status`. |
 
-The last two come from rules that were added after `a5b0a7f4`, and the others may too. Those rules were kept, since they prevent the loss of committed steps.
+**Tests.** `crates/sim/tests/scripts/sweep_findings.rs` has a script for each, which fails without its fix. The first three seeds were also seen to pass with their fixes alone, before any message changed.
+The fixes of the last two change messages, so only their scripts show them.
 
-**Test.** `the_seeds_that_the_last_sweeps_found_pass` in `crates/sim/tests/seeds.rs` is expected to fail.
+**A wrong guess.** The third looked like too many tries of the unreadable object. Fewer would have passed the seed, and made the command give up on a flaky store sooner. Most of the time was the wait before the tries.

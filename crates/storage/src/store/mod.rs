@@ -38,8 +38,8 @@ use crate::{Error, Result, unblock};
 
 /// Hashing more than this on a thread of the runtime would delay its other tasks by over 0.1 ms.
 const INLINE_HASH: usize = 1 << 20;
-/// `instep recover` asks for every object at once, and each is held in memory while it is checked.
-const PARALLEL_WHOLE_READS: usize = 8;
+/// Each object is held in memory while it is checked. The leader's verification of the store asks for this many.
+const PARALLEL_WHOLE_READS: usize = 32;
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>, Option<Meter>);

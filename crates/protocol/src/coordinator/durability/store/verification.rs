@@ -20,8 +20,10 @@ use crate::coordinator::shared::store_health::Fault;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::piece::ObjectName;
 
-/// One connection to a bucket gives about 85 MB/s. The coordinator holds no more objects than this in memory anyway.
-const READS_AT_ONCE: usize = 8;
+/// One connection to a bucket gives about 85 MB/s, so these fill a line of 20 Gbit/s.
+const READS_AT_ONCE: usize = 32;
+/// No further read begins while so many bytes are under way, since each object is held in the coordinator's memory.
+const MOST_BYTES: u64 = 512 << 20;
 /// The pause before requests are repeated that have failed.
 const RETRY_AFTER: Duration = ms(500);
 
@@ -109,8 +111,11 @@ impl Verification {
 
     /// The size of the objects that are being read for the first time, or whose last read succeeded.
     pub fn bytes_under_way(&self) -> u64 {
-        let objects = self.reading.iter().filter_map(|read| self.objects.get(&read.object));
-        objects.filter(|object| !object.has_failed).map(|object| object.bytes).sum()
+        self.objects_being_read().filter(|object| !object.has_failed).map(|object| object.bytes).sum()
+    }
+
+    fn objects_being_read(&self) -> impl Iterator<Item = &Checked> {
+        self.reading.iter().filter_map(|read| self.objects.get(&read.object))
     }
 
     /// What departing hosts wait for, once they have for a moment.
@@ -182,7 +187,10 @@ impl Verification {
     }
 
     fn read_queued(&mut self, cx: &mut Context, url: &str) {
-        while let Some(object) = self.queued.pop_front_if(|_| self.reading.len() < READS_AT_ONCE) {
+        while self.reading.len() < READS_AT_ONCE
+            && self.objects_being_read().map(|object| object.bytes).sum::<u64>() < MOST_BYTES
+            && let Some(object) = self.queued.pop_front()
+        {
             self.reading.push(Read::begin(cx, url, object));
         }
     }
