@@ -2,13 +2,24 @@
 
 from .edits import Edit, never, scripted
 
-DURABILITY = "protocol/src/coordinator/durability"
+COORDINATOR = "protocol/src/coordinator"
+DURABILITY = f"{COORDINATOR}/durability"
 
 STORE_DAMAGE = [
     scripted(
         "unreadable-object-kept",
-        [never(f"{DURABILITY}/store/scrub_reads.rs", "suspect.errors >= MOST_ERRORS || has_lasted")],
+        [never(f"{COORDINATOR}/shared/store_health.rs", "suspect.errors >= MOST_ERRORS || has_lasted")],
         "an_object_that_only_gives_errors_is_reported_and_replaced",
+    ),
+    scripted(
+        "damage-forgotten",
+        [never(f"{COORDINATOR}/shared/store_health.rs", "job.commit.store.is_some()")],
+        "a_new_leader_commits_nothing_on_top_of_damage_that_the_last_one_had_found",
+    ),
+    scripted(
+        "store-only-listed-at-the-end",
+        [Edit(f"{DURABILITY}/store/verification.rs", "depth == Depth::Listing || is_read()", "true || is_read()")],
+        "whatever_the_store_loses_while_the_programs_exit_is_put_back_before_a_host_does",
     ),
     scripted(
         "puts-believed",

@@ -61,6 +61,7 @@ pub struct Owner {
 
 /// The name of a data object in the store. An object is a sequence of pieces, each behind its own header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ObjectName {
     pub owner: Owner,
     /// The newest step that it holds anything of.

@@ -142,7 +142,8 @@ fn hosts_stay_through_a_short_outage_or_a_takeover_and_status_says_why() {
 
 #[test]
 fn hosts_exit_with_an_error_if_the_store_cannot_be_checked_or_repaired() {
-    let cases: [(fn(&mut Script), &str); 4] = [
+    type Fault = fn(&mut Script);
+    let cases: [(Fault, &str); 4] = [
         (|job| _ = job.stop_store(), "could not be read back"),
         (|job| job.kill_coordinator(0), "could not be read back"),
         (|job| _ = job.hold(|request| matches!(request, Request::Put { .. })), "could not put it back"),
