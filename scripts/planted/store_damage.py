@@ -19,7 +19,7 @@ STORE_DAMAGE = [
     scripted(
         "store-only-listed-at-the-end",
         [Edit(f"{DURABILITY}/store/verification.rs", "depth == Depth::Listing || is_read()", "true || is_read()")],
-        "whatever_the_store_loses_while_the_programs_exit_is_put_back_before_a_host_does",
+        "a_read_that_fails_is_no_pass",
     ),
     scripted(
         "puts-believed",
