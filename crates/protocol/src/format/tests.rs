@@ -57,3 +57,21 @@ fn an_entry_that_lacks_a_later_field_keeps_its_id_and_its_mark() {
     assert_eq!(page.marks, [XxHash3_64::oneshot(&bytes)]);
     assert_ne!(page.marks, [page.items[0].mark()]);
 }
+
+#[test]
+fn what_format_4_lacks_is_left_out_until_the_migration_and_the_chain_stays_whole() {
+    let damaged = std::collections::BTreeSet::from([crate::piece::ObjectName::default()]);
+    let update = CommitUpdate { damaged: Some(damaged.clone()), ..CommitUpdate::default() };
+    let (mut leader, mut reader) = (released_job(), released_job());
+    for body in [Body::Damaged(damaged.clone()), Body::Commit(update.into()), Body::Finish] {
+        let entry = leader.entry(body);
+        leader.apply(&entry).unwrap();
+        let bytes = Item::Entry(entry).to_saved();
+        assert_eq!(bytes[0], 4);
+        let Some(Item::Entry(read)) = Item::from_saved(&bytes) else { panic!("it can't be read") };
+        reader.apply(&read).unwrap();
+    }
+    assert_eq!((reader.head, reader.commit.id), (leader.head, leader.commit.id));
+    assert!(leader.damaged == damaged && reader.damaged.is_empty());
+    assert_eq!(Item::from_saved(&Item::Checkpoint(leader.into()).to_saved()), Some(Item::Checkpoint(reader.into())));
+}
