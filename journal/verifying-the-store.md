@@ -21,6 +21,7 @@ leave at different times share the reads. `ending/store_verdict.rs` has the tabl
 
 - A host that is never dismissed, because the coordinator is gone, also exits with 1.
 - A host with a notice claims no success, so for a store that is only unchecked it warns and exits with 0. For known damage it exits with 1.
+- An object that still gives errors after it was put back is not tried again. A sweep showed the first version writing it six times a second. The workers of the next run save a snapshot under new names.
 - Hosts give up after 20 s in which no object was found sound. A read shows no progress until it ends, so its first try gets another second for each megabyte. A read that stalls fails by itself before that.
   Giving up early costs a second run, and no data.
 

@@ -101,7 +101,8 @@ fn whatever_the_store_loses_while_the_programs_exit_is_put_back_before_a_host_do
 fn an_object_that_stays_unreadable_after_it_is_put_back_is_an_error() {
     short_job().play(|job| {
         after_the_programs(job, |job| job.make_unreadable(slices(job)[0]));
-        assert!(first_exit_fails(job, 25) && job.has_logged("back in the store"));
+        assert!(first_exit_fails(job, 12) && job.has_logged("back in the store"));
+        job.expect_within(secs(10), "the next run has saved another snapshot", is_whole);
     });
 }
 

@@ -165,9 +165,9 @@ impl Durability {
         &self.scrub.verification
     }
 
-    /// Whether the hosts' disks may have all that the store has lost.
+    /// Whether the hosts may yet put back all that the store has lost.
     pub fn can_restore(&self) -> bool {
-        self.scrub.restoring.has_all_sources()
+        self.scrub.restoring.may_succeed()
     }
 
     pub fn lacks_witnesses(&self) -> bool {

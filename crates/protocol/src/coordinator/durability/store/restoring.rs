@@ -12,6 +12,7 @@ use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::members;
+use crate::coordinator::shared::store_health::Fault;
 use crate::membership::HostInfo;
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, StoredAt, ToHost};
 use crate::piece::{Location, ObjectName};
@@ -40,8 +41,10 @@ struct Upload {
 #[derive(Clone, Debug, Default)]
 pub struct Restoring {
     uploads: BTreeMap<ObjectName, Upload>,
-    /// The objects that no disk could give at the last try.
-    without_source: BTreeSet<ObjectName>,
+    /// The objects that this term has put back.
+    restored: BTreeSet<ObjectName>,
+    /// Those that no disk could give at the last try, or that give errors although they were put back.
+    hopeless: BTreeSet<ObjectName>,
     /// Names this term's orders.
     id: Option<u64>,
 }
@@ -54,7 +57,7 @@ impl Restoring {
                 matches!(upload.stage, Stage::Ordered(_)) && !cx.fleet.is_heard(cx.now, upload.writer);
             cx.store_health.fault_of(*object).is_some() && !has_lost_writer
         });
-        self.without_source.retain(|object| cx.store_health.fault_of(*object).is_some());
+        self.hopeless.retain(|object| cx.store_health.fault_of(*object).is_some());
         if !cx.store_health.has_faults() || is_replacing || !have_loops_ended(cx) {
             return;
         }
@@ -64,7 +67,9 @@ impl Restoring {
                 Some(Stage::Failed(at)) => cx.since(at) >= AFTER_FAILURE,
                 Some(_) => false,
             };
-            if is_due {
+            if self.restored.contains(&object) && cx.store_health.fault_of(object) == Some(Fault::Unreadable) {
+                self.hopeless.insert(object);
+            } else if is_due {
                 self.order(cx, object, &pieces);
             }
         }
@@ -79,7 +84,7 @@ impl Restoring {
         let sources: Vec<HostInfo> = heard().map(Peer::info).filter(|host| has_slice(host.id)).cloned().collect();
         let writers: Vec<HostId> = heard().filter(|peer| peer.can_write(Sink::Store)).map(|it| it.info().id).collect();
         if sources.is_empty() {
-            self.without_source.insert(object);
+            self.hopeless.insert(object);
         }
         if sources.is_empty() || writers.is_empty() {
             return;
@@ -109,8 +114,8 @@ impl Restoring {
         self.id == Some(id.of)
     }
 
-    pub fn has_all_sources(&self) -> bool {
-        self.without_source.is_empty()
+    pub fn may_succeed(&self) -> bool {
+        self.hopeless.is_empty()
     }
 
     pub fn handle_copied(&mut self, now: Time, host: HostId, id: CopyId, error: Option<&CopyError>) {
@@ -120,9 +125,9 @@ impl Restoring {
             }
             upload.stage = if error.is_none() { Stage::Written } else { Stage::Failed(now) };
             if let Some(CopyError::Fetch(_)) = error {
-                self.without_source.insert(*object);
+                self.hopeless.insert(*object);
             } else {
-                self.without_source.remove(object);
+                self.hopeless.remove(object);
             }
         }
     }
@@ -156,6 +161,7 @@ impl Restoring {
                 return true;
             }
             cx.store_health.handle_restored(*object);
+            self.restored.insert(*object);
             restored += 1;
             false
         });
