@@ -18,6 +18,7 @@ pub use self::proof::ReportedHashes;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
 use super::replication::copies::Protection;
+use super::replication::{lone_disk, reserve_copies};
 use super::retention;
 use super::retention::disk_room;
 use crate::audit::{Finding, time_to_hash};
