@@ -170,6 +170,8 @@ impl Snapshots {
 
     pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
         (cx.job.commit.store.is_none() && protection.lacks_copies)
+            // Silent members' copies count until they are removed, and nobody is removed while the rest wait for a commit.
+            || (lone_disk::Wait::of(cx).is_some() && reserve_copies::lacks_a_piece(cx))
             || cx.store_health.has_faults()
             || protection.is_log_too_long()
             || retention::needs_snapshot(cx)
