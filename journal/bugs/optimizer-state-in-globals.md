@@ -1,6 +1,8 @@
 # An optimizer's state in global containers was not saved
 
-**Status:** partly fixed. No check can find all state.
+**Status:** fixed. A step that changes a global, a closure, a class or a helper is refused until `extra_state` or `local` names it
+(`test_without_its_upgrade_it_is_refused_in_the_first_step` in `tests/test_torch_outside_state.py`). No check sees the global variables of an installed package.
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** A hand-written optimizer counted in a global dict, and a resumed job differed in silence ([508](508-optimizer-saved-in-part.md)). And a program
 whose step and loop both called a function that numbers log lines was refused. An independent review found it.
@@ -39,7 +41,7 @@ docs/pytorch.md says "A hand-written optimizer must keep no state inside another
 
 **Review.** An independent review ran about 25 more optimizers, with `torch.compile`, decorators, ranks that differ and no source. It found [wrong models and refused programs](misread-optimizer-source.md), and mended them.
 A job of be907a1 is refused, with a stock optimizer or such a one, since the saved format has been raised.
-A second review made default arguments count like global variables. `CountingInADefault` and `WithStateInDefaults` in `tests/test_torch_read_source.py` fail without that, and a cache in a default stays each worker's own.
+A second review made default arguments count like global variables. `CountingInADefault` and `WithStateInDefaults` in `tests/test_torch_look_alikes.py` fail without that, and a cache in a default stays each worker's own.
 A third found that a tensor, an array or a long list was lost in a restart if the step read it as a default argument and updated it as a global variable. An array that is updated is now saved under each of its names.
 `test_an_array_may_be_read_as_a_default_and_updated_as_a_global` fails without that.
 A dict that steers only through its bound `get` now counts too, and `ReadingThroughGet` fails without that. One that is read only through a `functools.partial` is still not saved, so `ReadingThroughAPartial` is expected to fail.

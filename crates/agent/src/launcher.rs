@@ -112,6 +112,10 @@ impl<'a> Children<'a> {
         let mut process = Command::new(&command[0]);
         process.args(&command[1..]).env(AGENT_VARIABLE, self.socket).env(LAUNCH_VARIABLE, launch.to_string());
         process.env("LOCAL_RANK", slot.to_string()).env("LOCAL_WORLD_SIZE", self.options.workers.to_string());
+        if let Source::Launch { adopt_settings: Some(step), .. } = &self.options.source {
+            // python/instep/torch/_adoption.py reads it.
+            process.env("INSTEP_ADOPT_SETTINGS", step.to_string());
+        }
         // SAFETY: between fork and exec this makes one system call, and allocates nothing.
         unsafe { process.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let mut child = process.spawn().map_err(failed_to(format!("start {}", command[0].display())))?;
@@ -191,6 +195,15 @@ impl<'a> Children<'a> {
                      and LOCAL_RANK; a script must wait for the program that it starts"
                 )),
                 Verdict::Done | Verdict::NeverJoined => tracing::debug!("{worker} is done"),
+                Verdict::WrongApply => {
+                    tracing::error!(
+                        "{worker} failed because a check refused what its `apply` did. Another worker would do the \
+                         same, so it is not restarted, and this host leaves the job. Mend the program as its error \
+                         says, and run it again"
+                    );
+                    self.outcome = Outcome::ChangedState;
+                    self.leave();
+                }
                 Verdict::ChangedState => {
                     tracing::error!(
                         "{worker} failed because its loop changed the state, or made a like mistake. Another worker \
