@@ -28,10 +28,9 @@ use self::retention::Deleter;
 pub use self::snapshots::{ReportedHashes, Snapshots};
 use self::store::change::PendingChange;
 use self::store::checks;
-pub use self::store::recheck::Recheck;
 use self::store::scrub::Scrub;
-pub use self::store::scrub::StoreHealth;
 pub use self::store::scrub_reads::handle_failed_download;
+use self::store::verification::Verification;
 use super::shared::fleet::REDIAL;
 use super::shared::members;
 use super::shared::names::some_of;
@@ -162,6 +161,15 @@ impl Durability {
         self.records.is_snapshot_named_once
     }
 
+    pub fn verification(&self) -> &Verification {
+        &self.scrub.verification
+    }
+
+    /// Whether the hosts may yet put back all that the store has lost.
+    pub fn can_restore(&self) -> bool {
+        self.scrub.restoring.may_succeed()
+    }
+
     pub fn lacks_witnesses(&self) -> bool {
         self.records.missing.is_some()
     }
@@ -196,7 +204,7 @@ impl Durability {
         if let ToLeader::Copied { id, error } = &message
             && self.scrub.restoring.has_ordered(*id)
         {
-            return self.scrub.restoring.handle_copied(cx.now, host, *id, error.is_none());
+            return self.scrub.restoring.handle_copied(cx.now, host, *id, error.as_ref());
         }
         // The answer to an order that nobody waits for any more counts too.
         if let (ToLeader::Copied { id, error }, Some(peer)) = (&message, cx.fleet.get_mut(host)) {
@@ -261,8 +269,7 @@ impl Durability {
             _ => {
                 self.deleter.handle_store(cx, &answered, &self.ids_being_saved(snapshots));
                 self.scrub.handle_store(cx, answered);
-                // The store may have lost the records that name the snapshot, too.
-                self.records.is_snapshot_named_once |= std::mem::take(&mut self.scrub.has_restored);
+                self.records.is_snapshot_named_once |= self.scrub.take_wish_for_record();
             }
         }
     }
@@ -297,7 +304,7 @@ impl Durability {
         self.window.handle_committed(cx.committed.step);
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
-            self.scrub.handle_snapshot(cx);
+            cx.store_health.forget_unneeded(&cx.committed);
         }
         if let Some((id, report)) = self.outcome.take() {
             cx.note(format!("an operator's decision is carried out: {}", report.replace('\n', " ")));
@@ -397,8 +404,11 @@ impl Durability {
         }
     }
 
-    /// The entry of the next commit record, if one is due.
+    /// The entry of the next commit record, or of damage in the store, if one is due.
     pub fn decide(&mut self, cx: &mut Context, snapshots: &Snapshots) -> Option<Body> {
+        if let Some(body) = store::scrub::record_faults(cx) {
+            return Some(body);
+        }
         if !self.records.has_read_back(cx) || cx.now < cx.earliest_record {
             return None;
         }
@@ -455,6 +465,7 @@ impl Durability {
             self.handover.add_to(cx, &mut update);
             update.result_hash = self.new_result_hash(cx, update.last_step(&cx.job.commit));
             update.changed_after = unsaved_change(cx);
+            update.damaged = (cx.job.damaged != cx.job.commit.damaged).then(|| cx.job.damaged.clone());
             update.ended_after = cx.job.unsaved_end(&cx.job.commit);
         }
         update
