@@ -14,7 +14,7 @@ Each step but the last was compared with the one before it on 1,000 seeds of the
 | `leader.rs` split into events, decisions and consequences. Dismissal, winding down, timing and healing became parts. | No part imports `Leader`. |
 | An operator's commands read a `LeaderView`, and return an outcome. | `operator` no longer steps the coordinator down by itself. |
 | Flags of the host's `Worker` that depend on each other became four enums. | Seven of the 20 flags are gone. |
-| The simulator asserts 18 invariants after every event. | None was broken in 9,500 seeds or in any script. |
+| The simulator asserts 20 invariants after every event. | None was broken in 9,500 seeds or in any script. |
 
 ## Options
 - **Snapshots and the hashes of results need each other.** A snapshot's proof asks whether one voter is enough, and the hashes ask how well the job is protected. Moving `Protection` to `shared`
