@@ -57,12 +57,12 @@ def phases(seeds):
 
 def test_a_resumed_program_may_go_on_to_another_sampler_only_if_it_makes_the_jobs(cluster):
     def run(*seeds):
-        host = cluster.host(phases, args={"seeds": seeds}, dir=cluster.dir / "job")
+        host = cluster.host(phases, args={"seeds": seeds}, dir=cluster.dir / "job", restarts=3)
         return host.wait(), host.output()
 
     assert run(1)[0] == 0
     code, output = run(5, 5)
-    assert code != 0
+    assert code != 0 and "restart 1 of" not in output
     assert "has Sampler(job, 100, seed=5), but the job has trained with Sampler(job, 100, seed=1)" in output
     assert run(1, 2)[0] == 0
     assert [(each.step, each.seed) for each in cluster.events("receipt")] == list(enumerate([1, 1, 1, 2, 2, 2], 1))
@@ -73,6 +73,17 @@ def endless(seed):
         for step in loop(instep.torch.Sampler(job, 100, seed=seed), None):
             if step.commit():
                 log("receipt", seed=seed)
+
+
+def seed_by_rank():
+    endless(local_rank())
+
+
+def test_workers_that_are_seeded_by_rank_fail_at_once(cluster):
+    cluster.coordinator(min_workers=2, patience=600, store=cluster.store())
+    host = cluster.host(seed_by_rank, 2, restarts=3)
+    assert host.wait(120) == 1 and "restart 1 of" not in host.output()
+    assert not cluster.events("receipt")
 
 
 def test_a_joiner_with_another_seed_is_refused_and_one_with_the_jobs_takes_part(cluster):

@@ -23,3 +23,17 @@ def test_the_sample_is_named_from_the_third_crash_on(cluster, workers, pace):
     assert host.wait() == 1
     named = re.findall(r"(\d+) workers in a row have exited while they had the samples \[(\d+)\.\.(\d+)", host.output())
     assert any(exits == "3" and int(start) <= BAD < int(end) <= int(start) + 6 for exits, start, end in named)
+
+
+def submit_twice():
+    with instep.join({}, lambda update: None, batch=1) as job:
+        for step in job.steps():
+            step.submit("w", 1.0)
+            step.submit("w", 1.0)
+            step.advance()
+
+
+def test_no_sample_is_named_for_workers_that_a_mismatch_has_ended(cluster):
+    host = cluster.host(submit_twice, restarts=2)
+    assert host.wait() == 1 and host.output().count("MismatchError") == 3
+    assert "the samples" not in host.output()

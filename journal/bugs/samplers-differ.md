@@ -14,6 +14,8 @@ and the job exited with 0. A resume with another seed did the same to the pass t
 - **With the job.** A second tensor carries the numbers into `apply`, which keeps them in the state. A joiner or a resumed program that has
   made no sampler with those arguments gets `StateMismatch` before it ends its first step. The state has no entry until a step has used a sampler, so older logs replay to their old hashes.
 
+A worker that either error ends is not restarted. At first it was, and the job took about 40 s on a busy machine to fail four times in the same way.
+
 A step that `sampler.steps` yields counts for that sampler. In a loop over `job.steps` that calls `sampler.index`, the newest sampler counts.
 
 | option | why not |

@@ -139,6 +139,10 @@ impl Child {
         Self { pid, slot, restarts, given_up: false, exit: None, workers, starting_since_notice }
     }
 
+    pub fn is_restart_futile(&self) -> bool {
+        self.given_up || self.workers.iter().any(|worker| worker.status.are_arguments_wrong())
+    }
+
     pub fn has_attached(&self) -> bool {
         !self.workers.is_empty()
     }

@@ -213,7 +213,7 @@ impl<'a> Children<'a> {
                     self.outcome = Outcome::ChangedState;
                     self.leave();
                 }
-                Verdict::Failed(how) if child.given_up => self.fail(&format!("{worker} {how}")),
+                Verdict::Failed(how) if child.is_restart_futile() => self.fail(&format!("{worker} {how}")),
                 Verdict::Failed(how) => self.restart_or_fail(child.slot, child.restarts, &format!("{worker} {how}")),
             }
         }

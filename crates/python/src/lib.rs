@@ -28,6 +28,11 @@ fn note_wrong_program() {
 }
 
 #[pyfunction]
+fn note_wrong_arguments() {
+    instep_worker::status::note_wrong_arguments();
+}
+
+#[pyfunction]
 fn note_wrong_apply() {
     instep_worker::status::note_wrong_apply();
 }
@@ -43,6 +48,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(note_changed_state, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_program, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_apply, module)?)?;
+    module.add_function(wrap_pyfunction!(note_wrong_arguments, module)?)?;
     module.add_function(wrap_pyfunction!(note_loop_left, module)?)?;
     module.add_function(wrap_pyfunction!(flatten::image_of, module)?)?;
     module.add_function(wrap_pyfunction!(memory::addresses_of, module)?)?;

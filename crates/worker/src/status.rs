@@ -45,6 +45,7 @@ struct Fields {
     has_changed_state: AtomicU64,
     is_program_wrong: AtomicU64,
     is_apply_wrong: AtomicU64,
+    are_arguments_wrong: AtomicU64,
     has_left: AtomicU64,
     had_notice: AtomicU64,
     /// One more than the exit code, or zero if there is none.
@@ -110,6 +111,11 @@ impl StatusPage {
         self.fields().is_program_wrong.load(SeqCst) != 0
     }
 
+    /// The same for [`note_wrong_arguments`].
+    pub fn are_arguments_wrong(&self) -> bool {
+        self.fields().are_arguments_wrong.load(SeqCst) != 0
+    }
+
     /// The same for [`note_wrong_apply`].
     pub fn is_apply_wrong(&self) -> bool {
         self.fields().is_apply_wrong.load(SeqCst) != 0
@@ -140,6 +146,7 @@ impl StatusPage {
                 fields.has_changed_state.store(0, SeqCst);
                 fields.is_program_wrong.store(0, SeqCst);
                 fields.is_apply_wrong.store(0, SeqCst);
+                fields.are_arguments_wrong.store(0, SeqCst);
                 fields.phase.store(COMPUTING, SeqCst);
             }
             LoopPhase::AfterStep(step) => {
@@ -173,6 +180,12 @@ pub fn note_changed_state() {
 /// members have made too if they have not seen it yet. If the process then fails, they don't go on either.
 pub fn note_wrong_program() {
     with_latest(|page| page.fields().is_program_wrong.store(1, SeqCst));
+}
+
+/// To be called with an error for arguments that are not the job's. If the process then fails, it is not restarted,
+/// since it would have the same arguments again.
+pub fn note_wrong_arguments() {
+    with_latest(|page| page.fields().are_arguments_wrong.store(1, SeqCst));
 }
 
 /// To be called beside [`note_changed_state`] if the mistake is in `apply`. Every replay of the step then shows it

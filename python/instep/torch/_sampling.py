@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from .._errors import MismatchError, StateMismatch
+from .._native import note_wrong_arguments
 from .._replica import Update
 from .._step import Step
 
@@ -42,6 +43,7 @@ class Sampling:
         if arguments is None:
             return
         if self._of_job is not None and self._of_job not in self._made:
+            note_wrong_arguments()
             raise StateMismatch(
                 f"this worker has {arguments}, but the job has trained with {self._of_job}, so some items would be "
                 f"trained twice and others never\n{_HINT}. "
@@ -62,6 +64,8 @@ class Sampling:
         self._of_job = SamplerArguments(*state["sampler"]) if "sampler" in state else None
 
 
-def add_sampler_hint(error: MismatchError) -> None:
+def handle_sampler_mismatch(error: MismatchError) -> None:
+    """If the samplers differ, the error gets a hint, and a worker that it ends is not restarted."""
     if error.tensor.lower().startswith(_ARGUMENTS):
+        note_wrong_arguments()
         error.args = (f"{error}\n{_HINT}", *error.args[1:])

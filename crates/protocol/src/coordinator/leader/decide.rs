@@ -76,7 +76,7 @@ impl Leader {
             return Some(Body::Closed);
         }
         if let Some(proposal) = self.detector.losses(cx, self.census) {
-            self.retry_policy.handle_losses(cx, &proposal);
+            self.retry_policy.handle_losses(cx, &proposal, &self.culprits);
             early_leavers::keep_offer(cx, &proposal);
             return Some(Body::Propose(proposal));
         }

@@ -106,6 +106,11 @@ impl Culprits {
         self.in_a_row = 0;
     }
 
+    /// Whether a mismatch has named this worker since the last commit.
+    pub fn has_named(&self, worker: &WorkerId) -> bool {
+        self.named.contains(worker)
+    }
+
     /// How many mismatches this leader has found.
     pub fn total(&self) -> u64 {
         self.total

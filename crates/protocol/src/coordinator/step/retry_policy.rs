@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::aborts::Aborts;
+use super::culprits::Culprits;
 use super::failing_samples::{Crashes, FailingSamples};
 use crate::clock::ms;
 use crate::coordinator::Context;
@@ -75,9 +76,10 @@ impl RetryPolicy {
         }
     }
 
-    /// These members are about to be removed. Those that have exited on a live host may have crashed on a sample.
-    pub fn handle_losses(&mut self, cx: &mut Context, losses: &Proposal) {
-        for &worker in &losses.leave {
+    /// These members are about to be removed. Those that have exited on a live host may have crashed on a sample,
+    /// unless a mismatch explains it.
+    pub fn handle_losses(&mut self, cx: &mut Context, losses: &Proposal, culprits: &Culprits) {
+        for &worker in losses.leave.iter().filter(|worker| !culprits.has_named(worker)) {
             let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
             if !cx.job.can_step() || roster.is_none_or(|roster| roster.alive.contains(&worker.serial)) {
                 continue;
