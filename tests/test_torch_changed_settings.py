@@ -25,7 +25,14 @@ def warm_then_cosine(optimizer, steps):
     return lr_scheduler.SequentialLR(optimizer, parts, [2])
 
 
+def of_transformers(optimizer, steps):
+    from transformers import get_cosine_schedule_with_warmup
+
+    return get_cosine_schedule_with_warmup(optimizer, 2, steps)
+
+
 SCHEDULES = {
+    "transformers": of_transformers,
     "none": lambda *_: None,
     "cosine": lr_scheduler.CosineAnnealingLR,
     "cycle": lambda optimizer, steps: lr_scheduler.OneCycleLR(optimizer, 0.1, total_steps=steps),
@@ -96,6 +103,10 @@ def adopted_after_4(old, new, until):
         ("cycle", {"steps": 24}, "total_steps"),
         ("milestones", {"steps": 24}, "milestones"),
         ("function", {"lr": 0.001, "steps": 24}, "initial_lr"),
+        ("transformers", {"steps": 24}, "num_training_steps is 24 here"),
+        ("none", {"schedule": "cosine"}, "number of schedulers"),
+        ("cycle", {"schedule": "none"}, "number of schedulers"),
+        ("cycle", {"schedule": "cosine"}, "CosineAnnealingLR"),
         ("nested", {"steps": 24}, "T_max"),
         ("hand-written", {"steps": 24}, "warmup"),
         ("function", {"schedule": "nested"}, "SequentialLR"),

@@ -14,6 +14,7 @@ from ._schedulers import step_scheduler
 from ._settings import CLASS, Settings, scheduled_keys
 
 _VARIABLE = "INSTEP_ADOPT_SETTINGS"
+_OF_SCHEDULERS = frozenset(["initial_lr", "max_lr", "min_lr", "base_momentum", "max_momentum"])
 _SHAPING_THE_STATE = "amsgrad", "centered", "fused", "capturable"
 """With these, one of PyTorch's optimizers keeps other tensors, or keeps them elsewhere."""
 
@@ -61,22 +62,32 @@ class Adoption:
             raise settings.error(fixed, "the job's moments don't fit these, so they can't be adopted. Put them back")
         counts = {path: self._count(path) for path in self._schedulers}
         for name in names:
-            _, holder, key = settings.places[name]
+            _, holder, key, _ = settings.places[name]
             if key == "initial_lr" and holder.get(key) and not counts:
                 # Its scheduler needs arguments, so only `on_apply` can step it. This holds until then.
                 holder["lr"] *= self._values[name] / holder[key]
             holder[key] = _copied(self._values[name])
+        if settings.other_code():
+            self._forget_old_schedules()
         has_functions = any("lr_lambdas" in attributes for _, _, attributes in self._attributes)
         if counts and (has_functions or any(map(self._is_of_the_schedule, names))):
             self._run_schedules(counts)
 
+    def _forget_old_schedules(self) -> None:
+        """What only the job's schedulers have set becomes the program's constant again."""
+        for group, first in self._groups:
+            for key in set(scheduled_keys(group)).difference(scheduled_keys(first)):
+                _put(group, key, first[key])
+            for key in _OF_SCHEDULERS - first.keys():
+                group.pop(key, None)
+
     def _shapes_the_state(self, name: str) -> bool:
-        subject, holder, key = self._settings.places[name]
+        subject, holder, key, _ = self._settings.places[name]
         gains_momentum = isinstance(subject, torch.optim.RMSprop) and key == "momentum" and not holder[key]
         return isinstance(subject, torch.optim.Optimizer) and (key in (CLASS, *_SHAPING_THE_STATE) or gains_momentum)
 
     def _is_of_the_schedule(self, name: str) -> bool:
-        subject, _, key = self._settings.places[name]
+        subject, _, key, _ = self._settings.places[name]
         return not hasattr(subject, "param_groups") or key.endswith(("lr", "_momentum"))
 
     def _count(self, path: str) -> int:
@@ -98,10 +109,7 @@ class Adoption:
         scheduled = {id(group) for optimizer in optimizers for group in getattr(optimizer, "param_groups", ())}
         for group, first in self._groups:
             for key in {"lr", *scheduled_keys(first), *first.keys() - group.keys()} if id(group) in scheduled else ():
-                if isinstance(group.get(key), torch.Tensor):
-                    group[key].copy_(first[key])
-                else:
-                    group[key] = first[key]
+                _put(group, key, first[key])
         with warnings.catch_warnings():
             # PyTorch warns of a scheduler that steps before its optimizer.
             warnings.simplefilter("ignore")
@@ -109,6 +117,14 @@ class Adoption:
                 for path, count in counts.items():
                     if done < count:
                         step_scheduler(self._schedulers[path])
+
+
+def _put(group: dict[str, Any], key: str, value: Any) -> None:
+    """The program may hold a tensor that is the rate."""
+    if isinstance(group.get(key), torch.Tensor):
+        group[key].fill_(value)
+    else:
+        group[key] = value
 
 
 def _copied(value: Any) -> Any:

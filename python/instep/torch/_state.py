@@ -60,7 +60,7 @@ class State:
         self.extras = dict(extras)
         self._jobs_extras = sorted(extras)
         subjects = {path: it for path, it in objects.at_join.items() if _has_settings(path, it, schedulers)}
-        self._settings = Settings(subjects, local)
+        self._settings = Settings(subjects, sum(name.startswith("scheduler") for name in schedulers), local)
         own = [name for name in schedulers if name in subjects]
         self._adoption = Adoption(self._settings, subjects, own, [it for it in own if it.startswith("scheduler")])
         self._parts = {**parts, "settings": self._settings}
@@ -128,7 +128,7 @@ class State:
         self._jobs_extras = sorted(self.extras.keys() & state["parts"])
         for name, part in *self._parts.items(), *self.jobs_extras().items():
             part.load_state_dict(state[name])
-        classes = self._settings.other_classes()
+        classes = self._settings.other_code()
         if optimizers := [name for name in classes if name.startswith("optimizer")]:
             raise self._settings.error(optimizers, "another optimizer takes a new job, which may begin with an export")
         self.objects.load(state["inventory"], state["objects"], state)
@@ -136,10 +136,14 @@ class State:
             self.objects.check_none_is_missing()
 
     def _check_names(self, jobs: Sequence[str]) -> None:
-        """A program may have more in `extra_state` than the job, and nothing less."""
+        """A program may have more in `extra_state` than the job, and nothing less. Its schedulers count as settings."""
         ours = {*self._parts, *self.extras, *self.objects.owners}
-        if odd := {name for name in ours.symmetric_difference(jobs) if name in jobs or not name.startswith("extra/")}:
-            raise StateMismatch(f"only one of this worker and the job has: {', '.join(sorted(odd))}")
+        names = (name for name in ours.symmetric_difference(jobs) if not name.startswith("scheduler"))
+        if odd := {name for name in names if name in jobs or not name.startswith("extra/")}:
+            raise StateMismatch(
+                f"only one of this worker and the job has: {', '.join(sorted(odd))}\n"
+                "hint: give join() every part that the job has. Only extra_state= may gain one"
+            )
 
     def _additions(self) -> list[str]:
         return sorted(self.extras.keys() - self._jobs_extras) + self.objects.additions()
@@ -207,7 +211,7 @@ class State:
         if AMENDMENT not in update:
             if not self._is_checked:
                 # Another kind of scheduler can't take the job's steps.
-                self._refuse_settings(self._settings.other_classes(), update.step - 1)
+                self._refuse_settings(self._settings.other_code(), update.step - 1)
             return False
         amendment = Amendment.unpack(update[AMENDMENT])
         extras = sorted({*self._jobs_extras, *amendment.extras})
@@ -218,7 +222,7 @@ class State:
         arrays = amendment.arrays_in(own)
         for name, record in amendment.records.items():
             self._parts[name].load_state_dict(record)
-        self._refuse_settings(self._settings.other_classes(), update.step)
+        self._refuse_settings(self._settings.other_code(), update.step)
         for name, tree in self.objects.decode(amendment.extras, arrays).items():
             self.extras[name].load_state_dict(tree)
         self.objects.load(amendment.inventory, amendment.objects, arrays)

@@ -72,7 +72,8 @@ class Objects:
         if self._last is not None and not changed:
             return self._last
         self._refresh_tables(changed)
-        owners = {name: self.owners[name] for name in self._jobs.owners}
+        # The job may have a scheduler that this program has dropped.
+        owners = {name: self._known.by_path[name] for name in self._jobs.owners}
         saved = Encoder(self._known, self._modules, self._tables).encode_all(owners)
         in_tables = sum(len(table.holders) for table in self._tables.values())
         holders = list(saved.holders.values())[in_tables:]
@@ -122,7 +123,7 @@ class Objects:
 
     def _decode(self, texts: Mapping[str, str], arrays: Mapping[str, Any]) -> None:
         decoder = Decoder(self._known, texts, arrays)
-        for name in *sorted(texts.keys() - self.owners.keys()), *self._jobs.owners:
+        for name in *sorted(texts.keys() - self._jobs.owners), *self._jobs.owners:
             decoder.decode_text(name)
 
     def check_none_is_missing(self) -> None:
