@@ -196,6 +196,22 @@ def test_a_step_that_reads_what_an_earlier_one_has_left_is_refused_unless_that_i
     run_with(LEAVING[name], ends, local=[name])
 
 
+def test_a_job_that_was_refused_for_a_cache_goes_on_once_that_is_local(cluster):
+    with pytest.raises(instep.UsageError, match="cached_length"):
+        run_here(cluster, run_with, {"habit": LEAVING["cached_length"], "ends": [1]})
+        run_here(cluster, run_with, {"habit": LEAVING["cached_length"]})
+    args = {"habit": LEAVING["cached_length"], "local": ["cached_length"]}
+    assert run_here(cluster, run_with, args) == run_with(**args)
+
+
+def test_on_apply_may_not_set_a_modules_number_and_is_told_what_to_do():
+    model = nn.Sequential(nn.Linear(2, 1), nn.Dropout(0.5))
+    options = {"batch": 1, "on_apply": lambda _: setattr(model[1], "p", 0.75)}
+    with pytest.raises(instep.UsageError, match=r"(?s)step 1 has changed.*from step\.number"):
+        with instep.torch.join(model, torch.optim.SGD(model.parameters()), **options) as job:
+            next(job.steps()).commit()
+
+
 def test_a_line_between_two_loops_may_set_the_value_that_a_step_has_left():
     def before_loop(model):
         loops.append(model)

@@ -68,10 +68,13 @@ def train_with_accelerate(killed_in=None):
         for step in job.steps(6):
             if step.number == killed_in:
                 raise Killed
+            optimizer.zero_grad()
             # A resize leaves a worker with another number of micro-batches than Accelerate was told.
             for _ in range(3):
                 with accelerator.accumulate(model):
                     accelerator.backward(model(torch.ones(3)).sum())
+            with pytest.raises(instep.UsageError, match="would drop the gradients"):
+                optimizer.zero_grad()
             step.commit()
     return int(inner.state[model.weight]["step"]), schedule.last_epoch
 

@@ -5,13 +5,15 @@ value, a property on the module's class traps it. Setting it removes the trap, a
 that sets its attributes at the top of each step therefore runs its forward pass on classes without any property.
 """
 
+import contextlib
 import dis
 import functools
 import inspect
 import itertools
 import operator
+import re
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,6 +28,10 @@ from ._modules import ModuleTree
 
 _PLAIN = frozenset([bool, int, float, str, np.bool_, np.int32, np.int64, np.float32, np.float64])
 _ABSENT: Any = object()
+_OF_A_MODULE = (
+    "A module's own number or flag is never saved: set it in every step of the loop, from step.number, "
+    "or make it a buffer"
+)
 _BUCKETS = 32
 """A step submits the largest code in each, since the workers' lists of attributes may differ in length."""
 
@@ -91,7 +97,8 @@ class Leftovers:
     def begin_step(self, step: int) -> None:
         self.end_loop()
         if self._codes and self._last_step != step - 1:
-            self._reported = {each for each in self._first if self._code(each) in self._codes} - self._left
+            watched = (each for each in self._first if each.name not in self._local.names)
+            self._reported = {each for each in watched if self._code(each) in self._codes} - self._left
             self._set_traps(self._reported)
         self._is_in_step = True
 
@@ -107,6 +114,17 @@ class Leftovers:
         for code in map(self._code, left):
             codes[code % _BUCKETS] = max(codes[code % _BUCKETS], code)
         return codes
+
+    @contextlib.contextmanager
+    def with_hint(self) -> Iterator[None]:
+        """If `apply` is refused for setting such an attribute, `extra_state=` is no remedy, so this names one."""
+        try:
+            yield
+        except UsageError as error:
+            changed = re.search(r"has changed `[^`]*\.(\w+)`", str(error))
+            if changed and any(type(vars(it).get(changed[1])) in _PLAIN for it in self._tree.modules.values()):
+                error.args = (f"{error}. {_OF_A_MODULE}",)
+            raise
 
     def note_taken(self, step: int) -> None:
         self._last_step = step

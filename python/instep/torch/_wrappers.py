@@ -35,8 +35,11 @@ def check_is_unwrapped(name: str, part: object) -> None:
 class Wrapper:
     """Notes whether any optimizer inside a wrapper has stepped."""
 
-    def __init__(self, optimizer: torch.optim.Optimizer) -> None:
-        self._optimizer = optimizer
+    def __init__(self, given: torch.optim.Optimizer) -> None:
+        self._given = given
+        self._optimizer = optimizer = unwrapped(given)
+        if given is not optimizer:
+            vars(given)["zero_grad"] = self._zero_grad
         self._innermost = [each for each in inner_optimizers(optimizer) if not inner_optimizers(each)]
         can_be_watched = all(hasattr(each, "_optimizer_step_post_hooks") for each in self._innermost)
         self._hooks = [each.register_step_post_hook(self) for each in self._innermost if can_be_watched]
@@ -51,6 +54,15 @@ class Wrapper:
         self._optimizer.step()
         return self._has_stepped
 
+    def _zero_grad(self, set_to_none: bool | None = None) -> None:
+        """Stands in for Accelerate's, which clears the gradients after every few micro-batches, by its own count."""
+        if any(each.grad is not None for each in parameters_of(self._optimizer)):
+            raise UsageError(
+                "zero_grad() of an optimizer from accelerator.prepare() was called after backward(), so it would drop "
+                "the gradients of some micro-batches\nhint: take it out of the loop, since every step begins and ends "
+                "without gradients. To drop them on purpose, call model.zero_grad()"
+            )
+
     def has_gradients(self) -> bool:
         return any(each.grad is not None and each.grad.any() for each in parameters_of(self._optimizer))
 
@@ -63,5 +75,7 @@ class Wrapper:
         )
 
     def close(self) -> None:
+        if self._given is not self._optimizer:
+            vars(self._given).pop("zero_grad", None)
         for hook in self._hooks:
             hook.remove()
