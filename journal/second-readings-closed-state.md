@@ -44,7 +44,7 @@ Each ran once, on e2cbcc44's package or on c26dd04f, and on an overloaded machin
 
 | fix | what was tried | what held |
 | --- | --- | --- |
-| the closed state | 22 programs: bars, logs, four averages, schedulers, a hook, a trainer class, helpers, caches, evaluation and freezing, with each error's remedy on the same job | 19 ended exact. Findings 2 and 3 are two others. An average that was added after its refusal differed from the plain loop's, which was not traced. |
+| the closed state | 22 programs: bars, logs, four averages, schedulers, a hook, a trainer class, helpers, caches, evaluation and freezing, with each error's remedy on the same job | 18 ended exact. Findings 2 and 3 are two others. An average that the loop updates is refused, unless every run is as short as four steps. One that is added to `extra_state` loses its replayed update if the mended run takes no step, since it is saved only with the next. |
 | | 300 random programs with aliases, and 120 that freeze layers, on fresh seeds | None was wrong. 141 and 24 were refused, and none of the 24 ran every loop. |
 | upgrades | 11 programs that 759261fb had saved, each ended and killed | 21 of 22 ended exact. The other keeps a deque in a hook, which 759261fb resumes wrongly too. |
 | Accelerate | five loops | The ported one was exact, and two were rightly refused. See findings 1 and 8. |
