@@ -93,9 +93,10 @@ impl Agent {
         if !self.keep.covers(download.buffer()) {
             return;
         }
+        let mut unchecked = 0..download.locations.len();
         loop {
             let arrived = self.arrived.entry(download.buffer()).or_default();
-            let lacking = download.locations.iter().position(|location| !arrived.contains_key(&location.key));
+            let lacking = unchecked.find(|index| !arrived.contains_key(&download.locations[*index].key));
             let Some(next) = lacking else { return self.finish_download(world, download) };
             download.next = next;
             match self.find(world, &download.locations[next], &download.peers) {

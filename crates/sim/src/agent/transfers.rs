@@ -84,6 +84,10 @@ impl Agent {
 
     /// Moves each transfer's share of its line, for one tick.
     pub(super) fn advance_transfers(&mut self, world: &mut World, period: Duration) {
+        if self.transfers.in_flight.is_empty() {
+            return world.lines.set_uses(self.pid, world.now, Vec::new());
+        }
+        let shares = [Route::Store, Route::Hosts].map(|route| world.lines.share(route, world.now, period));
         let mut uses = Vec::new();
         for mut it in std::mem::take(&mut self.transfers.in_flight) {
             if matches!(&it.cargo, Cargo::Piece(download, _) if !self.keep.covers(download.buffer())) {
@@ -94,7 +98,7 @@ impl Agent {
                 Remote::Machine(machine) => world.answers(self.machine, machine),
             };
             if is_moving {
-                let bytes = world.lines.share(it.remote.route(), world.now, period).min(it.bytes_left);
+                let bytes = shares[it.remote.route() as usize].min(it.bytes_left);
                 it.bytes_left -= bytes;
                 it.transfer.handle_moved(world.now);
                 self.count_transfer(world, &it.cargo, bytes.ceil() as u64);
