@@ -36,7 +36,7 @@ impl Cluster {
             let latest = if world.one_in(5) { world.scenario.storm } else { ms(100) };
             world.within(latest, Event::Boot(machine));
         }
-        world.within(ms(1_500), Event::Nemesis { recurring: true });
+        world.fault_within(ms(1_500), Event::Nemesis { recurring: true });
         world.after(ms(100), Event::Inspect);
         if !world.scenario.embedded {
             world.decide(DecisionKind::Init, false);
@@ -125,6 +125,7 @@ impl Cluster {
             Event::Launch(agent) => self.launch(agent),
             Event::Nemesis { recurring } => self.strike(recurring),
             Event::Inspect => self.inspect(),
+            Event::Nothing => {}
         }
     }
 

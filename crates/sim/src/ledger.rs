@@ -155,19 +155,21 @@ impl World {
         ledger.rewind(end);
         ledger.restored = self.now;
         for call in std::mem::take(&mut ledger.recent) {
-            if self.one_in(3) {
-                self.within(longest, Event::Ledger(Call { stray: true, ..call }));
+            if self.dice.ledger.one_in(3) {
+                let delay = self.dice.ledger.up_to(longest);
+                self.after(delay, Event::Ledger(Call { stray: true, ..call }));
             }
         }
     }
 
     pub fn call_ledger(&mut self, call: Call) {
         let id = self.ledger_of(call.seat);
-        let mut delay = self.about(self.scenario.latency);
-        if self.now < self.ledgers[id.0].flaky_until && self.one_in(2) {
-            delay += self.up_to(ms(1_000));
-            let latest = if self.one_in(4) { ms(12_000) } else { ms(1_500) };
-            self.within(latest, Event::Ledger(Call { stray: true, ..call.clone() }));
+        let mut delay = self.dice.ledger.about(self.scenario.latency);
+        if self.now < self.ledgers[id.0].flaky_until && self.dice.ledger.one_in(2) {
+            delay += self.dice.ledger.up_to(ms(1_000));
+            let latest = if self.dice.ledger.one_in(4) { ms(12_000) } else { ms(1_500) };
+            let stray_delay = self.dice.ledger.up_to(latest);
+            self.after(stray_delay, Event::Ledger(Call { stray: true, ..call.clone() }));
         }
         if self.is_shared(id) && !matches!(call.request, Request::Read(_) | Request::Uptime) {
             let recent = &mut self.ledgers[id.0].recent;
@@ -193,7 +195,7 @@ impl World {
         }
         let ledger = &mut self.ledgers[id.0];
         if self.now < ledger.down_until {
-            let wait = ledger.down_until - self.now + self.up_to(ms(100));
+            let wait = ledger.down_until - self.now + self.dice.ledger.up_to(ms(100));
             return self.after(wait, Event::Ledger(call));
         }
         self.tally.add("ledger calls that crossed a restore", u64::from(was_restored));
@@ -235,7 +237,7 @@ impl World {
             Request::Compact(before, _) => return ledger.first = ledger.first.max(*before as usize),
         };
         if !call.stray {
-            let arrival = self.ledger_opens(call.seat) + self.about(self.scenario.latency);
+            let arrival = self.ledger_opens(call.seat) + self.dice.ledger.about(self.scenario.latency);
             self.at(arrival, Event::Control(call.control, answer));
         }
     }

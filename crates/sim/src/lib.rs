@@ -11,6 +11,7 @@ mod agent;
 mod cluster;
 mod control;
 mod copy_time;
+mod dice;
 mod finishing;
 mod kept;
 mod ledger;

@@ -73,7 +73,7 @@ impl Net {
 
 impl World {
     pub fn send(&mut self, from: usize, to: usize, event: Event) {
-        let latency = self.about(self.scenario.latency);
+        let latency = self.dice.links[from][to].about(self.scenario.latency);
         self.send_with_latency(latency, from, to, event);
     }
 

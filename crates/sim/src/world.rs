@@ -9,6 +9,7 @@ use fastrand::Rng;
 use instep_protocol::{JobId, Time};
 
 use crate::copy_time::CopyTime;
+use crate::dice::{Dice, Streams};
 use crate::finishing::Finishing;
 use crate::ledger::{Call, Ledger, LedgerId};
 use crate::lines::Lines;
@@ -62,6 +63,8 @@ pub enum Event {
     },
     Sequel(Sequel),
     Inspect,
+    /// A message that nobody reads.
+    Nothing,
 }
 
 /// A machine, or a coordinator's seat.
@@ -95,7 +98,9 @@ pub enum StoreMistake {
 
 pub struct World {
     pub now: Time,
-    pub rng: Rng,
+    /// The stream of the processes and their users.
+    pub rng: Dice,
+    pub dice: Streams,
     /// See [`crate::script::Setup::steady`].
     pub is_steady: bool,
     pub verbosity: Verbosity,
@@ -153,17 +158,19 @@ impl World {
         let mut rng = Rng::with_seed(seed);
         let mut scenario = Scenario::draw(&mut rng, mix);
         mix.apply(&mut scenario);
-        Self::with(scenario, Finishing::draw(seed), rng, verbosity)
+        Self::with(scenario, Finishing::draw(seed), Dice::new(rng, false), verbosity)
     }
 
-    pub fn with(scenario: Scenario, finishing: Finishing, rng: Rng, verbosity: Verbosity) -> Self {
+    pub fn with(scenario: Scenario, finishing: Finishing, mut rng: Dice, verbosity: Verbosity) -> Self {
         let (machines, seats) = (scenario.crews.len() + 1, scenario.coordinators + 2);
         let mut storage = Storage::new(machines);
         let operator = Operator::new(scenario.store.then(|| storage.add_store()));
+        let net = Net::new(machines, seats);
         Self {
             now: Time::ZERO,
+            dice: Streams::new(&mut rng, machines, net.ledger() + 1),
+            is_steady: rng.is_steady(),
             rng,
-            is_steady: false,
             verbosity,
             finishing,
             queue: BinaryHeap::new(),
@@ -174,7 +181,7 @@ impl World {
             seats: vec![Node::default(); seats],
             homes: Vec::new(),
             arenas: Vec::new(),
-            net: Net::new(machines, seats),
+            net,
             lines: Lines::default(),
             knowledge: Vec::new(),
             ledgers: Default::default(),
@@ -243,6 +250,12 @@ impl World {
         self.after(delay, event);
     }
 
+    /// The same for the beginning or the end of a fault.
+    pub fn fault_within(&mut self, longest: Duration, event: Event) {
+        let delay = self.dice.faults.up_to(longest);
+        self.after(delay, event);
+    }
+
     /// Keeps an event for a paused process. On waking, it reads each source in order but the sources in any order,
     /// within the microsecond that no other event can fall in.
     pub fn hold(&mut self, until: Time, source: usize, event: Event) {
@@ -274,23 +287,22 @@ impl World {
     }
 
     pub fn up_to(&mut self, longest: Duration) -> Duration {
-        Duration::from_micros(self.rng.u64(..=longest.as_micros() as u64))
+        self.rng.up_to(longest)
     }
 
-    /// Usually near `typical`, and now and then far more, so that races go both ways.
     pub fn about(&mut self, typical: Duration) -> Duration {
-        let tail = if !self.is_steady && self.one_in(50) { typical * 10 } else { typical };
-        typical / 2 + self.up_to(tail)
+        self.rng.about(typical)
     }
 
     pub fn one_in(&mut self, n: u32) -> bool {
-        self.rng.u32(..n) == 0
+        self.rng.one_in(n)
     }
 
     /// Now and then, brings on a fault at a delicate moment that chance alone would seldom hit.
     pub fn tempt_fate(&mut self, one_in: u32) {
-        if self.scenario.ambushes && self.one_in(one_in) {
-            self.within(4 * self.scenario.latency, Event::Nemesis { recurring: false });
+        if self.scenario.ambushes && self.dice.ambushes.one_in(one_in) {
+            let delay = self.dice.ambushes.up_to(4 * self.scenario.latency);
+            self.after(delay, Event::Nemesis { recurring: false });
         }
     }
 

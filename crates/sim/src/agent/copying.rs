@@ -39,7 +39,7 @@ impl Agent {
         let can_fetch = world.machines[self.machine].copies_lost_until <= world.now;
         for peer in peers.iter().map(|peer| peer.id).filter(|_| can_fetch) {
             if let Some(held_up) = world.machine_of(peer).and_then(|machine| held_up(world, self.machine, machine)) {
-                let delay = held_up + world.about(world.scenario.latency);
+                let delay = held_up + world.dice.disks[self.machine].about(world.scenario.latency);
                 world.after(delay, Event::Agent(peer.boot as Pid, Input::CopyAsked(self.id, number, keys.clone())));
             }
         }
@@ -81,7 +81,7 @@ impl Agent {
         let asker = asker.boot as Pid;
         let reading = if hangs { disk.hung_until - world.now } else { Duration::ZERO };
         if let Some(held_up) = held_up(world, self.machine, world.homes[asker]).filter(|_| reading < GIVE_UP) {
-            let delay = held_up.max(reading) + world.about(2 * world.scenario.latency);
+            let delay = held_up.max(reading) + world.dice.disks[self.machine].about(2 * world.scenario.latency);
             world.after(delay, Event::Agent(asker, answer));
         }
     }

@@ -161,7 +161,7 @@ impl Agent {
             return self.begin_transfer(world, Cargo::Put(self.writes), store, bytes);
         }
         self.unsynced.insert(self.writes, write);
-        let delay = world.about(world.scenario.latency * if is_remote { 4 } else { 2 });
+        let delay = world.dice.disks[self.machine].about(world.scenario.latency * if is_remote { 4 } else { 2 });
         let delay =
             delay + if is_remote { world.finishing.store_write_time() } else { world.finishing.disk_write_time() };
         world.after(delay, Event::Agent(self.pid, Input::Written(self.writes)));
@@ -182,7 +182,7 @@ impl Agent {
                 if let Some(store) = store {
                     return self.begin_transfer(world, Cargo::Put(number), Remote::Store(store), 0);
                 }
-                let at = blocked_until + world.up_to(ms(20));
+                let at = blocked_until + world.dice.disks[self.machine].up_to(ms(20));
                 return world.at(at, Event::Agent(self.pid, Input::Written(number)));
             }
         };
@@ -227,14 +227,15 @@ impl Agent {
             return None;
         }
         self.moved.add(Flow::SlowDowns, 1);
-        retries.pause_after(error.kind, world.rng.u64(..))
+        retries.pause_after(error.kind, world.dice.disks[self.machine].u64(..))
     }
 
     /// The put has stalled. It may take effect all the same.
     pub(super) fn fail_put(&mut self, world: &mut World, number: u64, failure: Failure) {
         let Some(Unsynced::Object(id, put)) = self.unsynced.remove(&number) else { return };
-        if world.one_in(4) {
-            world.within(ms(3_000), Event::LatePut(Box::new(put)));
+        if world.dice.disks[self.machine].one_in(4) {
+            let delay = world.dice.disks[self.machine].up_to(ms(3_000));
+            world.after(delay, Event::LatePut(Box::new(put)));
         }
         self.host.handle_written(id, Sink::Store, Err(failure));
     }
@@ -243,10 +244,11 @@ impl Agent {
     pub fn settle_writes(&self, world: &mut World) {
         for write in self.unsynced.values() {
             match write {
-                Unsynced::Object(_, put) if world.one_in(4) => {
-                    world.within(ms(3_000), Event::LatePut(Box::new(put.clone())))
+                Unsynced::Object(_, put) if world.dice.disks[self.machine].one_in(4) => {
+                    let delay = world.dice.disks[self.machine].up_to(ms(3_000));
+                    world.after(delay, Event::LatePut(Box::new(put.clone())))
                 }
-                _ if world.one_in(2) && self.land(world, write).is_ok() => {}
+                _ if world.dice.disks[self.machine].one_in(2) && self.land(world, write).is_ok() => {}
                 _ => world.count("unsynced writes lost"),
             }
         }
@@ -266,7 +268,7 @@ impl Agent {
             }
             _ if world.now < disk.stuck_until => Err(disk.stuck_until),
             // Its slot is overwritten in place, which a full disk usually allows.
-            Unsynced::Promise(_) if world.now < disk.full_until && world.rng.u32(..4) == 0 => {
+            Unsynced::Promise(_) if world.now < disk.full_until && world.dice.disks[self.machine].u32(..4) == 0 => {
                 Ok(Err("its disk is full".into()))
             }
             Unsynced::Promise(ballot) => {

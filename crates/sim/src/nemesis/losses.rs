@@ -19,10 +19,10 @@ impl Cluster {
     /// Backs one disk up, and now and then the ledger and the store at one moment.
     pub(super) fn take_backups(&mut self) {
         let world = &mut self.world;
-        let machine = world.rng.usize(world.fleet());
+        let machine = world.dice.faults.one_of(world.fleet());
         let disk = &mut world.storage.disks[machine];
         disk.backup = disk.contents.clone();
-        if world.one_in(3) {
+        if world.dice.faults.one_in(3) {
             self.nemesis.ledger_backup = world.ledgers[LedgerId::FLEET.0].end();
             if let Some(store) = world.operator.store.filter(|_| world.scenario.faults.contains(&Fault::StoreBack)) {
                 let store = world.storage.store_mut(store);
@@ -38,21 +38,21 @@ impl Cluster {
         if disk.contents.job() == Some(FOREIGN_JOB) {
             return None;
         }
-        let how = ["empty", "old", "damaged"][world.rng.usize(..3)];
+        let how = ["empty", "old", "damaged"][world.dice.faults.usize(..3)];
         let mut rest = DiskContents::default();
         if how == "old" {
             rest = disk.backup.clone();
         } else if how == "damaged" {
-            rest.pieces.extend(disk.contents.pieces.clone().into_iter().filter(|_| world.rng.bool()));
+            rest.pieces.extend(disk.contents.pieces.clone().into_iter().filter(|_| world.dice.faults.bool()));
             rest.label = disk.contents.label;
-            rest.promised = disk.contents.promised.filter(|_| world.rng.u32(..4) > 0);
-            rest.record = disk.contents.record.clone().filter(|_| world.rng.u32(..4) > 0);
+            rest.promised = disk.contents.promised.filter(|_| world.dice.faults.u32(..4) > 0);
+            rest.record = disk.contents.record.clone().filter(|_| world.dice.faults.u32(..4) > 0);
         }
         let stored: FxHashSet<PieceKey> =
             self.job_store().iter().flat_map(|it| self.world.storage.store(*it).contents.pieces()).collect();
         let last_copies = self.world.storage.last_copies(machine, &rest);
         self.may_lose(last_copies.iter().filter(|key| !stored.contains(key))).then_some(())?;
-        let silently = self.world.one_in(2);
+        let silently = self.world.dice.faults.one_in(2);
         self.kill_machine(machine, silently);
         self.replace_disk(machine, rest);
         self.world.at(until, Event::Boot(machine));
@@ -64,7 +64,7 @@ impl Cluster {
         for machine in self.world.fleet() {
             self.kill_machine(machine, true);
             self.replace_disk(machine, DiskContents::default());
-            self.world.within(longest, Event::Boot(machine));
+            self.world.fault_within(longest, Event::Boot(machine));
         }
         Some(Victim::shared("all"))
     }
@@ -83,7 +83,7 @@ impl Cluster {
 
     /// The machine is down. A disk that comes back empty has a new id.
     pub fn replace_disk(&mut self, machine: usize, rest: DiskContents) {
-        let (id, storage) = (self.world.rng.u32(100..), &mut self.world.storage);
+        let (id, storage) = (self.world.dice.faults.u32(100..), &mut self.world.storage);
         storage.destroyed.extend(storage.last_copies(machine, &rest));
         if rest.is_empty() {
             storage.disks[machine] = Disk::new(id);
@@ -95,7 +95,7 @@ impl Cluster {
     pub(super) fn damage_store(&mut self) -> Option<Victim> {
         let store = self.job_store()?;
         let mut rest = self.world.storage.store(store).contents.clone();
-        let rng = &mut self.world.rng;
+        let rng = &mut self.world.dice.faults;
         let (of_records, is_lost) = (rng.u32(..3) == 0, rng.bool());
         for _ in 0..[1, 1, 2, 10][rng.usize(..4)] {
             let back = if rng.bool() { 0 } else { rng.usize(..1_000) };
@@ -119,7 +119,7 @@ impl Cluster {
     pub(super) fn spoil_object(&mut self) -> Option<Victim> {
         let store = self.job_store()?;
         let mut rest = self.world.storage.store(store).contents.clone();
-        let name = self.world.rng.choice(Vec::from_iter(rest.objects.keys().copied()))?;
+        let name = self.world.dice.faults.choice(Vec::from_iter(rest.objects.keys().copied()))?;
         rest.make_unreadable(name);
         self.replace_store(store, rest)?;
         Some(Victim::shared(format!("store{}: {name:?}", store.0)))
@@ -128,13 +128,13 @@ impl Cluster {
     /// The store comes back old or empty. The ledger may have been on the same disk.
     pub(super) fn rewind_store(&mut self, longest: Duration) -> Option<Victim> {
         let store = self.job_store()?;
-        let is_empty = self.world.one_in(4);
-        let has_folders = self.world.one_in(2);
+        let is_empty = self.world.dice.faults.one_in(4);
+        let has_folders = self.world.dice.faults.one_in(2);
         let backup = &self.world.storage.store(store).backup;
         let rest = if is_empty { StoreContents { has_folders, ..StoreContents::default() } } else { backup.clone() };
         self.replace_store(store, rest)?;
         let mut what = format!("store{}, empty: {is_empty}", store.0);
-        if self.world.one_in(2) {
+        if self.world.dice.faults.one_in(2) {
             let end = if is_empty { 0 } else { self.nemesis.ledger_backup };
             what += &format!(", and the ledger {}", self.rewind_ledger_to(end, longest));
         }
@@ -151,7 +151,7 @@ impl Cluster {
     }
 
     pub(super) fn rewind_ledger(&mut self, longest: Duration) -> Victim {
-        let (had, rng) = (self.world.ledgers[LedgerId::FLEET.0].end(), &mut self.world.rng);
+        let (had, rng) = (self.world.ledgers[LedgerId::FLEET.0].end(), &mut self.world.dice.faults);
         let ends = [0, rng.usize(..=had), had.saturating_sub(rng.usize(1..6)), self.nemesis.ledger_backup];
         let end = ends[rng.usize(..ends.len())];
         Victim::shared(self.rewind_ledger_to(end, longest))
@@ -162,13 +162,13 @@ impl Cluster {
         let had = world.ledgers[LedgerId::FLEET.0].end();
         world.restore_ledger(LedgerId::FLEET, end, longest + ms(3_000));
         // A file goes back only while its process is down. A restored etcd may find coordinators still running.
-        let outage = world.rng.u32(if world.scenario.shared_ledger { 0..3 } else { 1..3 });
+        let outage = world.dice.faults.u32(if world.scenario.shared_ledger { 0..3 } else { 1..3 });
         if outage == 2 || world.scenario.embedded {
             self.black_out(longest);
         } else if outage == 1 {
             for seat in self.world.fleet_seats() {
                 self.kill_control(seat, false);
-                self.world.within(longest, Event::Seat(seat));
+                self.world.fault_within(longest, Event::Seat(seat));
             }
         }
         format!("from {had} entries to {end}, with {} down", ["nobody", "coordinators", "all"][outage as usize])
@@ -180,9 +180,9 @@ impl Cluster {
         let world = &mut self.world;
         pause(&mut world.seats[seat].paused_until, world.now, until);
         let end = world.ledgers[LedgerId::FLEET.0].end();
-        let before = world.up_to(ms(50));
+        let before = world.dice.faults.up_to(ms(50));
         world.at(until.saturating_sub(before).max(world.now), Event::Sequel(Sequel::RestoreLedger(end)));
-        if world.one_in(2) {
+        if world.dice.faults.one_in(2) {
             self.hit_machine(Fault::PauseMachine, until);
         }
         Some(Victim::shared(format!("c{seat}")))

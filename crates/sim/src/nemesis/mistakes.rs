@@ -31,7 +31,7 @@ impl Cluster {
         let machine = self.world.stray_machine();
         self.world.storage.store(self.world.operator.store?).contents.newest()?;
         self.world.machines[machine].process.is_none().then_some(())?;
-        if self.world.one_in(2) {
+        if self.world.dice.faults.one_in(2) {
             self.replace_disk(machine, DiskContents::default());
             self.world.restore_ledger(LedgerId::STRAY, 0, Duration::ZERO);
         }
@@ -46,9 +46,9 @@ impl Cluster {
         (!world.scenario.embedded && world.seats[seat].process.is_none()).then_some(())?;
         world.restore_ledger(LedgerId::RIVAL, 0, Duration::ZERO);
         let mut end = 0;
-        if world.one_in(2) {
+        if world.dice.faults.one_in(2) {
             let [fleet, rival, _] = &mut world.ledgers;
-            end = if world.rng.bool() { fleet.end() } else { world.rng.usize(..=fleet.end()) };
+            end = if world.dice.faults.bool() { fleet.end() } else { world.dice.faults.usize(..=fleet.end()) };
             rival.copy_from(fleet, end);
         }
         world.at(until, Event::Sequel(Sequel::EndRival));
@@ -58,7 +58,7 @@ impl Cluster {
 
     /// A replacement is often started because the first seems dead. This one wakes while the other still runs.
     fn perhaps_pause_leader(&mut self, until: Time) -> String {
-        let Some(seat) = self.leader().map(|leader| leader.seat).filter(|_| self.world.one_in(2)) else {
+        let Some(seat) = self.leader().map(|leader| leader.seat).filter(|_| self.world.dice.faults.one_in(2)) else {
             return String::new();
         };
         let world = &mut self.world;
@@ -74,8 +74,8 @@ impl Cluster {
     /// A coordinator is restarted with no `--store`, an unused one, one that the job has had, or another job's.
     pub(super) fn give_wrong_store(&mut self, until: Time) -> Option<Victim> {
         let world = &mut self.world;
-        let seat = world.rng.usize(world.fleet_seats());
-        let store = if world.one_in(4) { Some(FOREIGN_STORE) } else { self.another_store()? };
+        let seat = world.dice.faults.one_of(world.fleet_seats());
+        let store = if world.dice.faults.one_in(4) { Some(FOREIGN_STORE) } else { self.another_store()? };
         self.world.seats[seat].mistake = Some(StoreMistake::Flag(store));
         self.restart_coordinator(seat, ms(1));
         self.world.at(until, Event::Sequel(Sequel::CorrectCoordinator(seat)));
@@ -85,10 +85,10 @@ impl Cluster {
     /// Picks a store, or none, that is not the job's.
     fn another_store(&mut self) -> Option<Option<StoreId>> {
         let world = &mut self.world;
-        let store = match world.rng.u32(..5) {
+        let store = match world.dice.faults.u32(..5) {
             0 | 1 => None,
             2 | 3 => Some(world.storage.add_store()),
-            _ => world.rng.choice(world.storage.own_stores().collect::<Vec<_>>()),
+            _ => world.dice.faults.choice(world.storage.own_stores().collect::<Vec<_>>()),
         };
         (store != self.job_store()).then_some(store)
     }
@@ -116,9 +116,12 @@ impl Cluster {
         self.world.storage.unmounted.iter().all(|(other, _)| *other != machine).then_some(())?;
         self.restart_machine(machine);
         let world = &mut self.world;
-        let is_blank = world.scenario.reckless && world.one_in(2);
-        let disk =
-            if is_blank { Disk::new(world.rng.u32(100..)) } else { Disk::foreign(FOREIGN_DISK - machine as u32) };
+        let is_blank = world.scenario.reckless && world.dice.faults.one_in(2);
+        let disk = if is_blank {
+            Disk::new(world.dice.faults.u32(100..))
+        } else {
+            Disk::foreign(FOREIGN_DISK - machine as u32)
+        };
         let own = std::mem::replace(&mut world.storage.disks[machine], disk);
         world.storage.unmounted.push((machine, own));
         world.at(until, Event::Sequel(Sequel::ReturnDisk(machine)));
@@ -127,7 +130,7 @@ impl Cluster {
 
     pub fn restart_machine(&mut self, machine: usize) {
         self.kill_machine(machine, false);
-        self.world.within(ms(10), Event::Boot(machine));
+        self.world.fault_within(ms(10), Event::Boot(machine));
     }
 
     /// The operator may lose patience with the command halfway.
@@ -135,7 +138,7 @@ impl Cluster {
         self.world.operator.running().is_none().then_some(())?;
         let store = self.another_store()?;
         self.world.decide(DecisionKind::Store(store.map(StoreId::url)), false);
-        if self.world.one_in(4) {
+        if self.world.dice.faults.one_in(4) {
             self.world.operator.interrupt_at(until);
         }
         Some(Victim::shared(format!("{store:?}")))

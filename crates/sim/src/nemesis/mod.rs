@@ -198,9 +198,9 @@ impl Cluster {
             return;
         }
         // Bursts put one fault into the recovery from another.
-        let gap = if world.one_in(4) { ms(20) } else { 2 * world.scenario.fault_gap };
+        let gap = if world.dice.faults.one_in(4) { ms(20) } else { 2 * world.scenario.fault_gap };
         if recurring {
-            world.within(gap, Event::Nemesis { recurring });
+            world.fault_within(gap, Event::Nemesis { recurring });
         }
         self.take_backups();
         // A drifted replica that outlives all sound ones is the only truth there is, so each drift is seen out first.
@@ -208,15 +208,16 @@ impl Cluster {
             return;
         }
         let world = &mut self.world;
-        let fault = pick(&mut world.rng, &world.scenario.faults);
-        let longest = ms(pick(&mut world.rng, &[30, 300, 1_000, 1_000, 3_000, 3_000, 12_000]));
-        let is_long = world.scenario.longest_fault == MINUTES && world.one_in(6);
-        let mut time = world.up_to(if is_long { MINUTES } else { longest.min(world.scenario.longest_fault) }) + ms(1);
+        let fault = pick(&mut world.dice.faults, &world.scenario.faults);
+        let longest = ms(pick(&mut world.dice.faults, &[30, 300, 1_000, 1_000, 3_000, 3_000, 12_000]));
+        let is_long = world.scenario.longest_fault == MINUTES && world.dice.faults.one_in(6);
+        let mut time =
+            world.dice.faults.up_to(if is_long { MINUTES } else { longest.min(world.scenario.longest_fault) }) + ms(1);
         if fault.is_slow() {
-            time += world.up_to(ms(4_000));
+            time += world.dice.faults.up_to(ms(4_000));
         }
         // Long enough for the log to pile up, if the worker could hold it.
-        if fault == Fault::Hang && world.one_in(16) {
+        if fault == Fault::Hang && world.dice.faults.one_in(16) {
             time += ms(45_000);
         }
         let Some(victim) = self.inflict(fault, time) else { return };
@@ -247,10 +248,10 @@ impl Cluster {
 
     /// Faults begin again as an operator accepts a loss, in most runs and up to twice.
     pub fn renew_storm(&mut self) {
-        if self.nemesis.renewals < 2 && !self.world.one_in(4) {
+        if self.nemesis.renewals < 2 && !self.world.dice.faults.one_in(4) {
             self.nemesis.renewals += 1;
             self.world.scenario.storm = self.world.now + ms(5_000);
-            self.world.within(ms(3_000), Event::Nemesis { recurring: true });
+            self.world.fault_within(ms(3_000), Event::Nemesis { recurring: true });
         }
     }
 
@@ -273,7 +274,8 @@ impl Cluster {
             Fault::StoreFull => {
                 let id = self.job_store()?;
                 let world = &mut self.world;
-                let (room, is_known) = (pick(&mut world.rng, &[0, 100, 5_000, 1 << 20]), world.rng.bool());
+                let (room, is_known) =
+                    (pick(&mut world.dice.faults, &[0, 100, 5_000, 1 << 20]), world.dice.faults.bool());
                 let store = world.storage.store_mut(id);
                 let until = until.max(store.quota.until);
                 store.quota = Quota { bytes: store.contents.bytes() + room, until, is_known };
@@ -314,7 +316,7 @@ impl Cluster {
             Fault::LedgerDown | Fault::LedgerFlaky | Fault::StoreDown | Fault::StoreFlaky | Fault::SlowDown => {
                 // The newest store may be the one that the job is moving to.
                 let newest = self.world.storage.own_stores().last();
-                let store = if self.world.one_in(3) { newest } else { self.job_store() };
+                let store = if self.world.dice.faults.one_in(3) { newest } else { self.job_store() };
                 let world = &mut self.world;
                 let ledger = &mut world.ledgers[LedgerId::FLEET.0];
                 let end = match fault {
@@ -332,10 +334,10 @@ impl Cluster {
 
     fn thin_line(&mut self, until: Time) -> Victim {
         let world = &mut self.world;
-        let route = if world.scenario.store && !world.one_in(3) { Route::Store } else { Route::Hosts };
-        let seconds = pick(&mut world.rng, &[0.3, 2., 15., 100.]);
+        let route = if world.scenario.store && !world.dice.faults.one_in(3) { Route::Store } else { Route::Hosts };
+        let seconds = pick(&mut world.dice.faults, &[0.3, 2., 15., 100.]);
         let bytes_per_second = (world.scenario.words * world.scenario.word_bytes) as f64 / seconds;
-        let delay = ms(pick(&mut world.rng, &[0, 100, 1_500])).min(until - world.now);
+        let delay = ms(pick(&mut world.dice.faults, &[0, 100, 1_500])).min(until - world.now);
         let line = &mut world.lines.lines[route as usize];
         *line = Line { until: until.max(line.until), bytes_per_second, delay };
         Victim::shared(format!("{route:?}, on which the state takes {seconds} s"))
@@ -343,11 +345,11 @@ impl Cluster {
 
     fn any_worker(&mut self) -> Option<Pid> {
         let alive: Vec<Pid> = (0..self.workers.len()).filter(|pid| self.workers[*pid].is_some()).collect();
-        self.world.rng.choice(alive)
+        self.world.dice.faults.choice(alive)
     }
 
     fn any_machine(&mut self) -> usize {
-        self.world.rng.usize(self.world.fleet())
+        self.world.dice.faults.one_of(self.world.fleet())
     }
 
     fn hit_worker(&mut self, fault: Fault, until: Time) -> Option<String> {
@@ -384,7 +386,7 @@ impl Cluster {
 
     fn sway_user(&mut self, fault: Fault, time: Duration) -> Option<String> {
         let pid = self.any_worker()?;
-        let (rng, worker) = (&mut self.world.rng, self.workers[pid].as_mut()?);
+        let (rng, worker) = (&mut self.world.dice.faults, self.workers[pid].as_mut()?);
         worker.user.whim = Some(match fault {
             Fault::Mistake => Whim::Err(pick(rng, &Mistake::ALL), pick(rng, &[1, 1, 2, 3])),
             Fault::Dawdle => Whim::Dawdle(time.min(ms(3_000))),
@@ -414,13 +416,13 @@ impl Cluster {
                     pause(&mut world.seats[0].paused_until);
                 }
                 // Sometimes only the agent stops.
-                let whole = !world.one_in(4);
+                let whole = !world.dice.faults.one_in(4);
                 let crew = self.workers.iter().zip(&mut world.arenas);
                 crew.filter(|(worker, _)| whole && worker.as_ref().is_some_and(|worker| worker.agent() == agent))
                     .for_each(|(_, arena)| pause(&mut arena.paused_until));
             }
             _ => {
-                let silently = world.one_in(2);
+                let silently = world.dice.faults.one_in(2);
                 world.at(until, Event::Boot(machine));
                 self.kill_machine(machine, silently);
             }
@@ -432,12 +434,12 @@ impl Cluster {
     /// The hosts don't count as troubled, since the job must wait for their disks and keep its copies on them.
     fn delay_disks(&mut self) -> Option<Victim> {
         let world = &mut self.world;
-        let until = world.now + ms(1_000) + world.up_to(ms(3_000));
+        let until = world.now + ms(1_000) + world.dice.faults.up_to(ms(3_000));
         let mut late = Vec::new();
         for machine in world.fleet() {
             let disk = &mut world.storage.disks[machine];
             // Two stalls in a row would be one long one.
-            if disk.stuck_until + ms(1_000) < world.now && world.rng.bool() {
+            if disk.stuck_until + ms(1_000) < world.now && world.dice.faults.bool() {
                 disk.stuck_until = until;
                 late.push(machine);
                 // A disk that has just failed can't show that it works again.
@@ -454,12 +456,14 @@ impl Cluster {
     fn hit_coordinator(&mut self, fault: Fault, until: Time) -> Option<String> {
         let leading = self.leader().map(|leader| leader.seat);
         let world = &mut self.world;
-        let seat = leading.filter(|_| !world.one_in(4)).unwrap_or_else(|| world.rng.usize(world.fleet_seats()));
+        let seat = leading
+            .filter(|_| !world.dice.faults.one_in(4))
+            .unwrap_or_else(|| world.dice.faults.one_of(world.fleet_seats()));
         world.seats[seat].process.filter(|_| !world.scenario.embedded)?;
         if fault == Fault::PauseCoordinator {
             pause(&mut world.seats[seat].paused_until, world.now, until);
         } else {
-            let silently = world.one_in(2);
+            let silently = world.dice.faults.one_in(2);
             world.at(until, Event::Seat(seat));
             self.kill_control(seat, silently);
         }
@@ -473,7 +477,7 @@ impl Cluster {
             _ if world.scenario.embedded => return None,
             Fault::ResetLink => {
                 let agent = self.agents[world.machines[machine].process?].as_ref()?;
-                let connection = world.rng.choice(agent.connections().collect::<Vec<_>>())?;
+                let connection = world.dice.faults.choice(agent.connections().collect::<Vec<_>>())?;
                 world.reset(connection);
                 return Some(Victim::machine(machine, &format!("to c{}", world.net.connections[connection].seat)));
             }
@@ -487,9 +491,9 @@ impl Cluster {
         let seats = world.fleet_seats().chain(world.seats[world.rival_seat()].process.map(|_| world.rival_seat()));
         let ledger = world.scenario.shared_ledger.then(|| world.net.ledger());
         let nodes: Vec<usize> = world.fleet().chain(seats.map(|seat| world.net.seat(seat))).chain(ledger).collect();
-        let a = pick(&mut world.rng, &nodes);
-        let others = if fault == Fault::Isolate { nodes } else { vec![pick(&mut world.rng, &nodes)] };
-        let (out, back) = pick(&mut world.rng, &[(true, true), (true, true), (true, false), (false, true)]);
+        let a = pick(&mut world.dice.faults, &nodes);
+        let others = if fault == Fault::Isolate { nodes } else { vec![pick(&mut world.dice.faults, &nodes)] };
+        let (out, back) = pick(&mut world.dice.faults, &[(true, true), (true, true), (true, false), (false, true)]);
         for &other in others.iter().filter(|other| **other != a) {
             [(out, a, other), (back, other, a)]
                 .into_iter()
@@ -513,8 +517,9 @@ impl Cluster {
         let command = if fault == Fault::Evict {
             Command::Evict(self.workers[pid].as_ref()?.id.to_string())
         } else {
-            let min_workers = world.rng.u32(1..=world.scenario.workers());
-            let limits = Limits { min_workers, max_workers: world.rng.u32(min_workers..=world.scenario.workers()) };
+            let min_workers = world.dice.faults.u32(1..=world.scenario.workers());
+            let limits =
+                Limits { min_workers, max_workers: world.dice.faults.u32(min_workers..=world.scenario.workers()) };
             Command::Resize { min_workers: Some(limits.min_workers), max_workers: Some(limits.max_workers) }
         };
         let what = format!("{command:?}");
@@ -525,11 +530,11 @@ impl Cluster {
     fn black_out(&mut self, longest: Duration) {
         for machine in self.world.fleet() {
             self.kill_machine(machine, true);
-            self.world.within(longest, Event::Boot(machine));
+            self.world.fault_within(longest, Event::Boot(machine));
         }
         for seat in self.world.fleet_seats() {
             self.kill_control(seat, true);
-            self.world.within(longest, Event::Seat(seat));
+            self.world.fault_within(longest, Event::Seat(seat));
         }
     }
 }

@@ -18,10 +18,12 @@
 //!
 //! A failed test prints its story. With `INSTEP_SIM_MESSAGES=1`, the story has every message.
 //! `INSTEP_SIM_TIMINGS=40` plays each script with so many sets of delays, which shows whether it holds only by luck.
+//! `INSTEP_SIM_PERTURB=1`, or any later number, also changes the usual delays and adds messages.
 
 mod commands;
 mod data;
 mod faults;
+mod perturbation;
 mod requests;
 mod setup;
 mod users;
@@ -59,6 +61,7 @@ pub struct Script {
     faults: faults::Faults,
     holds: Vec<requests::Held>,
     may_fork: bool,
+    perturbation: perturbation::Perturbation,
 }
 
 /// Letting time pass.
@@ -132,6 +135,7 @@ impl Script {
                 return false;
             }
             let event = self.cluster.world.next_event().expect("inspections never end");
+            self.perturbation.handle_event(&mut self.cluster.world, &event);
             self.deliver(event);
         }
         self.fail(&format!("it takes more than {MOST_EVENTS} events"))

@@ -10,9 +10,11 @@ use instep_protocol::membership::Limits;
 use instep_protocol::message::DecisionKind;
 
 use super::faults::NEVER;
+use super::perturbation::Perturbation;
 use super::{Script, secs};
 use crate::Verbosity;
 use crate::cluster::Cluster;
+use crate::dice::Dice;
 use crate::finishing::Finishing;
 use crate::nemesis::Fault;
 use crate::scenario::Scenario;
@@ -113,10 +115,13 @@ impl Setup {
     pub fn play(&self, script: impl Fn(&mut Script)) {
         // More timings find races that the usual four miss: with 60, 14 of 504 scripts failed. It is off because the
         // time grows in proportion. Turn it on for a new script, or after a change to a rule. See journal/sweeps.md.
-        let timings = std::env::var("INSTEP_SIM_TIMINGS").ok().and_then(|count| count.parse().ok());
-        for seed in 0..timings.unwrap_or(self.timings) {
-            println!("---- timing {seed} ----");
-            let mut job = self.build(seed);
+        let timings = number_from_environment("INSTEP_SIM_TIMINGS").unwrap_or(self.timings);
+        // Shows which scripts the next change to the protocol may break. It is off because each number costs another
+        // run. Turn it on for a new script, with `make perturbed`. See journal/scripted-scenarios.md.
+        let perturbation = Perturbation::numbered(number_from_environment("INSTEP_SIM_PERTURB").unwrap_or(0));
+        for timing in 0..timings {
+            println!("---- timing {timing} ----");
+            let mut job = self.build(perturbation.first_seed + timing, perturbation.clone());
             if !self.cold {
                 self.warm_up(&mut job);
             }
@@ -125,7 +130,7 @@ impl Setup {
         }
     }
 
-    fn build(&self, seed: u64) -> Script {
+    fn build(&self, seed: u64, perturbation: Perturbation) -> Script {
         // Puts every message in the story. It is off because the story gets far longer. Turn it on to explain a failing
         // script. The gain was not measured. journal/scripted-scenarios.md describes the scripts, but not this
         // variable.
@@ -134,10 +139,16 @@ impl Setup {
         let finishing = Finishing::fixed(self.finish, self.store_delay, self.disk_delay, seed);
         let finishing = if self.mixes_finishes { finishing.mixed() } else { finishing };
         let finishing = self.commits_one_in.into_iter().fold(finishing, Finishing::committing_one_in);
-        let mut world = World::with(self.scenario(), finishing, Rng::with_seed(seed), verbosity);
-        world.is_steady = self.steady;
+        let dice = Dice::new(Rng::with_seed(seed), self.steady);
+        let mut world = World::with(self.scenario(&perturbation), finishing, dice, verbosity);
         world.after(ms(100), Event::Inspect);
-        Script { cluster: Cluster::of(world), faults: Default::default(), holds: Vec::new(), may_fork: false }
+        Script {
+            cluster: Cluster::of(world),
+            faults: Default::default(),
+            holds: Vec::new(),
+            may_fork: false,
+            perturbation,
+        }
     }
 
     #[track_caller]
@@ -155,7 +166,7 @@ impl Setup {
         });
     }
 
-    fn scenario(&self) -> Scenario {
+    fn scenario(&self, perturbation: &Perturbation) -> Scenario {
         const WORDS: u64 = 4;
         let members = self.hosts as u32 * self.workers_per_host;
         Scenario {
@@ -175,8 +186,8 @@ impl Setup {
             pace: Pace { limit: self.samples, ..Pace::default() },
             until: self.last_step.map(Step),
             first_loop: self.first_loop.map(Step),
-            compute: self.compute,
-            latency: ms(1),
+            compute: self.compute.mul_f64(perturbation.compute),
+            latency: perturbation.latency,
             tuning: instep_reduce::Tuning { direct_up_to: 48, intake: 4096, links: 1, window: 2 },
             tensors: 2,
             renames: false,
@@ -192,4 +203,9 @@ impl Setup {
             reckless: true,
         }
     }
+}
+
+fn number_from_environment(name: &str) -> Option<u64> {
+    let text = std::env::var(name).ok()?;
+    Some(text.parse().unwrap_or_else(|_| panic!("{name} must be a number, and is {text:?}")))
 }

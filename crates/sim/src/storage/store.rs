@@ -214,25 +214,25 @@ impl World {
     fn handling(&mut self, store: StoreId) -> Handling {
         let Store { down_until, flaky_until, slow_down_until, .. } = *self.storage.store(store);
         if self.now < down_until {
-            return if self.one_in(2) {
-                Handling::Held(down_until + self.up_to(ms(50)))
+            return if self.dice.store.one_in(2) {
+                Handling::Held(down_until + self.dice.store.up_to(ms(50)))
             } else {
                 Handling::Failed(None)
             };
         }
-        if self.now < slow_down_until && !self.one_in(8) {
+        if self.now < slow_down_until && !self.dice.store.one_in(8) {
             self.count("requests answered with SlowDown");
             return Handling::SlowDown;
         }
-        if self.now >= flaky_until || self.one_in(2) {
+        if self.now >= flaky_until || self.dice.store.one_in(2) {
             return Handling::Served;
         }
-        let late = self.now + self.up_to(self.scenario.longest_fault.min(ms(12_000)));
-        Handling::Failed([None, Some(self.now), Some(late)][self.rng.usize(..3)])
+        let late = self.now + self.dice.store.up_to(self.scenario.longest_fault.min(ms(12_000)));
+        Handling::Failed([None, Some(self.now), Some(late)][self.dice.store.usize(..3)])
     }
 
     pub fn call_store(&mut self, call: StoreCall) {
-        let delay = self.about(2 * self.scenario.latency) + self.finishing.store_write_time();
+        let delay = self.dice.store.about(2 * self.scenario.latency) + self.finishing.store_write_time();
         let queued = self.lines.thin(Route::Store, self.now).map_or(Duration::ZERO, |line| line.delay);
         self.after(delay + queued, Event::Store(Box::new(call)));
     }
@@ -260,7 +260,7 @@ impl World {
                 StoreAnswer::Failed("the store doesn't answer".into())
             }
         };
-        let delay = self.about(2 * self.scenario.latency);
+        let delay = self.dice.store.about(2 * self.scenario.latency);
         self.after(delay, Event::Control(control, Input::Store(id, answer)));
     }
 
