@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::job_state::EpochNote;
+use crate::message::Awaited;
 use crate::{Epoch, Generation, Rank, Step, Term};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +31,9 @@ pub struct Status {
     /// Since the last commit, or since the leader took office.
     pub since_commit_ms: u64,
     pub waiting_for: Option<String>,
+    /// The same as a type, for the simulator. It is not shown, so its cases can change.
+    #[serde(skip)]
+    pub awaited: Option<Awaited>,
     /// Which failures the committed steps survive now.
     pub survives: String,
     /// The fewest copies on reachable hosts of any piece that is still needed.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use instep_protocol::message::Awaited;
 use instep_protocol::message::{Answer, Command};
 use instep_protocol::status::Status;
 use instep_protocol::{Time, encode};
@@ -162,10 +163,10 @@ impl Cluster {
         let status = self.status().unwrap_or_default();
         let why = status.waiting_for.unwrap_or("nothing".into());
         let staff = world.scenario.workers() - world.scenario.crews[culprit];
-        let is_gathering = why.starts_with("workers") && world.now < since + GATHER_WITHIN;
+        let is_gathering = status.awaited == Some(Awaited::Workers) && world.now < since + GATHER_WITHIN;
         if is_gathering
             || staff < status.min_workers
-            || (why.starts_with("a second host") && self.is_only_other_witness_away(culprit))
+            || (status.awaited == Some(Awaited::SecondHost) && self.is_only_other_witness_away(culprit))
             || !self.necessary_waits(Some(culprit), status.recovering).is_empty()
         {
             self.progress.understaffed = self.world.now;
@@ -279,7 +280,7 @@ impl Cluster {
             return Ok(());
         }
         let why = status.waiting_for.unwrap_or(if status.leading { "nothing" } else { "a leader" }.into());
-        if why.starts_with("workers") && now < calm + GATHER_WITHIN {
+        if status.awaited == Some(Awaited::Workers) && now < calm + GATHER_WITHIN {
             self.progress.understaffed = now;
         }
         let deadline = self.deadline_to_resume(moved);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::message::Awaited;
 use instep_protocol::message::DecisionKind;
 use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::status::Status;
@@ -60,7 +61,7 @@ pub enum FormerJob {
 impl FormerJob {
     fn is_named_by(self, status: &Status) -> bool {
         match self {
-            Self::BesideAnother => status.waiting_for.as_ref().is_some_and(|reason| reason.contains("Stop the others")),
+            Self::BesideAnother => status.awaited == Some(Awaited::OneJob),
             Self::HadOtherStore(store) => Wait::OtherStore(store).is_named_by(status),
             Self::HadThisStore(store) => Wait::StoreEmptied(store).is_named_by(status),
             Self::LacksWitnesses => Wait::NoQuorum.is_named_by(status),
@@ -82,7 +83,7 @@ impl Wait {
             Self::DataLost => status.data_lost && says("instep recover"),
             Self::NoQuorum | Self::RecordLost | Self::OnlyStart => says("instep recover"),
             Self::StoreEmptied(_) => says("instep store") && says("--accept-data-loss"),
-            Self::TwoHistories(_) => says("histories"),
+            Self::TwoHistories(_) => status.awaited == Some(Awaited::OneHistory),
         }
     }
 

@@ -44,7 +44,7 @@ use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{
-    CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, LastStep, Reachable, Report, Roster, Sink, ToHost, ToLeader,
+    Awaited, CopyId, Heartbeat, Hello, Inquiry, Inventory, LastStep, Reachable, Report, Roster, Sink, ToHost, ToLeader,
     Trouble,
 };
 use crate::mismatch::Tenure;
@@ -765,8 +765,8 @@ impl Host {
         }
         let alone = self.cx.since(self.last_heard.max(self.last_holdup));
         if alone > LINGER_ALONE / 2 {
-            let reason = "a leader, since no coordinator answers this host as one".into();
-            self.pass_on(&ToWorker::Holdup(Holdup { reason, data_lost: false }), |_| true);
+            let reason = "a leader, since no coordinator answers this host as one";
+            self.pass_on(&ToWorker::Holdup(Awaited::Leader.said_as(reason)), |_| true);
         }
         if self.write_failures.advancing(&self.cx).downloads {
             let released = self.cx.released();

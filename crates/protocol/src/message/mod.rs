@@ -3,6 +3,7 @@
 mod copying;
 mod greeting;
 mod heartbeat;
+mod holdup;
 mod operator;
 mod recovery;
 mod roster;
@@ -14,6 +15,7 @@ mod to_leader;
 pub use self::copying::*;
 pub use self::greeting::*;
 pub use self::heartbeat::*;
+pub use self::holdup::*;
 pub use self::operator::*;
 pub use self::recovery::*;
 pub use self::roster::*;

@@ -106,11 +106,3 @@ pub enum Answer {
     /// The dry run has ended, with this outcome.
     Forecast(String, Forecast),
 }
-
-/// Why the job isn't moving.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Holdup {
-    pub reason: String,
-    /// A committed step can't be rebuilt.
-    pub data_lost: bool,
-}

@@ -31,6 +31,7 @@ mod users;
 use std::time::Duration;
 
 use instep_protocol::job_state::JobState;
+pub use instep_protocol::message::Awaited;
 use instep_protocol::status::Status;
 use instep_protocol::{Step, Time};
 
@@ -107,7 +108,14 @@ impl Script {
         self.run_until_committed(self.committed() + steps);
     }
 
-    /// Runs until `status` says that the job waits for something with these words in it.
+    /// Runs until the job waits for this.
+    #[track_caller]
+    pub fn run_until_it_awaits(&mut self, awaited: Awaited) {
+        self.run_until(&format!("the job awaits {awaited:?}"), |job| job.awaits(awaited));
+    }
+
+    /// Runs until `status` has these words in what the job waits for. It is for a script about the words themselves, such
+    /// as a command that the operator must be told. Any other uses [`Self::run_until_it_awaits`].
     #[track_caller]
     pub fn run_until_waiting_for(&mut self, words: &str) {
         self.run_until(&format!("the job waits for {words:?}"), |job| job.waiting_for().contains(words));
@@ -220,6 +228,11 @@ impl Script {
     pub fn status_of(&self, coordinator: usize) -> Option<Status> {
         let pid = self.cluster.world.seats[coordinator].process?;
         Some(self.cluster.controls[pid].as_ref()?.machine.status())
+    }
+
+    /// Whether the job waits for this.
+    pub fn awaits(&self, awaited: Awaited) -> bool {
+        self.status().awaited == Some(awaited)
     }
 
     /// What `status` says that the job waits for, or an empty string.

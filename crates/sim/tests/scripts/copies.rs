@@ -3,7 +3,7 @@
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToHost;
 use instep_protocol::piece::PieceKind;
-use instep_sim::script::{Hold, Node, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Hold, Node, Request, Script, Setup, ms, secs};
 
 /// The fewest disks, among those of these hosts, that have a piece which the newest commit record needs.
 fn fewest_copies(job: &Script, hosts: impl Iterator<Item = usize> + Clone) -> usize {
@@ -256,7 +256,7 @@ fn a_last_snapshot_with_one_copy_never_replaces_steps_that_all_have_two() {
         let order = job.intercept("the order to copy the last snapshot", is_copy_of_snapshot);
         job.release(order);
         job.cut(&[Node::Host(0)], &[Node::Host(1)]);
-        job.run_until_waiting_for("to copy the new snapshot");
+        job.run_until_it_awaits(Awaited::SnapshotCopy);
         job.expect_within(secs(45), "the spare has left", |job| {
             assert!(job.disk(1).pieces.keys().any(|key| key.step.0 == 25), "the spare has let the log go");
             !job.is_running(1)

@@ -5,7 +5,7 @@ use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::job_state::Body;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind, ToHost, ToLeader};
-use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, StoreContents, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Node, Request, Script, Setup, StoreContents, ms, secs};
 
 /// The ledger is lost together with the coordinator and host 2, so the new leader waits for that host.
 fn lose_ledger_and_a_host(job: &mut Script) {
@@ -14,7 +14,7 @@ fn lose_ledger_and_a_host(job: &mut Script) {
     job.kill_host(2);
     job.restore_ledger(LedgerBackup::EMPTY);
     job.start_coordinator(0);
-    job.run_until_waiting_for("1 more of the last 3 hosts");
+    job.run_until_it_awaits(Awaited::LastHosts { needed: 1, of: 3 });
 }
 
 #[track_caller]
@@ -31,7 +31,7 @@ fn init_is_refused_after_the_hosts_have_answered_and_left() {
         job.restore_ledger(LedgerBackup::EMPTY);
         job.start_coordinator(0);
         job.start_host(0);
-        job.run_until_waiting_for("2 more of the last 3 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 2, of: 3 });
         job.kill_host(0);
         job.run_for(secs(5));
         assert!(matches!(job.decide(DecisionKind::Init, false), Answer::Refused(_)));
@@ -51,9 +51,9 @@ fn another_job_is_not_adopted_while_a_host_of_ours_is_connected() {
         job.start_host(0);
         job.start_host(3);
         job.expect_throughout(secs(2), "the ledger stays empty", |job| job.ledger().job.is_none());
-        assert!(job.waiting_for().contains("Stop the others"), "the job in a host's greeting is overlooked");
+        assert!(job.awaits(Awaited::OneJob), "the job in a host's greeting is overlooked");
         job.release(answer);
-        job.run_until_waiting_for("Stop the others");
+        job.run_until_it_awaits(Awaited::OneJob);
         job.lose_disk(3);
         job.settle();
     });
@@ -85,7 +85,7 @@ fn recover_gives_nothing_up_while_the_hosts_follow_another_leader() {
         let generation = job.ledger().commit.id.generation;
         job.begin_decision(DecisionKind::Recover, true);
         job.expect_throughout(secs(20), "no loss is accepted", |job| job.ledger().commit.id.generation == generation);
-        assert!(job.waiting_for().contains("another leader to stop"));
+        assert!(job.awaits(Awaited::OtherLeader));
         job.interrupt_decision();
         job.kill_coordinator(rival);
         job.settle();
@@ -123,7 +123,7 @@ fn recover_does_not_reuse_what_an_interrupted_command_found() {
         job.damage_disk(0, |disk| disk.pieces.clear());
         job.start_coordinator(0);
         job.start_host(0);
-        job.run_until_waiting_for("2 more of the last 3 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 2, of: 3 });
         // The first command is still waiting for that disk when it lapses.
         let hang = job.hang_disk(0);
         job.begin_decision(DecisionKind::Recover, false);
@@ -133,7 +133,7 @@ fn recover_does_not_reuse_what_an_interrupted_command_found() {
         job.end(hang);
 
         job.start_host(1);
-        job.run_until_waiting_for("1 more of the last 3 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 1, of: 3 });
         let last = job.committed();
         accept_loss(job);
         assert!(job.ledger().commit.step.0 >= last, "host 1 has every piece");
@@ -249,7 +249,7 @@ fn members_that_followed_the_history_that_is_given_up_are_removed() {
         job.kill_coordinator(rival);
         job.discard(news);
         job.start_coordinator(0);
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         job.begin_decision(DecisionKind::Recover, true);
         job.run_until("the term has begun", |job| !job.ledger().recovering);
         assert!(job.ledger().membership.is_empty());

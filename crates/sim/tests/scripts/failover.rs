@@ -2,7 +2,7 @@
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Hold, Node, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Hold, Node, Request, Script, Setup, ms, secs};
 
 #[test]
 fn the_late_commit_record_of_a_dead_leader_is_fenced() {
@@ -51,7 +51,7 @@ fn damage_next_fence(job: &mut Script) -> (Hold, u64) {
 
 /// Nothing shows that the damaged record was a fence, so the job waits. The operator's command costs no step.
 fn pass_over_the_damaged_record(job: &mut Script) {
-    job.run_until_waiting_for("it is damaged in the store");
+    job.run_until_it_awaits(Awaited::DamagedRecord);
     let committed = job.committed();
     assert!(matches!(job.decide(DecisionKind::Recover, true), Answer::Done(_)));
     assert!(job.ledger().commit.step.0 >= committed);

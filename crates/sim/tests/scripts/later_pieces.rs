@@ -1,7 +1,7 @@
 //! A disk that has lost its commit record: it counts as away, and the signs of later steps on it are not forgotten.
 
 use instep_protocol::Step;
-use instep_sim::script::{LedgerBackup, Script, Setup, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Script, Setup, secs};
 
 /// Host 0 begins the job alone, and hands it over to host 1, which commits ten more steps. After a blackout host 0 is
 /// restored to before that, and host 1 has lost its commit record. Returns the ledger that goes with host 0's disk.
@@ -20,7 +20,7 @@ fn lose_the_record_of_later_steps(job: &mut Script) -> LedgerBackup {
 }
 
 fn expect_wait(job: &mut Script) {
-    job.run_until_waiting_for("has pieces of steps after");
+    job.run_until_it_awaits(Awaited::LaterRecord);
     job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
 }
 

@@ -3,7 +3,9 @@
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind};
-use instep_sim::script::{Hold, Node, Ongoing, Request, Route, Script, Setup, StoreContents, StoreId, ms, secs};
+use instep_sim::script::{
+    Awaited, Hold, Node, Ongoing, Request, Route, Script, Setup, StoreContents, StoreId, ms, secs,
+};
 
 fn with_a_store() -> Setup {
     Setup { store: true, ..Setup::default() }
@@ -216,7 +218,7 @@ fn a_stop_without_hosts_outlasts_a_handover_and_their_return() {
         let cut =
             job.cut(&[Node::Coordinator(0), Node::Coordinator(1)], &[Node::Host(0), Node::Host(1), Node::Host(2)]);
         job.release(puts);
-        job.run_until_waiting_for("is agreed and may yet be saved");
+        job.run_until_it_awaits(Awaited::AgreedStep);
         job.start_coordinator(first);
         let agreed = job.ledger().agreed;
         for _ in 0..50 {

@@ -2,7 +2,7 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::Command;
-use instep_sim::script::{Node, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Node, Script, Setup, ms, secs};
 
 /// The machines that have members. A host is called after its machine and its process, as in `m2/a5`.
 fn member_hosts(job: &Script) -> Vec<String> {
@@ -248,7 +248,7 @@ fn without_a_store_a_sole_member_that_nobody_reaches_makes_way() {
 fn it_does_so_if_it_is_evicted() {
     Setup { hosts: 2, late_hosts: 1, finish: Finish::Commit, steady: true, ..Setup::default() }.play(|job| {
         cut_off_one_of_two_members_as_a_third_host_comes(job);
-        job.run_until_waiting_for("a second host");
+        job.run_until_it_awaits(Awaited::SecondHost);
         let member = job.ledger().membership.workers().next().unwrap();
         job.command(Command::Evict(member.to_string()));
         job.run_steps(3);

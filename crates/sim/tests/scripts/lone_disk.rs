@@ -3,17 +3,15 @@
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Node, Request, Script, Setup, secs};
-
-const SECOND_HOST: &str = "a second host, to keep a copy";
+use instep_sim::script::{Awaited, Node, Request, Script, Setup, secs};
 
 /// Runs until the job waits for a second host, and demands that it commits neither a step nor a snapshot for a while.
 fn expect_wait(job: &mut Script, seconds: u64) {
-    job.run_until_waiting_for(SECOND_HOST);
+    job.run_until_it_awaits(Awaited::SecondHost);
     job.run_for(secs(1));
     let before = (job.committed(), job.snapshot());
     job.expect_throughout(secs(seconds), "nothing is committed", |job| (job.committed(), job.snapshot()) == before);
-    assert!(job.waiting_for().contains(SECOND_HOST), "{}", job.waiting_for());
+    assert!(job.awaits(Awaited::SecondHost), "{}", job.waiting_for());
 }
 
 fn expect_steps(job: &mut Script) {

@@ -3,7 +3,7 @@
 use instep_protocol::Step;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{DecisionKind, ToLeader};
-use instep_sim::script::{Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Request, Script, Setup, ms, secs};
 
 /// Takes the pieces of one step out of the store and off these hosts' disks.
 fn lose_step(job: &mut Script, step: Step, hosts: std::ops::Range<usize>) {
@@ -75,7 +75,7 @@ fn members_that_have_begun_a_second_loop_say_that_they_need_a_worker_and_save_th
         job.run_for(ms(20));
         job.lose_disk(1);
         job.damage_disk(0, |disk| disk.pieces.clear());
-        job.expect_within(secs(5), "it says what it waits for", |job| job.waiting_for().starts_with("workers"));
+        job.expect_within(secs(5), "it says what it waits for", |job| job.awaits(Awaited::Workers));
         job.start_host(1);
         job.expect_within(secs(8), "the job goes on", |job| job.committed() > 4);
         job.settle();

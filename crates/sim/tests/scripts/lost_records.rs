@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn with_a_store() -> Setup {
     Setup { store: true, ..Setup::default() }
@@ -31,7 +31,7 @@ fn a_damaged_record_may_have_receipts_although_neither_the_ledger_nor_most_hosts
         job.restore_ledger(ledger);
         job.damage_record(newest_number(job));
         job.start_coordinator(0);
-        job.run_until_waiting_for("it is damaged in the store");
+        job.run_until_it_awaits(Awaited::DamagedRecord);
         job.settle_with_operator();
     });
 }
@@ -190,7 +190,7 @@ fn a_store_whose_log_shows_that_it_has_lost_records_waits_for_the_hosts() {
             job.run_for(secs(15));
             job.kill_host(stray);
             job.start_coordinator(0);
-            job.run_until_waiting_for("its log shows that steps");
+            job.run_until_it_awaits(Awaited::LostRecord);
             job.settle();
             assert!(job.committed() > step && job.excuse().is_none());
         });
@@ -203,7 +203,7 @@ fn steps_that_only_the_log_shows_are_given_up_once() {
         lose_the_newest_records(job, LedgerBackup::EMPTY);
         (0..3).for_each(|host| job.lose_disk(host));
         job.start_coordinator(0);
-        job.run_until_waiting_for("its log shows that steps");
+        job.run_until_it_awaits(Awaited::LostRecord);
         let answer = job.decide(DecisionKind::Recover, true);
         assert!(matches!(&answer, Answer::Done(report) if report.contains("its log shows")), "{answer:?}");
         job.kill_coordinator(0);
@@ -250,7 +250,7 @@ fn the_log_shows_lost_records_although_the_ledger_has_lost_the_very_same() {
         (0..3).for_each(|host| job.lose_disk(host));
         job.start_all();
         job.run_for(secs(30));
-        job.run_until_waiting_for("its log shows that steps");
+        job.run_until_it_awaits(Awaited::LostRecord);
     });
 }
 
@@ -267,10 +267,10 @@ fn a_host_with_an_old_disk_does_not_end_the_wait_for_records_that_the_log_has_sh
         job.restore_disk(0, &disk);
         job.start_coordinator(0);
         job.start_host(3);
-        job.run_until_waiting_for("its log shows that steps");
+        job.run_until_it_awaits(Awaited::LostRecord);
         job.start_host(0);
         job.run_for(secs(20));
-        assert!(job.waiting_for().contains("its log shows that steps"), "the wait has ended");
+        assert!(job.awaits(Awaited::LostRecord), "the wait has ended");
         job.settle();
         assert!(job.committed() > step && job.excuse().is_none());
     });
@@ -286,7 +286,7 @@ fn they_are_given_up_once_although_the_store_has_also_lost_the_record_of_an_earl
         let recover_with_new_disks = |job: &mut Script| {
             (0..3).for_each(|host| job.lose_disk(host));
             job.start_coordinator(0);
-            job.run_until_waiting_for("its log shows that steps");
+            job.run_until_it_awaits(Awaited::LostRecord);
             job.decide(DecisionKind::Recover, true);
         };
         lose_the_newest_records(job, LedgerBackup::EMPTY);
@@ -304,6 +304,6 @@ fn they_are_given_up_once_although_the_store_has_also_lost_the_record_of_an_earl
         job.kill_coordinator(0);
         job.start_coordinator(0);
         job.run_for(secs(30));
-        assert!(!job.waiting_for().contains("its log shows that steps"), "the operator is asked again");
+        assert!(!job.awaits(Awaited::LostRecord), "the operator is asked again");
     });
 }

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use instep_protocol::job_state::Item;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Request, Script, Setup, secs};
-
-const WAIT: &str = "the ledger knows of none";
+use instep_sim::script::{Awaited, Request, Script, Setup, secs};
 
 fn create(job: &mut Script) {
     job.start_coordinator(0);
@@ -25,7 +23,7 @@ fn a_ledger_from_before_the_first_host_does_not_begin_the_job_again() {
         job.start_coordinator(0);
         job.start_host(1);
         job.run_for(secs(30));
-        assert!(job.waiting_for().contains(WAIT));
+        assert!(job.awaits(Awaited::UnknownHosts));
         job.settle();
     });
 }
@@ -36,7 +34,7 @@ fn a_new_job_whose_only_coordinator_has_restarted_begins_at_its_operators_word()
         create(job);
         job.kill_coordinator(0);
         job.start_all();
-        job.run_until_waiting_for(WAIT);
+        job.run_until_it_awaits(Awaited::UnknownHosts);
         let Answer::Done(report) = job.decide(DecisionKind::Recover, true) else { panic!("it was refused") };
         assert!(report.ends_with("before they committed steps. Any such steps are given up."), "{report}");
         job.settle();
@@ -85,9 +83,7 @@ fn a_standby_that_starts_while_the_leader_is_paused_hands_a_new_job_back() {
         create(job);
         let pause = job.pause_coordinator(0);
         job.start_all();
-        job.run_until("it waits", |job| {
-            job.status_of(1).and_then(|it| it.waiting_for).is_some_and(|it| it.contains(WAIT))
-        });
+        job.run_until("it waits", |job| job.status_of(1).and_then(|it| it.awaited) == Some(Awaited::UnknownHosts));
         job.end(pause);
         job.run_steps(3);
     });
@@ -119,7 +115,7 @@ fn a_standby_that_slept_through_the_first_hosts_steps_does_not_begin_the_job_aga
         job.end(pause);
         job.start_host(1);
         job.run_for(secs(30));
-        assert!(job.waiting_for().contains(WAIT));
+        assert!(job.awaits(Awaited::UnknownHosts));
         job.settle();
     });
 }
@@ -191,7 +187,7 @@ fn a_leader_that_slept_while_its_fence_landed_does_not_begin_the_job_again() {
         job.end(pause);
         job.start_host(1);
         job.run_for(secs(30));
-        assert!(job.waiting_for().contains(WAIT));
+        assert!(job.awaits(Awaited::UnknownHosts));
     });
 }
 
@@ -251,7 +247,7 @@ fn a_restored_etcd_is_not_believed_however_often_its_coordinator_restarts() {
         for _ in 0..2 {
             job.start_coordinator(0);
             job.run_for(secs(20));
-            assert!(job.waiting_for().contains(WAIT));
+            assert!(job.awaits(Awaited::UnknownHosts));
             job.kill_coordinator(0);
         }
         job.settle();

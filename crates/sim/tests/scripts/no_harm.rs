@@ -6,7 +6,7 @@ use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::DecisionKind;
 use instep_protocol::piece::ObjectName;
-use instep_sim::script::{LedgerBackup, Node, Request, Setup, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Node, Request, Setup, ms, secs};
 
 #[test]
 fn a_step_whose_object_is_lost_after_it_was_found_is_reported_although_its_spare_copy_is_deleted() {
@@ -61,7 +61,7 @@ fn a_command_that_two_leaders_carry_out_does_not_give_up_the_steps_that_follow_i
         job.cut(&[Node::Coordinator(1)], &[Node::Host(0)]);
         (0..2).for_each(|host| job.start_host(host));
         job.start_coordinator(0);
-        job.run_until_waiting_for("1 more of the last 2 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 1, of: 2 });
         job.begin_decision(DecisionKind::Recover, true);
         let fence = job.intercept("the first leader's fence", |request| {
             matches!(request, Request::Append { coordinator: 0, item: Item::Checkpoint(_) })
@@ -103,7 +103,7 @@ fn another_job_is_adopted_once_the_only_process_that_knew_ours_has_ended() {
         job.insert_foreign_disk(1);
         job.start_host(1);
         job.start_coordinator(0);
-        job.run_until_waiting_for("Stop the others");
+        job.run_until_it_awaits(Awaited::OneJob);
 
         let answers = job.hold(|it| matches!(it, Request::Append { .. }));
         job.kill_host(0);
@@ -231,7 +231,7 @@ fn the_steps_of_a_second_history_are_given_up_although_the_first_has_nothing_lef
         });
         job.kill_coordinator(rival);
         job.start_coordinator(0);
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         job.run_for(secs(7));
         job.decide(DecisionKind::Recover, true);
         job.settle();

@@ -4,7 +4,7 @@ use instep_protocol::Step;
 use instep_protocol::job_state::{Body, Cause, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
-use instep_sim::script::{LedgerBackup, Node, Ongoing, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Node, Ongoing, Request, Script, Setup, ms, secs};
 
 /// The host whose worker has been dealt this sample.
 fn host_with(job: &Script, sample: u64, hosts: usize) -> Option<usize> {
@@ -76,7 +76,7 @@ fn hosts_remember_that_refusal_through_a_power_cut_and_recover_ends_the_wait() {
         (2..5).for_each(|host| job.power_off_host(host));
         job.end(cut);
         (2..5).for_each(|host| job.start_host(host));
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         let has_replayed = |job: &Script| (2..5).flat_map(|host| job.applied_on(host)).any(|it| it.0 >= step);
         job.expect_throughout(secs(10), "no refused worker has the step", |job| !has_replayed(job));
         job.decide(DecisionKind::Recover, true);

@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::DecisionKind;
-use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Request, Script, Setup, StoreContents, secs};
 
 #[test]
 fn a_late_fence_in_another_jobs_store_is_not_judged_by_the_job_that_was_created_since() {
@@ -91,7 +91,7 @@ fn a_loss_that_the_ledger_has_gone_on_without_needs_the_operator_again() {
         job.run_for(secs(3));
         let reached = job.ledger().commit.step;
         job.start_host(2);
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         job.settle_with_operator();
         assert!(job.ledger().commit.lineage.current().kept >= Some(reached));
     });
@@ -115,7 +115,7 @@ fn a_ledger_that_has_gone_on_with_steps_that_a_loss_gave_up_needs_the_operator_a
         (0..2).for_each(|host| job.start_host(host));
         job.run_for(secs(3));
         job.start_host(2);
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         job.settle_with_operator();
     });
 }
@@ -164,7 +164,7 @@ fn an_earlier_jobs_fence_that_lands_in_the_emptied_store_of_the_next_is_removed_
         empty_store(job);
         job.release(fence);
         job.start_all();
-        job.run_until_waiting_for("the right store or ledger");
+        job.run_until_it_awaits(Awaited::MatchingStore);
         job.settle_with_operator();
     });
 }

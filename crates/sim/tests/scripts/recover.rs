@@ -5,7 +5,7 @@ use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind};
 use instep_protocol::piece::ObjectName;
-use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Request, Script, Setup, ms, secs};
 
 /// A job with a store, whose state is so large that its first snapshot stays the only one for a while.
 fn with_a_long_log() -> Setup {
@@ -255,7 +255,7 @@ fn a_disk_that_hangs_is_not_taken_for_an_empty_one() {
 fn fence_a_record_whose_snapshot_is_gone(job: &mut Script) -> u64 {
     job.run_until_committed(4);
     job.command(Command::Resize { min_workers: Some(4), max_workers: None });
-    job.run_until_waiting_for("workers");
+    job.run_until_it_awaits(Awaited::Workers);
     job.run_for(secs(1));
     let (last, replaced) = (job.committed(), job.ledger().commit.id.sequence);
     let records = job.store().records.clone();
@@ -356,7 +356,7 @@ fn steps_before_the_one_that_could_not_be_replayed_are_kept() {
         job.run_until("a worker has started", |job| !job.applied_on(0).is_empty());
         job.keep_replays_right_before(0, 0, 4);
         (0..3).for_each(|_| job.spoil_next_replay(0, 0));
-        job.run_until_waiting_for("a worker that can replay steps");
+        job.run_until_it_awaits(Awaited::Replay);
         job.kill_host(0);
         assert!(recover(job, true).unwrap().contains("goes on after step 3."));
         job.settle();

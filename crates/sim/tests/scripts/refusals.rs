@@ -5,7 +5,7 @@ use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Hold, Node, Ongoing, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Hold, Node, Ongoing, Request, Script, Setup, ms, secs};
 
 fn with_two_hosts() -> Setup {
     Setup { hosts: 2, store: true, etcd: true, takeover_wait: secs(60), ..Setup::default() }
@@ -60,7 +60,7 @@ fn refuse_and_commit(job: &mut Script) -> Race {
 }
 
 fn expect_a_stop(job: &mut Script, race: &Race) {
-    job.run_until_waiting_for("two histories");
+    job.run_until_it_awaits(Awaited::OneHistory);
     job.start_host(0);
     job.expect_throughout(secs(5), "no worker has the step", |job| job.committed() < race.step);
 }

@@ -11,7 +11,7 @@ use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind};
 use instep_protocol::piece::{ExportHold, ObjectName, PieceKind};
 use instep_protocol::status::WorkerState;
-use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Request, Script, Setup, StoreContents, ms, secs};
 
 const REFUSED: &str = "writes that a full store refused";
 
@@ -448,7 +448,7 @@ fn a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapsho
             if !is_full_before_command {
                 // The fence that leaves the store reaches the host, and is not committed yet.
                 job.start_coordinator(0);
-                job.run_until_waiting_for("holds no record");
+                job.run_until_it_awaits(Awaited::StoreContents);
                 job.begin_decision(DecisionKind::Store(None), true);
                 job.run_until("the job has left its store", |job| job.ledger().commit.store.is_none());
                 job.hold(|it| matches!(it, Request::WriteRecord { host: 1.., .. }));
@@ -480,7 +480,7 @@ fn a_full_store_keeps_an_earlier_terms_objects_of_a_step_that_is_agreed_and_not_
         job.run_until("the next term has begun", |job| job.ledger().commit.id.term > lost.id.term);
         let full = job.limit_store(0, false);
         job.release(puts);
-        job.run_until_waiting_for("room in the store");
+        job.run_until_it_awaits(Awaited::Room);
         job.expect_throughout(secs(10), "the lost record's objects stay", |job| {
             lost.needed().all(|location| job.store().objects.contains_key(&location.object))
         });

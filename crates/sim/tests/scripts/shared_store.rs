@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{DecisionKind, ToLeader};
-use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn with_a_store() -> Setup {
     Setup { store: true, ..Setup::default() }
@@ -132,7 +132,7 @@ fn no_agreed_step_is_committed_on_a_snapshot_that_the_other_history_has_deleted(
         job.kill_host(stray);
 
         job.start_coordinator(0);
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         job.decide(DecisionKind::Recover, true);
         job.settle();
     });
@@ -220,7 +220,7 @@ fn a_leader_with_an_empty_ledger_turns_hosts_away_by_the_job_that_it_has_read() 
         create_another_job(job, 1);
         job.restore_ledger(LedgerBackup::EMPTY);
         job.start_coordinator(0);
-        job.run_until_waiting_for("another leader to stop");
+        job.run_until_it_awaits(Awaited::OtherLeader);
         job.hold(|it| matches!(it, Request::Store { request: StoreRequest::ListRecords, .. }));
         job.restore_store(&ours);
         job.start_host(0);
@@ -351,9 +351,9 @@ fn a_leader_that_has_seen_another_job_in_a_store_waits_when_that_store_is_emptie
         job.restore_ledger(LedgerBackup::EMPTY);
         create_another_job(job, 1);
         job.start_coordinator(0);
-        job.run_until_waiting_for("another leader to stop");
+        job.run_until_it_awaits(Awaited::OtherLeader);
         job.damage_store(|store| store.records.clear());
-        job.run_until_waiting_for("is it mounted?");
+        job.run_until_it_awaits(Awaited::StoreContents);
         job.settle_with_operator();
     });
 }
@@ -450,7 +450,7 @@ fn a_leader_does_not_take_another_jobs_store_for_its_own_once_the_record_that_it
         job.kill_coordinator(0);
         create_another_job(job, 1);
         job.start_coordinator(0);
-        job.run_until_waiting_for("the right store or ledger");
+        job.run_until_it_awaits(Awaited::MatchingStore);
         job.damage_record(1);
         job.expect_throughout(secs(5), "it puts nothing there", |job| job.store().records.len() == 1);
     });

@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind};
-use instep_sim::script::{LedgerBackup, Node, Request, Setup, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Node, Request, Setup, ms, secs};
 
 #[test]
 fn a_silent_host_is_removed_although_the_only_other_member_has_given_its_step_up() {
@@ -65,7 +65,7 @@ fn a_starting_leader_does_not_wait_for_ever_on_the_link_of_a_member_that_has_van
             job.lose_newest_record();
             job.run_for(secs(2));
             job.end(pause);
-            job.run_until_waiting_for("to say which steps it holds");
+            job.run_until_it_awaits(Awaited::Inventory);
             job.start_host(1);
             job.expect_within(secs(15), "the term begins", |job| !job.status().recovering);
             assert!(

@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
-use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, StoreId, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Request, Script, Setup, StoreContents, StoreId, ms, secs};
 
 fn change_to(store: Option<StoreId>) -> DecisionKind {
     DecisionKind::Store(store.map(StoreId::url))
@@ -325,7 +325,7 @@ fn epochs_skip_past_an_accepted_loss_that_only_the_hosts_promises_tell_of() {
         job.set_store_flag(Some(third));
         job.start_all();
         // Whether the hosts know of the second store depends on what their disks have kept.
-        job.run_until_waiting_for("a coordinator with the job's store");
+        job.run_until_it_awaits(Awaited::StoreFlag);
         let known = if job.waiting_for().contains(&second.name()) { second } else { first };
         job.kill_coordinator(0);
         job.set_store_flag(Some(known));

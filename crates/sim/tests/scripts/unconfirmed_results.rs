@@ -6,7 +6,7 @@ use std::rc::Rc;
 use instep_protocol::Step;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind, ToHost, ToLeader};
-use instep_sim::script::{Ongoing, Request, Route, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Ongoing, Request, Route, Script, Setup, ms, secs};
 
 const LARGE: u64 = 64 << 20;
 const REPLAYS: &str = "only one member has hashed the last step's result";
@@ -324,7 +324,7 @@ fn a_contradicted_spare_keeps_its_state_for_an_operators_decision_if_the_saved_d
         let (before, object) = (loads(job), job.ledger().commit.needed().next().expect("there is a snapshot").object);
         job.damage_disk(2, |disk| disk.pieces.clear());
         job.damage_store(|store| drop(store.objects.remove(&object)));
-        job.run_until_waiting_for(CONTESTED);
+        job.run_until_it_awaits(Awaited::Arbiter);
         job.expect_throughout(secs(20), "it waits", |job| loads(job) == before && job.committed() == 6);
         job.decide(DecisionKind::Recover, true);
         job.run_until_committed(9);
@@ -684,7 +684,7 @@ fn a_survivor_keeps_its_state_until_its_host_has_read_the_saved_data() {
         apply_unconfirmed(job, true);
         let (before, fetches) = (loads(job), job.hold(|request| matches!(request, Request::Fetch { host: 0 })));
         kill_the_others(job, 2);
-        job.run_until_waiting_for("to read the saved data");
+        job.run_until_it_awaits(Awaited::TrialRead);
         job.expect_throughout(secs(10), "it waits", |job| loads(job) == before && job.committed() == 6);
         job.release(fetches);
         expect_healing(job);
@@ -760,7 +760,7 @@ fn the_last_snapshot_is_saved_although_the_survivor_is_lost_while_its_host_reads
                 apply_unconfirmed(job, drifts);
                 let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 0 }));
                 kill_the_others(job, 2);
-                job.run_until_waiting_for("to read the saved data");
+                job.run_until_it_awaits(Awaited::TrialRead);
                 job.run_for(ms(200));
                 lose(job);
                 job.run_for(secs(1));
@@ -781,7 +781,7 @@ fn the_workers_timeout_does_not_run_while_the_saved_data_is_being_read() {
             job.make_line_thin(Route::Store, 100 << 20, ms(0));
             kill_the_others(job, 2);
             job.damage_disk(0, |disk| disk.pieces.clear());
-            job.run_until_waiting_for("to read the saved data");
+            job.run_until_it_awaits(Awaited::TrialRead);
             let reports = Rc::new(Cell::new(0));
             let seen = reports.clone();
             job.hold(move |request| {
@@ -791,7 +791,7 @@ fn the_workers_timeout_does_not_run_while_the_saved_data_is_being_read() {
             });
             for _ in 0..20 {
                 job.run_for(secs(3));
-                assert!(job.waiting_for().contains("to read the saved data"));
+                assert!(job.awaits(Awaited::TrialRead));
                 assert!(reports.take() > 0, "the worker was told of no progress");
             }
             job.expect_within(secs(900), "it goes on", |job| job.committed() >= 9 || job.snapshot() == Some(6));
@@ -1047,7 +1047,6 @@ fn a_drift_is_healed_if_a_paused_member_wakes_just_after_the_survivor_is_believe
 }
 
 const BELIEVED: &str = "the saved data can't be read to check it";
-const CONTESTED: &str = "whose result of step 6 is right";
 
 /// Jobs without a store in which no two disks have every piece, with members that hash all of the state or only shares.
 fn jobs_that_lack_a_piece() -> impl Iterator<Item = Setup> {
@@ -1098,7 +1097,7 @@ fn both_keep_their_states_until_the_saved_data_shows_whether_the_survivor_or_a_r
                 let before = loads(job);
                 job.run_for(ms(delay));
                 faults.into_iter().for_each(|fault| job.end(fault));
-                job.run_until_waiting_for(CONTESTED);
+                job.run_until_it_awaits(Awaited::Arbiter);
                 job.expect_throughout(secs(20), "both wait", |job| loads(job) == before && job.snapshot() == Some(0));
                 job.start_all();
                 job.run_until_committed(9);
@@ -1170,7 +1169,7 @@ fn an_operator_may_choose_between_the_survivor_and_a_returning_member() {
             setup.play(|job| {
                 let faults = believe_the_survivor(job, Some(drifter), 1, Script::pause_host);
                 faults.into_iter().for_each(|fault| job.end(fault));
-                job.run_until_waiting_for(CONTESTED);
+                job.run_until_it_awaits(Awaited::Arbiter);
                 job.run_for(secs(10));
                 job.kill_host(drifter);
                 job.expect_throughout(secs(10), "it waits", |job| job.snapshot() == Some(0));
@@ -1187,7 +1186,7 @@ fn a_sound_survivors_state_is_saved_as_a_reserve_while_a_drifted_member_contests
         setup.play(|job| {
             let faults = believe_the_survivor(job, Some(1), 1, Script::pause_host);
             faults.into_iter().for_each(|fault| job.end(fault));
-            job.run_until_waiting_for(CONTESTED);
+            job.run_until_it_awaits(Awaited::Arbiter);
             job.run_until("the ledger names a reserve", |job| job.ledger().reserve.is_some());
             (0..2).for_each(|host| job.kill_host(host));
             job.start_host(0);
@@ -1251,7 +1250,7 @@ fn believe_despite_a_store(job: &mut Script, drifter: usize) -> (Ongoing, impl F
 fn lose_the_leader_of_a_contest(job: &mut Script, drifter: usize, hosts: &[usize]) -> impl FnOnce(&mut Script) + use<> {
     let (pause, restore) = believe_despite_a_store(job, drifter);
     job.end(pause);
-    job.run_until_waiting_for(CONTESTED);
+    job.run_until_it_awaits(Awaited::Arbiter);
     job.run_for(secs(1));
     hosts.iter().for_each(|host| job.kill_host(*host));
     job.kill_coordinator(0);
@@ -1266,8 +1265,8 @@ fn a_contest_outlasts_the_leader_and_the_host_with_the_right_state() {
             setup.play(|job| {
                 let restore = lose_the_leader_of_a_contest(job, drifter, &[sound]);
                 job.expect_throughout(secs(60), "it waits", |job| job.snapshot() == Some(0));
-                let awaited = if sound == 1 { CONTESTED } else { "a host or a store that holds" };
-                assert!(job.waiting_for().contains(awaited));
+                let awaited = if sound == 1 { Awaited::Arbiter } else { Awaited::SavedData };
+                assert!(job.awaits(awaited));
                 restore(job);
                 job.run_until_committed(9);
             });
@@ -1281,7 +1280,7 @@ fn an_operator_may_end_a_contest_that_a_new_leader_has_found_in_the_ledger() {
         setup.play(|job| {
             drop(lose_the_leader_of_a_contest(job, 1, &[1]));
             job.run_for(secs(10));
-            job.run_until_waiting_for(CONTESTED);
+            job.run_until_it_awaits(Awaited::Arbiter);
             let forecast = job.decide(DecisionKind::Recover, false);
             assert!(format!("{forecast:?}").contains("different hashes of the result of step 6"), "{forecast:?}");
             job.decide(DecisionKind::Recover, true);
@@ -1318,7 +1317,7 @@ fn a_contest_outlasts_a_ledger_that_is_restored_from_just_before_it() {
                 let (pause, restore) = believe_despite_a_store(job, drifter);
                 let backup = job.back_up_ledger();
                 job.end(pause);
-                job.run_until_waiting_for(CONTESTED);
+                job.run_until_it_awaits(Awaited::Arbiter);
                 job.run_for(secs(1));
                 job.kill_host(sound);
                 job.kill_coordinator(0);

@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind};
-use instep_sim::script::{Node, Ongoing, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Node, Ongoing, Request, Script, Setup, ms, secs};
 
 /// Plays a script in which a new leader hears no host, and the ledger has steps that are agreed and not committed.
 fn play(script: impl Fn(&mut Script, Ongoing)) {
@@ -15,7 +15,7 @@ fn play(script: impl Fn(&mut Script, Ongoing)) {
         let cut = job.cut(&[Node::Coordinator(0)], &[Node::Host(0), Node::Host(1), Node::Host(2)]);
         job.release(puts);
         job.start_coordinator(0);
-        job.run_until_waiting_for("is agreed and may yet be saved");
+        job.run_until_it_awaits(Awaited::AgreedStep);
         job.run_for(secs(5));
         script(job, cut);
     });

@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 /// Kills these hosts. Their disks fill up first, since a host goes on alone only if it knows that no other can keep a
 /// copy. From the call on, those disks take no further record or piece.
@@ -99,7 +99,7 @@ fn fork_and_return(steps_on_second_history: u64) {
         assert_eq!(job.excuse(), Some("excused: a ledger rolled back, and a stale quorum"));
 
         job.start_host(0);
-        job.run_until_waiting_for("the job has two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         let last = job.ledger().commit.id;
         job.expect_throughout(secs(30), "the job stands still", |job| job.ledger().commit.id == last);
         let kept = job.ledger().commit.position();
@@ -268,7 +268,7 @@ fn a_witness_that_has_lost_its_record_is_no_part_of_a_quorum() {
         job.run_until_waiting_for("more of the last 3 hosts");
         job.start_host(0);
         // The other witness may have gone on alone before it lost its record.
-        job.run_until_waiting_for("1 more of the last 2 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 1, of: 2 });
         job.settle_with_operator();
         assert!(job.committed() > before + 5 && job.excuse().is_none());
     });
@@ -280,7 +280,7 @@ fn a_witness_that_has_lost_its_record_may_have_gone_on_alone_if_the_ledger_is_lo
         commit_without(job, &[1, 2]);
         job.damage_disk(0, |disk| (disk.record, disk.promised) = (None, None));
         restart(job, LedgerBackup::EMPTY, &[0, 1, 2]);
-        job.run_until_waiting_for("1 more of the last 3 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 1, of: 3 });
         job.expect_throughout(secs(10), "no step is agreed", |job| job.ledger().agreed.0 == 0);
         job.settle_with_operator();
     });
@@ -292,7 +292,7 @@ fn the_later_pieces_of_a_witness_that_has_lost_its_record_show_that_the_ledger_i
         let ledger = commit_without(job, &[1, 2]);
         job.damage_disk(0, |disk| (disk.record, disk.promised) = (None, None));
         restart(job, ledger, &[0, 1, 2]);
-        job.run_until_waiting_for("1 more of the last 3 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 1, of: 3 });
         job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
         job.settle_with_operator();
     });
@@ -314,7 +314,7 @@ fn later_pieces_show_that_the_ledger_is_behind_although_it_does_not_name_their_d
         [0, 3].into_iter().for_each(|host| job.damage_disk(host, |disk| (disk.record, disk.promised) = (None, None)));
         job.damage_disk(0, |disk| disk.pieces.retain(|key, _| key.step <= agreed));
         restart(job, ledger, &[0, 1, 2, 3]);
-        job.run_until_waiting_for("1 more of the last 3 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 1, of: 3 });
         job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
     });
 }
@@ -325,7 +325,7 @@ fn later_pieces_count_on_a_disk_that_has_lost_its_label_too() {
         let ledger = commit_without(job, &[1, 2]);
         job.damage_disk(0, |disk| (disk.record, disk.promised, disk.label) = (None, None, None));
         restart(job, ledger, &[0, 1, 2]);
-        job.run_until_waiting_for("1 more of the last 3 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 1, of: 3 });
         job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
     });
 }

@@ -43,7 +43,7 @@ use super::{Context, Restart, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
 use crate::job_state::Body;
-use crate::message::{Answer, Sink, ToHost, ToLeader};
+use crate::message::{Answer, Awaited, Holdup, Sink, ToHost, ToLeader};
 use crate::piece::PieceKind;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, HostId, Step, Time};
@@ -491,43 +491,46 @@ impl Durability {
     }
 
     /// What saving is waiting for, if anything.
-    pub fn holdup(&self, cx: &Context) -> Option<String> {
+    pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
         let named = |hosts: &mut dyn Iterator<Item = HostId>| {
             some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
         };
-        let reason = if let Some(room) = self.room_holdup(cx) {
-            room
+        let (awaited, reason) = if let Some(room) = self.room_holdup(cx) {
+            (Awaited::Room, room)
         } else if let Some(reason) = moving::own_store_holdup(cx) {
-            reason
+            (Awaited::Store, reason)
         } else if let Some(set) = &self.records.missing {
-            format!(
+            let reason = format!(
                 "one of the last {} hosts that committed a step, with a disk that works. If they are gone for good, run \
                  `instep recover`",
                 set.len()
-            )
+            );
+            (Awaited::Witness, reason)
         } else if let Some(wait) = lone_disk::Wait::of(cx).filter(|_| self.has_work(cx)) {
-            wait.describe(cx)
+            return Some(wait.holdup(cx));
         } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
-            cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx))
+            (Awaited::StoreChange, cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx)))
         } else if let Some(reason) = self.snapshot_copies.holdup(cx) {
-            reason
+            (Awaited::SnapshotCopy, reason)
         } else if self.is_held_back {
-            format!("{}{}", why_unprotected(cx), moving::writes(cx))
+            (Awaited::Snapshot, format!("{}{}", why_unprotected(cx), moving::writes(cx)))
         } else if let Some(step) = self.segments.first_unsaved() {
             let error = self.segments.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
-            match (named(&mut self.segments.awaited().into_iter()), cx.sink()) {
+            let reason = match (named(&mut self.segments.awaited().into_iter()), cx.sink()) {
                 (Some(hosts), Sink::Store) => format!("the store, from {hosts}{error}{}", moving::writes(cx)),
                 (Some(hosts), Sink::Disk) => format!("the disk of {hosts}{error}{}", moving::writes(cx)),
                 (None, Sink::Store) if let Some(trouble) = cx.store_access_trouble() => trouble,
                 (None, Sink::Store) => format!("a host that has step {step} and can write to the store{error}"),
                 (None, Sink::Disk) => format!("a host that has step {step} and a disk that works{error}"),
-            }
+            };
+            (if cx.sink() == Sink::Store { Awaited::Store } else { Awaited::Disk }, reason)
         } else {
             let awaited = self.records.blamed(cx)?;
             let hosts = named(&mut cx.fleet.ids().filter(|host| awaited.contains(&host.disk)));
-            format!("the disk of {}, to sync the commit record", hosts.as_deref().unwrap_or("a host"))
+            let hosts = hosts.as_deref().unwrap_or("a host");
+            (Awaited::Disk, format!("the disk of {hosts}, to sync the commit record"))
         };
-        Some(reason)
+        Some(awaited.said_as(reason))
     }
 
     /// Forgets the results of steps that the new attempt does not follow.

@@ -17,7 +17,7 @@ use crate::coordinator::Context;
 use crate::coordinator::shared::members;
 use crate::job_state::Body;
 use crate::loss::ReplayLimit;
-use crate::message::{Holdup, Roster};
+use crate::message::{Awaited, Holdup, Roster};
 use crate::{DiskId, HostId};
 
 /// The replays that have failed in this term.
@@ -78,7 +78,7 @@ impl Replays {
     /// What the job waits for, if its log can't be replayed and no other host is trying.
     pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
         let limit = cx.job.replay_limit.filter(|it| it.applies_to(&cx.job.commit) && self.still_trying(cx) == 0)?;
-        Some(Holdup { reason: describe(limit, cx), data_lost: true })
+        Some(Holdup { awaited: Awaited::Replay, reason: describe(limit, cx), data_lost: true })
     }
 }
 

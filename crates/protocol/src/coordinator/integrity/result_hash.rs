@@ -28,7 +28,7 @@ use crate::coordinator::shared::lateness::usual_lateness;
 use crate::coordinator::shared::moving::FailedDownloads;
 use crate::coordinator::shared::names::some_of;
 use crate::job_state::{Cause, Contest, Dispute, JobState};
-use crate::message::ToHost;
+use crate::message::{Awaited, Holdup, ToHost};
 use crate::{AttemptId, HostId, Time, WorkerId};
 
 /// How long the hash waits for the next step, which would save it without a commit record of its own.
@@ -214,26 +214,29 @@ impl ResultHashes {
     }
 
     /// What the job waits for while the result [is in question](Self::is_in_question).
-    pub fn describe_question(&self, cx: &Context) -> Option<String> {
+    pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
         let step = cx.job.agreed;
         if !self.is_contested(&cx.job) {
             if self.is_unchecked(&cx.job) && self.awaits_disks(cx) {
-                return Some(format!(
+                return Some(Awaited::HashReports.said_as(format!(
                     "more hosts to come back with the saved data, for a few seconds, since only one member has hashed the result of step {step}"
-                ));
+                )));
             }
             let host = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.job))?;
-            return Some(format!("{} to report its workers' hashes of the result of step {step}", cx.fleet.name(host)));
+            return Some(Awaited::HashReports.said_as(format!(
+                "{} to report its workers' hashes of the result of step {step}",
+                cx.fleet.name(host)
+            )));
         }
         let whole = self.whole_hashes();
         let differing = if whole.is_contradictory() || !self.audit.is_contradictory() { &whole } else { &self.audit };
         let hosts = BTreeSet::from_iter(differing.workers().map(|worker| worker.host));
         let names = Vec::from_iter(hosts.into_iter().map(|host| cx.fleet.name(host)));
-        Some(format!(
+        Some(Awaited::Arbiter.said_as(format!(
             "the saved data or a further member's hash, to show whose result of step {step} is right: that of {} is contradicted. \
              To choose yourself, stop the host that you don't trust, and run `instep recover`",
             some_of(names.iter().map(String::as_str)).unwrap_or_default()
-        ))
+        )))
     }
 
     fn follow(&mut self, job: &JobState) {

@@ -14,7 +14,7 @@ use crate::coordinator::membership::admission;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving;
 use crate::coordinator::shared::names::some_of;
-use crate::message::{Holdup, Stage, ToHost};
+use crate::message::{Awaited, Holdup, Stage, ToHost};
 use crate::mismatch::spans;
 use crate::status::{HostStatus, NetworkCounts, Phase, Status, WorkerState};
 use crate::transfer::Flow;
@@ -49,6 +49,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         page: None,
         since_commit_ms: leader.map_or(0, |leader| cx.since(leader.timing.last_agreed).as_millis() as u64),
         data_lost: holdup.as_ref().is_some_and(|holdup| holdup.data_lost),
+        awaited: holdup.as_ref().map(|holdup| holdup.awaited),
         waiting_for: holdup.map(|holdup| holdup.reason),
         survives: survives(cx, protection),
         copies: protection.copies,
@@ -87,16 +88,17 @@ pub fn status(cx: &Context, view: &View) -> Status {
 pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
     if view.is_ledger_silent {
         let hint = if cx.config.shared_ledger { "; is a majority of etcd up?" } else { "; is its disk full?" };
-        return Some(Holdup { reason: format!("the ledger, which doesn't answer{hint}"), data_lost: false });
+        return Some(Awaited::Ledger.said_as(format!("the ledger, which doesn't answer{hint}")));
     }
     match &view.role {
         RoleView::Recovering(recovery) if let Some(reason) = recovery.wrong_store_holdup(cx) => {
-            Some(Holdup { reason, data_lost: false })
+            Some(Awaited::StoreFlag.said_as(reason))
         }
-        RoleView::Recovering(recovery) => match retention::holdup(cx).or_else(|| moving::store_holdup(cx, |_| true)) {
-            Some(reason) => Some(Holdup { reason, data_lost: false }),
-            None => Some(recovery.holdup.clone()),
-        },
+        RoleView::Recovering(_) if let Some(reason) = retention::holdup(cx) => Some(Awaited::Room.said_as(reason)),
+        RoleView::Recovering(_) if let Some(reason) = moving::store_holdup(cx, |_| true) => {
+            Some(Awaited::Store.said_as(reason))
+        }
+        RoleView::Recovering(recovery) => Some(recovery.holdup.clone()),
         RoleView::Leading(_) if !finish::needs_its_hosts(cx) => None,
         // Another worker may be downloading what it is about to replay.
         RoleView::Leading(leader)
@@ -108,6 +110,7 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
         RoleView::Leading(leader) => match leader.failed_downloads.holdup(cx).filter(|_| !members::has_state(cx)) {
             Some(holdup) => Some(holdup),
             None if are_all_lost(cx, leader) => Some(Holdup {
+                awaited: Awaited::SavedData,
                 reason: format!(
                     "a host or a store that holds step {}: none of the hosts that committed it is here. If they \
                              are gone, run `instep recover`",
@@ -115,7 +118,7 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
                 ),
                 data_lost: true,
             }),
-            None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
+            None => awaited(cx, leader),
         },
         RoleView::Standby => None,
     }
@@ -130,41 +133,43 @@ fn are_all_lost(cx: &Context, leader: &LeaderView) -> bool {
     is_away && has_hosts && !is_restoring() && cx.job.commit.snapshot.is_some() && !members::has_state(cx)
 }
 
-fn awaited(cx: &Context, leader: &LeaderView) -> Option<String> {
+fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
     let job = &cx.job;
     let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000);
     let is_stalled = is_behind || cx.since(leader.timing.last_agreed) >= ms(500) || leader.durability.pauses_steps();
     let saving = is_stalled.then(|| leader.durability.holdup(cx)).flatten();
     if job.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
         let place = if cx.config.store.is_some() { "the store" } else { "a host's disk" };
-        let detail = saving.or_else(|| cx.store_access_trouble()).map(|reason| format!("; that waits for {reason}"));
-        return Some(format!(
+        let cause = saving.map(|holdup| holdup.reason).or_else(|| cx.store_access_trouble());
+        let detail = cause.map(|reason| format!("; that waits for {reason}"));
+        return Some(Awaited::Snapshot.said_as(format!(
             "the first snapshot, to be saved to {place}{}",
             detail.unwrap_or_else(|| moving::writes(cx))
-        ));
+        )));
     }
-    if let Some(reason) = leader.result_hashes.describe_question(cx) {
-        return Some(reason);
+    if let Some(holdup) = leader.result_hashes.holdup(cx) {
+        return Some(holdup);
     }
-    if let Some(reason) = saving {
+    if let Some(saving) = saving {
         // One more copy would not be enough for another step.
         let lacks_workers = present_workers(cx) < job.min_members() && !job.is_over();
         let is_both = lacks_workers && !job.finished && !job.can_step() && lone_disk::Wait::of(cx).is_some();
-        return Some(if is_both { format!("{}; and for {reason}", awaited_workers(cx, leader)) } else { reason });
+        let both = || Awaited::Workers.said_as(format!("{}; and for {}", awaited_workers(cx, leader), saving.reason));
+        return Some(if is_both { both() } else { saving });
     }
     if let Some(wait) = leader.result_hashes.awaited_opinion(cx) {
-        return Some(wait.describe(cx));
+        return Some(Awaited::SecondHash.said_as(wait.describe(cx)));
     }
     if let Some(worker) = leader.result_hashes.awaited_reader(job) {
-        return Some(format!(
+        return Some(Awaited::TrialRead.said_as(format!(
             "{} to read the saved data, since only its worker has hashed the result of step {} and must replay it{}",
             cx.fleet.name(worker.host),
             job.agreed,
             leader.failed_downloads.describe_downloads(cx)
-        ));
+        )));
     }
     if changed_state::is_blocking(cx) && !job.is_over() {
-        return Some(changed_state::describe(cx));
+        return Some(Awaited::Operator.said_as(changed_state::describe(cx)));
     }
     // Members that were lost between two loops must be replaced.
     let is_lost_between_loops = !job.closed && job.membership.is_empty();
@@ -172,10 +177,10 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<String> {
         return None;
     }
     if is_stalled && leader.snapshots.needs_remaining_room(cx) {
-        return Some(format!(
+        return Some(Awaited::Snapshot.said_as(format!(
             "a snapshot, to free the log: the hosts' disks have no room for more{}",
             moving::writes(cx)
-        ));
+        )));
     }
     let Some(negotiation) = &leader.negotiation else {
         // The job has not stopped while its last step is still being committed.
@@ -183,33 +188,33 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<String> {
             return None;
         }
         if let Some(trouble) = cx.store_access_trouble().filter(|_| job.commit.snapshot.is_none()) {
-            return Some(trouble);
+            return Some(Awaited::Store.said_as(trouble));
         }
         let present = present_workers(cx);
         let has_founder = cx.fleet.awake(cx.now).any(|(_, roster)| roster.founder.is_some());
         if job.commit.snapshot.is_none() && present > 0 && !has_founder {
-            return Some(format!(
+            return Some(Awaited::Workers.said_as(format!(
                 "workers: {present} have joined, and a new job takes its first state from one with LOCAL_RANK 0"
-            ));
+            )));
         }
-        return Some(awaited_workers(cx, leader));
+        return Some(Awaited::Workers.said_as(awaited_workers(cx, leader)));
     };
     if cx.since(leader.timing.last_agreed) < ms(500) {
         return None;
     }
     if negotiation.is_voted() && !members::is_short_of_hosts(cx) {
         let is_safe = Protection::of(cx).allows_commit(cx);
-        let unprotected = || format!("{}{}", why_unprotected(cx), moving::writes(cx));
-        return Some(if is_safe { "the ledger, to take the step".into() } else { unprotected() });
+        let unprotected = || Awaited::Snapshot.said_as(format!("{}{}", why_unprotected(cx), moving::writes(cx)));
+        return Some(if is_safe { Awaited::Ledger.said_as("the ledger, to take the step") } else { unprotected() });
     }
     let peers = || job.membership.hosts.iter().map(|crew| (crew, cx.fleet.get(crew.host.id)));
     let silent = peers().filter(|(_, peer)| peer.is_none_or(|peer| cx.since(peer.heard) > ms(500)));
     if let Some(hosts) = some_of(silent.map(|(crew, _)| &*crew.host.name)) {
-        return Some(format!("a sign of life from {hosts}"));
+        return Some(Awaited::SignOfLife.said_as(format!("a sign of life from {hosts}")));
     }
     // After the silence, since a host that falls silent in mid-round also breaks its peers' links.
     if let Some(why) = leader.retry_policy.why_broken() {
-        return Some(format!("another attempt, since {why}"));
+        return Some(Awaited::Retry.said_as(format!("another attempt, since {why}")));
     }
     let busy: BTreeSet<WorkerId> = job.membership.hosts.iter().flat_map(|crew| members::busy(cx, crew)).collect();
     if let Some(first) = busy.first().filter(|_| !negotiation.is_sealed()) {
@@ -222,11 +227,14 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<String> {
         };
         let tensor = negotiation.awaited_tensor().and_then(|key| leader.catalogue.get(key));
         let tensor = tensor.map(|listing| format!("; others have tensor {:?} ready", listing.signature.name));
-        return Some(format!("the compute of {who}{}", tensor.unwrap_or_default()));
+        return Some(Awaited::Compute.said_as(format!("the compute of {who}{}", tensor.unwrap_or_default())));
     }
     let exchanging = peers().filter(|(_, peer)| peer.is_some_and(|peer| peer.beat.stage == Stage::Network));
-    let held = some_of(exchanging.map(|(crew, _)| &*crew.host.name)).map(|hosts| format!("the network, at {hosts}"));
-    Some(held.unwrap_or_else(|| "members to agree on their tensors".into()))
+    let held = some_of(exchanging.map(|(crew, _)| &*crew.host.name));
+    Some(match held {
+        Some(hosts) => Awaited::Network.said_as(format!("the network, at {hosts}")),
+        None => Awaited::Agreement.said_as("members to agree on their tensors"),
+    })
 }
 
 /// Members and learners, on hosts that are heard.
@@ -279,7 +287,7 @@ pub fn tell_unreachable_hosts(cx: &mut Context, leader: &LeaderView) {
                 "the network, since {} can't reach {others}. Each host must be able to dial the others' --listen ports",
                 cx.fleet.name(host)
             );
-            cx.send(host, ToHost::Holdup(Holdup { reason, data_lost: false }));
+            cx.send(host, ToHost::Holdup(Awaited::Network.said_as(reason)));
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::coordinator::Context;
 use crate::coordinator::shared::decisions::describe_earlier_loss;
 use crate::job_state::{Contest, JobState};
 use crate::loss::{Doubt, Forecast, Loss};
-use crate::message::{Answer, Decision, Holdup};
+use crate::message::{Answer, Awaited, Decision, Holdup};
 
 /// The checks that an operator's command has overruled, each with what the job was waiting for.
 pub type Overruled = Vec<(Doubt, String)>;
@@ -109,7 +109,7 @@ impl Recovery {
         // Even a loss of nothing is announced: the steps that a dry run counted on may have gone without a trace.
         if bound.is_none() {
             cx.decisions.announce(id, describe(false), forecast);
-            return wait("the operator's command, to say how much it may give up");
+            return wait(Awaited::Operator, "the operator's command, to say how much it may give up");
         }
         let earlier = describe_earlier_loss(decision, chosen).filter(|_| bound.is_some_and(|it| it.loss != loss));
         let report = describe(true) + &earlier.unwrap_or_default();
@@ -126,7 +126,7 @@ impl Recovery {
             return Ok(());
         }
         self.forecast = Some(forecast.clone());
-        wait("the ledger, to take what would be lost")
+        wait(Awaited::Ledger, "the ledger, to take what would be lost")
     }
 
     /// Ends the command, and leaves the job as it is.
@@ -177,14 +177,14 @@ impl Recovery {
             return Ok(best);
         }
         if store.is_none() && self.answers.is_empty() {
-            return wait("a host: with none, there is nothing to go on from");
+            return wait(Awaited::Answers, "a host: with none, there is nothing to go on from");
         }
         let limit = replay_limit(cx, chosen).filter(|_| !self.may_replay_again());
         let named = self.newest_state(cx, chosen).reserve.clone();
         let have_archives_answered = self.seek_in_archives(cx, chosen);
         let hosts_reserves = self.hosts_reserves(cx, chosen);
         let search = self.search.get_or_insert_with(|| Search::begin(cx, decision, chosen, store));
-        let searching = || wait("the hosts and the store, to check every piece that they hold");
+        let searching = || wait(Awaited::Answers, "the hosts and the store, to check every piece that they hold");
         search.seek(chosen);
         search.advance(cx);
         if !search.is_idle(cx) && !search.seeks_older() {

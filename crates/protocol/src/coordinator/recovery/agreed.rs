@@ -15,7 +15,7 @@ use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::REDIAL;
 use crate::job_state::JobState;
-use crate::message::{DecisionKind, Holdup};
+use crate::message::{Awaited, DecisionKind, Holdup};
 use crate::saved::AgreedStep;
 use crate::{AttemptId, DiskId, HostId};
 
@@ -90,7 +90,7 @@ impl Recovery {
         let are_all_back = !crews.is_empty() && crews.iter().all(|crew| is_back(crew.host.id.disk));
         let is_early = if cx.config.embedded { self.answers.is_empty() } else { cx.now < ARRIVAL && !are_all_back };
         if is_early || self.is_any_answer_due(cx) {
-            return wait("the hosts, to say what they hold");
+            return wait(Awaited::Answers, "the hosts, to say what they hold");
         }
         let are_all_back = are_all_back && other_holders(&cx.job, known, commit).all(is_back);
         let is_held = |attempt| !self.holders(attempt).is_empty();
@@ -102,13 +102,15 @@ impl Recovery {
         });
         let may_be_redialling = !cx.config.embedded && cx.now < REDIAL && !are_all_back;
         if may_be_redialling && self.may_miss_agreed_steps(known, commit) {
-            return wait("the last members' hosts, to say which steps they hold");
+            return wait(Awaited::Answers, "the last members' hosts, to say which steps they hold");
         }
         let waited = cx.since(self.asked.max(self.holder_left));
         let awaits_any_host = self.answers.is_empty() && !self.is_asked_to_begin_alone(cx);
         let is_patient = awaits_any_host || waited < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
         match unheld.filter(|_| is_patient) {
-            Some(known) => wait(format!("a host, since step {} is agreed and may yet be saved", known.agreed)),
+            Some(known) => {
+                wait(Awaited::AgreedStep, format!("a host, since step {} is agreed and may yet be saved", known.agreed))
+            }
             None => Ok(()),
         }
     }

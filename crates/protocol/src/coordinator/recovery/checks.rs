@@ -9,7 +9,7 @@ use crate::coordinator::durability::store::scan::Listing;
 use crate::coordinator::shared::fleet::{GONE, VANISHED};
 use crate::coordinator::shared::quorum;
 use crate::coordinator::shared::quorum::Heard;
-use crate::message::{Holdup, Inventory, Promise};
+use crate::message::{Awaited, Holdup, Inventory, Promise};
 use crate::piece::Owner;
 use crate::{HostId, JobId, Step, Term};
 
@@ -36,11 +36,14 @@ impl Recovery {
         if is_deposed || listing.unchanged_for >= cx.config.takeover_wait {
             return Ok(());
         }
-        wait(format!(
-            "another leader to stop: the store is in use by a run with another ledger (at step {}). This one takes \
+        wait(
+            Awaited::OtherLeader,
+            format!(
+                "another leader to stop: the store is in use by a run with another ledger (at step {}). This one takes \
              over once the store has stood still for {:.0?}",
-            stored.step, cx.config.takeover_wait
-        ))
+                stored.step, cx.config.takeover_wait
+            ),
+        )
     }
 
     /// The newest step that the names in the store's log show to be committed, of the history that `commit` may be behind.
@@ -55,7 +58,7 @@ impl Recovery {
         };
         scan.list_objects(cx);
         let Some(committed) = &scan.committed_by_name else {
-            return wait(format!("the store {}, to list its log", store_name(&scan.url)));
+            return wait(Awaited::Answers, format!("the store {}, to list its log", store_name(&scan.url)));
         };
         let still_counts = |owner: &Owner| owner.job == commit.job && owner.generation >= commit.last_loss;
         Ok(committed.iter().filter(|(owner, _)| still_counts(owner)).map(|(_, step)| *step).max())
@@ -70,7 +73,7 @@ impl Recovery {
             return Ok(());
         }
         self.raise_term(cx, highest);
-        wait("the hosts, to answer a new term")
+        wait(Awaited::Answers, "the hosts, to answer a new term")
     }
 
     fn promises(&self, job: JobId) -> impl Iterator<Item = (HostId, &Inventory)> {
@@ -104,7 +107,7 @@ impl Recovery {
             let is_alive = |host: HostId| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < GONE);
             let present = promises().filter(|(host, _)| set.contains(&host.disk) && is_alive(*host)).count();
             if present > 0 && set.is_disjoint(&heard.synced) {
-                return wait("a disk that works: none of the last hosts that are here can write");
+                return wait(Awaited::Disk, "a disk that works: none of the last hosts that are here can write");
             }
             let why = if commit.store.is_some() { "the store lacks the newest commit record, and " } else { "" };
             let forgetful = self.promises(commit.job).find(|(host, answer)| has_forgotten(*host, answer));
@@ -118,7 +121,11 @@ impl Recovery {
                 commit.step,
             );
             let are_all_lost = present == 0 && !self.answers.is_empty() && commit.snapshot.is_some();
-            return Err(Holdup { reason, data_lost: are_all_lost });
+            return Err(Holdup {
+                awaited: Awaited::LastHosts { needed, of: set.len() },
+                reason,
+                data_lost: are_all_lost,
+            });
         }
         self.check_pieces_are_known(cx, commit)
     }
@@ -130,11 +137,14 @@ impl Recovery {
         let holder = self.answers.iter().find(|(_, answer)| {
             [answer.last_piece_without_record, answer.last_piece_with_given_up].contains(&Some(step))
         });
-        wait(format!(
-            "more of the last hosts, with their disks: {} has lost its commit record, and has pieces of steps after \
+        wait(
+            Awaited::LaterRecord,
+            format!(
+                "more of the last hosts, with their disks: {} has lost its commit record, and has pieces of steps after \
              {known}. {IF_GONE}",
-            holder.map_or("a host that was here".into(), |(host, _)| cx.fleet.name(*host))
-        ))
+                holder.map_or("a host that was here".into(), |(host, _)| cx.fleet.name(*host))
+            ),
+        )
     }
 
     /// A record from before the first witnesses has no quorum. But a connected host that holds the job may know more.
@@ -142,7 +152,9 @@ impl Recovery {
     pub(super) fn check_holders_answered(&self, cx: &Context, job: JobId) -> Result<(), Holdup> {
         let mut holders = cx.fleet.iter().filter(|peer| peer.hello.job == Some(job) && cx.since(peer.heard) < VANISHED);
         match holders.find(|peer| !self.answers.contains_key(&peer.info().id)) {
-            Some(peer) => wait(format!("host {}, to say which steps it holds. {IF_GONE}", peer.info().name)),
+            Some(peer) => {
+                wait(Awaited::Inventory, format!("host {}, to say which steps it holds. {IF_GONE}", peer.info().name))
+            }
             None => Ok(()),
         }
     }
@@ -152,10 +164,13 @@ impl Recovery {
         let is_alive = |host: HostId| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < ALIVE);
         let mut ours = self.answers.iter().filter(|(host, answer)| answer.job == Some(job) && is_alive(**host));
         match ours.find(|(_, answer)| !self.is_promised(answer)) {
-            Some((host, answer)) if answer.promised != self.ballot => {
-                wait(format!("another leader to stop: {} follows one on another ledger", cx.fleet.name(*host)))
+            Some((host, answer)) if answer.promised != self.ballot => wait(
+                Awaited::OtherLeader,
+                format!("another leader to stop: {} follows one on another ledger", cx.fleet.name(*host)),
+            ),
+            Some((host, _)) => {
+                wait(Awaited::Disk, format!("the disk of {}, to take its promise", cx.fleet.name(*host)))
             }
-            Some((host, _)) => wait(format!("the disk of {}, to take its promise", cx.fleet.name(*host))),
             None => Ok(()),
         }
     }
@@ -173,6 +188,7 @@ pub fn check_newest_readable(commit: &CommitRecord, listing: &Listing) -> Result
     match listing.highest.filter(|highest| Some(*highest) > readable && *highest > commit.id.sequence) {
         None => Ok(()),
         Some(highest) => Err(Holdup {
+            awaited: Awaited::DamagedRecord,
             reason: format!(
                 "a host or a ledger that has commit record {highest}: it is damaged in the store, and may have steps \
                  after {}. {IF_GONE}",
@@ -191,11 +207,14 @@ pub fn is_ledger_old(cx: &Context, commit: &CommitRecord) -> bool {
 /// A store may lose its newest records and keep the log of their steps.
 pub fn check_no_record_is_lost(commit: &CommitRecord, step_in_log: Option<Step>) -> Result<(), Holdup> {
     let Some(step) = step_in_log.filter(|step| *step > commit.step) else { return Ok(()) };
-    wait(format!(
-        "a host or a ledger that has the newest commit record: the store has lost it, and its log shows that steps {} \
+    wait(
+        Awaited::LostRecord,
+        format!(
+            "a host or a ledger that has the newest commit record: the store has lost it, and its log shows that steps {} \
          to {step} were committed. {IF_GONE}",
-        commit.step.next()
-    ))
+            commit.step.next()
+        ),
+    )
 }
 
 /// A record's name doesn't say whose it is. So a store is fenced only once a record of this job has been read there.
@@ -204,6 +223,7 @@ pub fn check_some_record_readable(listing: &Listing) -> Result<(), Holdup> {
         return Ok(());
     }
     wait(
+        Awaited::AnyRecord,
         "a commit record that can be read: all in the store are damaged, so it may be another job's store by now. If it \
          is this job's, run `instep recover`",
     )
@@ -217,8 +237,11 @@ pub fn check_job_is_new(cx: &Context, commit: &CommitRecord) -> Result<(), Holdu
     {
         return Ok(());
     }
-    wait(format!(
-        "hosts that have taken part in the job: the ledger knows of none, but it may be a backup from before they \
+    wait(
+        Awaited::UnknownHosts,
+        format!(
+            "hosts that have taken part in the job: the ledger knows of none, but it may be a backup from before they \
          committed steps. {IF_NEW}"
-    ))
+        ),
+    )
 }

@@ -8,7 +8,7 @@
 use super::{ASK_EVERY, Recovery};
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
-use crate::message::{Holdup, ToHost};
+use crate::message::{Awaited, Holdup, ToHost};
 
 impl Recovery {
     /// Tells the hosts that have missed the end, if there was one. Returns what the job waits for, given that `holdup`
@@ -41,6 +41,6 @@ impl Recovery {
             return holdup;
         }
         let reason = format!("the hosts that finished the job at step {last}, if it is to go any further");
-        Holdup { reason, data_lost: false }
+        Awaited::FormerHosts.said_as(reason)
     }
 }

@@ -8,7 +8,7 @@ use super::plan::{Plan, wait};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::store::scan::Listing;
-use crate::message::{Answer, Decision, DecisionKind, Holdup};
+use crate::message::{Answer, Awaited, Decision, DecisionKind, Holdup};
 use crate::transfer::STALL;
 use crate::{Epoch, JobId, Step};
 
@@ -104,10 +104,10 @@ impl Recovery {
                 cx.decisions.conclude(id, Answer::Refused(why.clone()));
                 (self.scan, self.is_prepared) = (None, false);
             }
-            return wait(format!("a store that can be used: {why}"));
+            return wait(Awaited::Store, format!("a store that can be used: {why}"));
         }
         let Some(listing) = self.scan.as_ref().and_then(|scan| scan.result()).cloned() else {
-            return wait(format!("the store {}, to say what it holds", store_name(url)));
+            return wait(Awaited::Answers, format!("the store {}, to say what it holds", store_name(url)));
         };
         if let Some(record) = &listing.record {
             // It counts even if the command is refused, since the job's hosts may only be late.
@@ -132,16 +132,19 @@ impl Recovery {
         let stored = listing.and_then(|listing| listing.record.as_ref()).map(|record| record.job);
         if let Some((ours, theirs)) = cx.job.job.zip(stored).filter(|(ours, theirs)| ours != theirs) {
             self.is_misconfigured = true;
-            return wait(format!(
-                "the right store or ledger: the ledger has job {ours}, and the store has job {theirs}. Start the \
+            return wait(
+                Awaited::MatchingStore,
+                format!(
+                    "the right store or ledger: the ledger has job {ours}, and the store has job {theirs}. Start the \
                  coordinator with that job's --store, or with an empty ledger to go on with this store's"
-            ));
+                ),
+            );
         }
         if let Some(job) = cx.job.job.or(stored) {
             return Ok(Some(job));
         }
         if !cx.config.embedded && cx.now < ARRIVAL || self.is_any_answer_due(cx) {
-            return wait("the hosts, to say whether they hold a job");
+            return wait(Awaited::Answers, "the hosts, to say whether they hold a job");
         }
         let mut jobs: BTreeSet<JobId> =
             self.answers.values().filter_map(|it| it.job).chain(self.remembered_job).collect();
@@ -160,7 +163,10 @@ impl Recovery {
             format!("job {job} on {}", host.map_or("a host that has left".into(), |host| cx.fleet.name(host)))
         };
         let jobs: Vec<String> = jobs.iter().take(4).map(holder).collect();
-        wait(format!("the hosts of one job: the ledger is empty, and there are {}. Stop the others", jobs.join(", ")))
+        wait(
+            Awaited::OneJob,
+            format!("the hosts of one job: the ledger is empty, and there are {}. Stop the others", jobs.join(", ")),
+        )
     }
 
     /// Creates the job if that was asked for, and nothing suggests that there has been one.
@@ -179,13 +185,16 @@ impl Recovery {
         let job = match (decision, remains) {
             (Some(Decision { id, .. }), Some(why)) => {
                 cx.decisions.conclude(id, Answer::Refused(why.clone()));
-                return wait(why);
+                return wait(Awaited::Operator, why);
             }
             (None, Some(why)) => {
-                return wait(format!(
-                    "a host that has the job's commit record: {why}. If there is none, the job is lost. To begin \
+                return wait(
+                    Awaited::AnyRecord,
+                    format!(
+                        "a host that has the job's commit record: {why}. If there is none, the job is lost. To begin \
                      again, run `instep init` with empty directories and an empty store"
-                ));
+                    ),
+                );
             }
             (Some(Decision { kind: DecisionKind::Init, id, .. }), None) => JobId(id),
             (Some(Decision { id, .. }), None) => {
@@ -193,9 +202,10 @@ impl Recovery {
                 return Err(self.holdup.clone());
             }
             (None, None) if cx.config.embedded && !self.answers.is_empty() => JobId(self.ballot.nonce),
-            (None, None) if cx.config.embedded => return wait("this machine's host"),
+            (None, None) if cx.config.embedded => return wait(Awaited::Answers, "this machine's host"),
             (None, None) => {
                 return wait(
+                    Awaited::Job,
                     "a job: the ledger, the store and the connected hosts hold none. If there is one, start its hosts \
                      or give its --store. To create a new one, run `instep init`",
                 );
@@ -204,7 +214,7 @@ impl Recovery {
         let store = cx.config.store.clone();
         let listing = self.list_store(cx, store.as_deref(), true)?;
         if listing.as_ref().is_some_and(|listing| listing.highest.is_some()) {
-            return wait("the store, which has been given a job meanwhile");
+            return wait(Awaited::Answers, "the store, which has been given a job meanwhile");
         }
         self.check_store_has_no_data(cx)?;
         self.outbid(cx, job)?;
@@ -226,7 +236,7 @@ impl Recovery {
             // The store may be emptied before the next command, and only preparing it again shows that.
             self.is_prepared = false;
         }
-        wait(format!("an operator: {why}"))
+        wait(Awaited::Operator, format!("an operator: {why}"))
     }
 
     /// Whether `commit` has only the initial state of an earlier run on one machine, which failed before its first step.
@@ -265,19 +275,25 @@ impl Recovery {
             let if_moved = ours.as_ref().filter(|_| has_newest_record(listing, commit)).map(|name| {
                 format!(". If all of it has been moved here, run `instep store {name} --accept-data-loss`")
             });
-            return wait(format!(
-                "{}; `instep store` then changes the store{}",
-                describe_wrong_store(cx, commit),
-                if_moved.unwrap_or_default(),
-            ));
+            return wait(
+                Awaited::StoreFlag,
+                format!(
+                    "{}; `instep store` then changes the store{}",
+                    describe_wrong_store(cx, commit),
+                    if_moved.unwrap_or_default(),
+                ),
+            );
         }
         match (listing, ours) {
             (Some(Listing { highest: None, is_prepared, .. }), Some(name)) if !(commit.is_closing && *is_prepared) => {
                 self.lacks_access = true;
-                wait(format!(
-                    "the store {name}, which holds no record of this job: is it mounted? If its contents are lost, run \
+                wait(
+                    Awaited::StoreContents,
+                    format!(
+                        "the store {name}, which holds no record of this job: is it mounted? If its contents are lost, run \
                  `instep store {name} --accept-data-loss`"
-                ))
+                    ),
+                )
             }
             _ => Ok(()),
         }

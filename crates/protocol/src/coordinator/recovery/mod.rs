@@ -38,7 +38,7 @@ use crate::hash_archive::Descent;
 use crate::job_state::{Body, JobState, LaterPieces};
 use crate::lineage::Ballot;
 use crate::loss::Forecast;
-use crate::message::{Answer, Command, Holdup, Inquiry, Inventory, PieceList, Promise, ToHost};
+use crate::message::{Answer, Awaited, Command, Holdup, Inquiry, Inventory, PieceList, Promise, ToHost};
 use crate::{AttemptId, HostId, JobId, Step, Time};
 
 /// How often the answers are judged, and how often hosts that have not promised are asked again.
@@ -145,7 +145,7 @@ impl Recovery {
             object_listing: None,
             forecast: None,
             phase: Phase::Gathering,
-            holdup: Holdup { reason: "the hosts and the store, to say where the job stands".into(), data_lost: false },
+            holdup: Awaited::Answers.said_as("the hosts and the store, to say where the job stands"),
             exportable: None,
             change_asked: None,
             is_misconfigured: false,
@@ -408,7 +408,7 @@ impl Recovery {
                 let record = start.state.commit.clone();
                 cx.last_fence = Some(self.ballot.nonce);
                 cx.call_store(url, StoreRequest::CreateRecord { sequence: record.id.sequence, record });
-                self.holdup = Holdup { reason: "the store, to take the fence".into(), data_lost: false };
+                self.holdup = Awaited::Store.said_as("the store, to take the fence");
                 self.phase = Phase::Fencing(start);
                 None
             }

@@ -25,7 +25,7 @@ use crate::coordinator::Context;
 use crate::coordinator::shared::start::Start;
 use crate::job_state::JobState;
 use crate::loss::Doubt;
-use crate::message::{Answer, Decision, DecisionKind, Holdup};
+use crate::message::{Answer, Awaited, Decision, DecisionKind, Holdup};
 
 /// How a reason for waiting ends, if an operator may overrule it.
 pub const IF_GONE: &str = "If they are gone for good, run `instep recover`";
@@ -37,8 +37,8 @@ pub enum Plan {
     Remember(Box<JobState>),
 }
 
-pub fn wait<T>(reason: impl Into<String>) -> Result<T, Holdup> {
-    Err(Holdup { reason: reason.into(), data_lost: false })
+pub fn wait<T>(awaited: Awaited, reason: impl Into<String>) -> Result<T, Holdup> {
+    Err(awaited.said_as(reason))
 }
 
 impl Recovery {
@@ -81,15 +81,15 @@ impl Recovery {
         };
         let ledger = cx.job.job.map(|_| cx.job.commit.id);
         let commit = match self.sightings.choose(job, ledger) {
-            None => return wait("a host, to send its commit record"),
+            None => return wait(Awaited::Answers, "a host, to send its commit record"),
             Some(Ok(chosen)) => {
                 if let Some(refusing) = self.sightings.refusing(&chosen.record) {
-                    overrule(Doubt::TwoHistories, wait(describe_refusal(chosen, refusing)))?;
+                    overrule(Doubt::TwoHistories, wait(Awaited::OneHistory, describe_refusal(chosen, refusing)))?;
                 }
                 chosen.record.clone()
             }
             Some(Err(fork)) => {
-                overrule(Doubt::TwoHistories, wait(describe_fork(&fork)))?;
+                overrule(Doubt::TwoHistories, wait(Awaited::OneHistory, describe_fork(&fork)))?;
                 fork.0.record
             }
         };
@@ -135,9 +135,10 @@ impl Recovery {
         if commit.quorums.is_provisional() && !is_stored && cx.job.commit.id != commit.id {
             overrule(
                 Doubt::AbsentHosts,
-                wait(format!(
-                    "hosts that have taken part in the job: those that are here saw only its start. {IF_GONE}"
-                )),
+                wait(
+                    Awaited::FormerHosts,
+                    format!("hosts that have taken part in the job: those that are here saw only its start. {IF_GONE}"),
+                ),
             )?;
         }
         // A record that our ledger lacks shows that another leader has come since, which may still be committing steps.

@@ -10,7 +10,7 @@ use super::plan::wait;
 use crate::commit::CommitRecord;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
-use crate::message::Holdup;
+use crate::message::{Awaited, Holdup};
 use crate::piece::ObjectName;
 
 /// A listing of the store's objects, for the choice between the snapshots with these ids.
@@ -50,7 +50,7 @@ impl Recovery {
                 cx.call_store(url, StoreRequest::ListObjects);
             }
             self.object_listing = Some(listing);
-            return wait("the store, to say which of two snapshots it holds");
+            return wait(Awaited::Answers, "the store, to say which of two snapshots it holds");
         };
         let is_whole = |record: &CommitRecord| record.needed().all(|location| objects.contains_key(&location.object));
         Ok(if is_whole(chosen) && !is_whole(&newer) { chosen.clone() } else { newer })

@@ -10,7 +10,7 @@ use super::fleet::Peer;
 use super::names::some_of;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::message::Holdup;
+use crate::message::{Awaited, Holdup};
 use crate::transfer::{FailureKind, FetchFailure, Flow, Progress, STALL};
 use crate::{HostId, Time};
 
@@ -60,10 +60,10 @@ impl FailedDownloads {
         let Some((host, failure)) = self.current(cx).find(|(_, failure)| !failure.shows_loss(is_there)) else {
             let (_, FetchFailure { what, .. }) = self.current(cx).next()?;
             let reason = format!("a host or a store that holds {what}. If it is gone, run `instep recover`");
-            return Some(Holdup { reason, data_lost: true });
+            return Some(Holdup { awaited: Awaited::SavedData, reason, data_lost: true });
         };
         if let Some(reason) = own_store_holdup(cx).filter(|_| failure.error.is_some()) {
-            return Some(Holdup { reason, data_lost: false });
+            return Some(Awaited::Store.said_as(reason));
         }
         let silent: Vec<_> = failure.silent.iter().filter(|it| is_there(**it)).map(|it| cx.fleet.name(*it)).collect();
         let why = match (&failure.error, some_of(silent.iter().map(String::as_str))) {
@@ -71,7 +71,7 @@ impl FailedDownloads {
             (None, Some(hosts)) => format!(" from {hosts}, which it can't reach"),
             (None, None) => String::new(),
         };
-        Some(Holdup { reason: format!("{} to read {}{why}", cx.fleet.name(host), failure.what), data_lost: false })
+        Some(Awaited::Download.said_as(format!("{} to read {}{why}", cx.fleet.name(host), failure.what)))
     }
 
     /// The hosts that gave no answer in this host's last download, if that brought nothing.

@@ -28,6 +28,7 @@ use crate::coordinator::shared::members;
 use crate::coordinator::shared::names::some_of;
 use crate::job_state::Body;
 use crate::message::ToHost;
+use crate::message::{Awaited, Holdup};
 use crate::piece::Replicas;
 use crate::reserve::Reserve;
 use crate::saved::Manifest;
@@ -190,7 +191,7 @@ impl<'a> Wait<'a> {
         self.cut_off.is_none()
     }
 
-    pub fn describe(&self, cx: &Context) -> String {
+    pub fn holdup(&self, cx: &Context) -> Holdup {
         // The operator has asked for these members to be waited for, so no second host would end the wait.
         let is_spared = |peer: &&Peer| {
             let is_within_patience = cx.config.patience.is_some_and(|patience| cx.since(peer.heard) < patience);
@@ -198,14 +199,14 @@ impl<'a> Wait<'a> {
         };
         let members = cx.job.membership.hosts.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
         if let Some(hosts) = some_of(members.filter(is_spared).map(|peer| peer.info().name.as_str())) {
-            return format!("a sign of life from {hosts}");
+            return Awaited::SignOfLife.said_as(format!("a sign of life from {hosts}"));
         }
         let wait = format!("a second host, to keep a copy: only {} can, and a new one will do", self.lone.info().name);
-        match self.cut_off.map(|peer| &peer.info().name) {
+        Awaited::SecondHost.said_as(match self.cut_off.map(|peer| &peer.info().name) {
             Some(name) => {
                 format!("{wait}. {name} can't fetch from it. To go on with one copy, run `instep evict {name}`")
             }
             None => format!("{wait}. To go on with one copy, run `instep recover`"),
-        }
+        })
     }
 }

@@ -116,7 +116,7 @@ fn a_silent_member_is_named_while_the_operators_patience_lasts_and_a_second_host
     cx.fleet.get_mut(host(1)).unwrap().heard = ms(5_000);
     for (patience, words) in [(60_000, "a sign of life"), (1_000, "a second host")] {
         cx.config.patience = Some(ms(patience));
-        assert!(lone_disk::Wait::of(&cx).unwrap().describe(&cx).starts_with(words));
+        assert!(lone_disk::Wait::of(&cx).unwrap().holdup(&cx).reason.starts_with(words));
     }
 }
 
