@@ -5,10 +5,10 @@ BIN := $(CURDIR)/.venv/bin
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 
-# The average test keeps three quarters of a core busy, and one with PyTorch takes 3 GiB. See journal/test-time.md.
+# The average test keeps two thirds of a core busy, and one with PyTorch takes 3 GiB. See journal/test-time.md.
 CORES := $(shell nproc)
 MEMORY_GIB := $(shell awk '/^MemTotal/ { print int($$2 / 2^20) }' /proc/meminfo)
-TEST_JOBS ?= $(shell printf '%s\n' $$(( $(CORES) * 3 / 4 + 2 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
+TEST_JOBS ?= $(shell printf '%s\n' $$(( $(CORES) + 1 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
 OWN_CORES_JOBS ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 8 )))
 SCENARIO_JOBS ?= $(shell echo $$(( $(CORES) < 17 ? ($(CORES) + 3) / 4 : 5 )))
 
@@ -97,6 +97,14 @@ bench: build tools
 # Do the simulator and the checker catch real bugs? For example ARGS='--only reshape'.
 planted: tools
 	PYTHONPATH=scripts $(PYTHON) -m planted $(ARGS)
+
+.PHONY: perturbed
+# The simulator's scripts with other latencies and extra messages. For example ARGS=notice::, or PERTURBATIONS='3 4'.
+PERTURBATIONS ?= $(shell seq 12)
+perturbed:
+	@for number in $(PERTURBATIONS); do \
+		INSTEP_SIM_PERTURB=$$number cargo test --quiet $(SIMULATED_CRATES) --test scripts -- $(ARGS) || failed="$$failed $$number"; \
+	done; [ -z "$$failed" ] || { echo "scripts fail with INSTEP_SIM_PERTURB set to:$$failed"; exit 1; }
 
 tools:
 	scripts/install-tools.sh

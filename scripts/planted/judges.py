@@ -41,9 +41,9 @@ def simulate(folder: Path, seeds: int, threads: int) -> Finding:
 
 
 def play_scripts(folder: Path, wanted: str | None) -> Finding:
-    """If a script is `wanted`, only its failure is a catch."""
+    """If a script is `wanted`, only its failure is a catch, and no other is played."""
     log = folder / "scripts.log"
-    run(["prlimit", f"--as={SIMULATOR_BYTES}", folder / "scripts", "--test-threads=2"], log)
+    run(["prlimit", f"--as={SIMULATOR_BYTES}", folder / "scripts", "--test-threads=8", wanted or ""], log)
     output = log.read_text()
     if not re.search(r"^test result:", output, re.MULTILINE):
         return Finding(None, f"no verdict; see {log}")
