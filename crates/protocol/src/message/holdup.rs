@@ -78,6 +78,8 @@ pub enum Awaited {
     Room,
     Store,
     StoreChange,
+    /// Whatever keeps the job in an older format.
+    Migration,
     Disk,
     Ledger,
     Leader,

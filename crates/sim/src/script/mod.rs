@@ -22,6 +22,7 @@
 
 mod commands;
 mod data;
+mod earlier_release;
 mod faults;
 mod perturbation;
 mod requests;

@@ -99,6 +99,9 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
             Some(Awaited::Store.said_as(reason))
         }
         RoleView::Recovering(recovery) => Some(recovery.holdup.clone()),
+        RoleView::Leading(_) if let Some(reason) = cx.migration.holdup(cx.now, &cx.job) => {
+            Some(Awaited::Migration.said_as(reason))
+        }
         RoleView::Leading(_) if !finish::needs_its_hosts(cx) => None,
         // Another worker may be downloading what it is about to replay.
         RoleView::Leading(leader)
