@@ -280,6 +280,13 @@ impl World {
         self.events[place].take()
     }
 
+    /// Whether a request to the ledger or to a store is on its way, and will take effect before this time.
+    pub fn has_requests_before(&self, limit: Time) -> bool {
+        let due = self.queue.iter().filter(|Reverse((time, ..))| *time < limit);
+        due.map(|Reverse((_, _, place))| &self.events[*place])
+            .any(|event| matches!(event, Some(Event::Ledger(_) | Event::Store(_) | Event::LatePut(_))))
+    }
+
     /// Gives every waiting event another time.
     pub fn reschedule(&mut self, new_time: impl Fn(Time) -> Time) {
         let events = self.queue.drain().map(|Reverse((time, order, place))| Reverse((new_time(time), order, place)));

@@ -91,7 +91,7 @@ impl Script {
         }
     }
 
-    /// Runs for this long.
+    /// Runs for this long. It is for the length of a fault or a timeout. A wait for something to happen says what.
     #[track_caller]
     pub fn run_for(&mut self, time: Duration) {
         self.run_at_most(time, |_| false);
@@ -107,6 +107,29 @@ impl Script {
     #[track_caller]
     pub fn run_steps(&mut self, steps: u64) {
         self.run_until_committed(self.committed() + steps);
+    }
+
+    /// Runs until the members that are awake are all in the middle of computing the step after the newest agreed one. What
+    /// a script then does to a worker strikes that step.
+    #[track_caller]
+    pub fn run_into_next_step(&mut self) {
+        self.run_until("the next step has begun", |job| {
+            let (world, ledger) = (&job.cluster.world, job.ledger());
+            let workers = job.cluster.workers.iter().zip(&world.arenas);
+            let awake = workers.filter(|(_, arena)| arena.paused_until < world.now).flat_map(|(worker, _)| worker);
+            let mut members = awake.filter(|worker| ledger.membership.contains(worker.id));
+            members.all(|member| member.attempt() == ledger.attempt)
+        });
+        // The quickest step takes half of the usual time.
+        let agreed = self.ledger().agreed;
+        let third = self.cluster.world.scenario.compute / 3;
+        self.expect_throughout(third, "the step is being computed", |job| job.ledger().agreed == agreed);
+    }
+
+    /// Runs until the ledger and the store have taken what was on its way to them, as after a blackout.
+    #[track_caller]
+    pub fn run_until_requests_land(&mut self) {
+        self.run_until("all requests have landed", |job| !job.cluster.world.has_requests_before(faults::NEVER));
     }
 
     /// Runs until the job waits for this.

@@ -272,7 +272,7 @@ fn steps_that_wait_for_a_snapshot_do_not_wait_for_ever_for_a_spare_that_is_cut_o
             job.run_for(secs(3));
             // No copy counts after a restart, so the next commit needs a new snapshot.
             job.black_out();
-            job.run_for(ms(500));
+            job.run_until_requests_land();
             job.cut(&Vec::from_iter((0..hosts).map(Node::Host)), &[Node::Host(hosts)]);
             job.start_all();
             let (old, before) = (job.snapshot(), job.committed());

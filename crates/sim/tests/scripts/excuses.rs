@@ -13,7 +13,7 @@ fn with_a_store() -> Setup {
 fn a_job_may_not_wait_for_a_damaged_record_that_the_ledger_has() {
     with_a_store().play(|job| {
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         let newest = job.ledger().commit.id.sequence;
         job.damage_store(|store| drop(store.records.split_off(&(newest + 1))));
         job.damage_record(newest);
@@ -25,7 +25,7 @@ fn a_job_may_not_wait_for_a_damaged_record_that_the_ledger_has() {
 fn a_job_may_not_stop_for_a_loss_that_has_all_the_steps_of_its_ledger() {
     with_a_store().play(|job| {
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         let (ledger, damaged) = (job.back_up_ledger(), job.store().records.keys().last().unwrap() + 1);
         job.damage_store(|store| drop(store.records.insert(damaged, store.records[&1].clone())));
         job.damage_record(damaged);

@@ -40,7 +40,7 @@ fn commit_unsynced_snapshot(job: &mut Script) -> Unsynced {
 /// Every record that names a later snapshot is lost, and so is every piece outside the store.
 fn expect_to_go_on_from_the_fallback(job: &mut Script, Unsynced { ledger, record, .. }: Unsynced) {
     job.black_out();
-    job.run_for(ms(100));
+    job.run_until_requests_land();
     job.allow_excused_fork();
     job.restore_ledger(ledger);
     job.damage_store(|store| drop(store.records.split_off(&(record.id.sequence + 1))));
@@ -71,7 +71,7 @@ fn fence_a_released_snapshot(job: &mut Script, is_deleted: bool) -> Hold {
         job.release(deletions);
     }
     job.black_out();
-    job.run_for(ms(500));
+    job.run_until_requests_land();
     job.lose_disk(0);
     job.damage_store(|store| store.records = records);
     let stray = job.start_stray_run();
@@ -131,7 +131,7 @@ fn a_new_leader_keeps_the_fallback_in_a_full_store() {
 
 #[test]
 fn a_full_store_lets_the_fallback_go_once_a_disk_has_synced() {
-    large_state().play(|job| {
+    Setup { steady: true, ..large_state() }.play(|job| {
         let unsynced = commit_unsynced_snapshot(job);
         job.limit_store(job.store().bytes(), false);
         job.run_until_waiting_for("until a host's disk has synced");

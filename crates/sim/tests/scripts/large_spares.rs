@@ -72,7 +72,11 @@ fn it_ends_with_the_job_although_the_members_die_at_a_stop() {
             job.command(Command::Stop);
             if let Some(delay) = delay {
                 job.run_for(delay);
-                (0..2).for_each(|host| job.kill_worker(host, 0));
+                for host in 0..2 {
+                    if !job.applied_on(host).is_empty() {
+                        job.kill_worker(host, 0);
+                    }
+                }
             }
             job.settle();
         });

@@ -172,7 +172,7 @@ fn a_store_that_has_lost_its_newest_records_is_not_believed_once_the_ledger_and_
         let store = job.back_up_store();
         job.run_steps(10);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         (0..3).for_each(|host| job.lose_disk(host));
         job.restore_ledger(LedgerBackup::EMPTY);
         job.restore_store(&store);
@@ -218,7 +218,7 @@ fn a_step_is_committed_although_a_host_that_voted_for_it_is_lost() {
 fn no_job_is_created_in_a_store_that_has_lost_all_that_another_had_there() {
     with_a_store().play(|job| {
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.empty_store();
         job.start_stray_run();
         job.run_for(secs(30));
@@ -230,7 +230,7 @@ fn no_job_is_created_in_a_store_that_has_lost_all_that_another_had_there() {
 fn no_job_is_created_in_the_emptied_store_of_another() {
     with_a_store().play(|job| {
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.damage_store(|store| store.records.clear());
         job.start_stray_run();
         job.run_for(secs(30));

@@ -23,7 +23,7 @@ fn nodes(hosts: &[usize]) -> Vec<Node> {
 #[test]
 fn the_host_that_is_cut_off_from_all_others_is_the_one_that_stays_out() {
     for faulty in 0..4 {
-        Setup { hosts: 4, store: true, ..Setup::default() }.play(|job| {
+        Setup { hosts: 4, store: true, steady: true, ..Setup::default() }.play(|job| {
             let healthy: Vec<_> = (0..4).filter(|host| *host != faulty).collect();
             let cut = job.cut(&nodes(&[faulty]), &nodes(&healthy));
             job.run_for(secs(15));
@@ -73,7 +73,7 @@ fn a_sole_host_that_no_newcomer_reaches_makes_way_for_them() {
 
 #[test]
 fn hosts_that_work_together_are_not_removed_for_any_number_of_newcomers_that_reach_nobody() {
-    Setup { hosts: 2, late_hosts: 4, store: true, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, late_hosts: 4, store: true, steady: true, ..Setup::default() }.play(|job| {
         for host in 2..6 {
             job.cut(&nodes(&[host]), &nodes(&Vec::from_iter(0..host)));
         }

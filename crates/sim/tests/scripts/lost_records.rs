@@ -59,7 +59,7 @@ fn a_job_goes_on_without_a_loss_once_its_operator_has_said_that_the_damaged_reco
     with_a_store().play(|job| {
         job.run_steps(3);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.damage_store(|store| store.records.values_mut().for_each(|slot| slot.is_damaged = true));
         let step = job.committed();
         job.start_all();
@@ -85,7 +85,7 @@ fn a_newer_snapshot_that_has_been_deleted_does_not_take_the_place_of_a_sound_one
         job.release(record);
         job.run_until("the ledger names that snapshot", |job| job.snapshot() == Some(6));
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.lose_disk(0);
         job.damage_store(|store| store.records = records);
 
@@ -106,7 +106,7 @@ fn the_result_of_a_finished_job_survives_the_loss_of_any_one_record() {
             job.run_until("the job has finished", |job| job.ledger().finished);
             job.run_for(secs(1));
             job.black_out();
-            job.run_for(ms(500));
+            job.run_until_requests_land();
             (0..3).for_each(|host| job.lose_disk(host));
             job.restore_ledger(LedgerBackup::EMPTY);
             if is_lost {
@@ -125,7 +125,7 @@ fn the_result_of_a_finished_job_survives_the_loss_of_any_one_record() {
 fn leave_only_the_data(job: &mut Script) {
     job.run_steps(3);
     job.black_out();
-    job.run_for(ms(500));
+    job.run_until_requests_land();
     (0..3).for_each(|host| job.lose_disk(host));
     job.restore_ledger(LedgerBackup::EMPTY);
     job.damage_store(|store| store.records.clear());

@@ -132,7 +132,7 @@ fn a_learner_is_checked_before_a_stop_between_two_steps_ends_its_loop() {
 #[test]
 fn a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes() {
     let setup = Setup { hosts: 2, spares: 1, min_workers: 2, state_bytes: 15 << 30, ..Setup::default() };
-    Setup { compute: secs(1), ..setup }.play(|job| {
+    Setup { compute: secs(1), steady: true, ..setup }.play(|job| {
         let is_current = |job: &Script| job.applied_on(2) == [job.ledger().agreed];
         job.run_until("the spare follows", |job| job.committed() >= 7 && is_current(job));
         job.run_for(ms(100));

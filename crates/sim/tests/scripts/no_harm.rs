@@ -56,7 +56,7 @@ fn a_command_that_two_leaders_carry_out_does_not_give_up_the_steps_that_follow_i
     Setup { hosts: 2, coordinators: 2, ..Setup::default() }.play(|job| {
         job.run_steps(3);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         let cut = job.cut(&[Node::Coordinator(0)], &[Node::Host(1)]);
         job.cut(&[Node::Coordinator(1)], &[Node::Host(0)]);
         (0..2).for_each(|host| job.start_host(host));
@@ -190,7 +190,7 @@ fn a_large_state_takes_its_time_to_get_another_copy() {
 
 #[test]
 fn a_learner_that_is_behind_finds_its_drift_at_the_newest_step() {
-    Setup { spares: 1, finish: Finish::Advance, state_bytes: 32, ..Setup::default() }.play(|job| {
+    Setup { spares: 1, finish: Finish::Advance, state_bytes: 32, steady: true, ..Setup::default() }.play(|job| {
         job.run_until("the spare is up to date", |job| job.applied_on(3).iter().any(|it| it.0 >= job.committed()));
         let pause = job.pause_worker(3, 0);
         job.run_steps(25);
@@ -255,7 +255,7 @@ fn a_job_waits_for_pieces_that_were_released_by_a_snapshot_whose_records_are_all
             !job.store().objects.contains_key(&first) && job.disk(0).pieces.keys().all(|key| key.step > Step(3))
         });
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.lose_disk(0);
         job.restore_ledger(ledger);
         job.damage_store(|now| now.records.clone_from(&store.contents().records));
@@ -290,7 +290,7 @@ fn a_job_waits_for_a_damaged_record_with_the_highest_number_although_it_is_of_an
         job.start_coordinator(0);
         job.run_steps(2);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         let highest = job.store().records.keys().last().unwrap() + 1;
         job.damage_store(|store| drop(store.records.insert(highest, store.records[&1].clone())));
         job.damage_record(highest);

@@ -448,6 +448,9 @@ fn begin_handover(job: &mut Script, do_workers_die: bool) -> (Hold, Hold) {
     if do_workers_die {
         kill_the_workers_at_their_notice(job, 0..3);
     } else {
+        // All must leave after the same step. The successor would copy everything for a member that stayed for one more.
+        job.run_steps(1);
+        job.run_into_next_step();
         (0..3).for_each(|host| job.give_notice(host));
         job.run_until("the members have left", |job| job.ledger().membership.is_empty());
     }

@@ -2,7 +2,7 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::job_state::{Body, Item};
-use instep_protocol::message::DecisionKind;
+use instep_protocol::message::{DecisionKind, ToLeader};
 use instep_sim::script::{Awaited, LedgerBackup, Request, Script, Setup, StoreContents, secs};
 
 #[test]
@@ -49,12 +49,15 @@ fn a_coordinator_does_not_leave_its_ledgers_job_for_an_earlier_one_on_a_disk() {
 #[test]
 fn a_job_that_is_adopted_again_after_another_was_created_may_wait_for_its_operator() {
     Setup { hosts: 1, cold: true, ..Setup::default() }.play(|job| {
+        // No step may be taken before the first blackout.
+        let reports = job.hold(|it| matches!(it, Request::ToCoordinator { message: ToLeader::Report(..), .. }));
         job.start_all();
         job.decide(DecisionKind::Init, false);
         job.run_until("the disk has a state", |job| {
             job.disk(0).record.as_ref().is_some_and(|it| it.snapshot.is_some())
         });
         job.black_out();
+        job.discard(reports);
         job.restore_ledger(LedgerBackup::EMPTY);
         job.start_coordinator(0);
         job.decide(DecisionKind::Init, false);

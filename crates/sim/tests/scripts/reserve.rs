@@ -466,7 +466,7 @@ fn the_reserve_outlasts_that_recovery_in_a_ledger_from_before_it() {
 #[test]
 fn a_spare_obeys_its_notice_although_no_step_runs_or_no_leader_answers() {
     for has_leader in [true, false] {
-        Setup { spares: 1, state_bytes: 1 << 30, ..six_hosts(Finish::Advance) }.play(|job| {
+        Setup { spares: 1, state_bytes: 1 << 30, steady: true, ..six_hosts(Finish::Advance) }.play(|job| {
             job.run_steps(30);
             if has_leader {
                 (0..6).for_each(|host| job.make_slow_once(host, 0, secs(12)));
@@ -525,7 +525,7 @@ fn a_spare_with_a_large_state_and_a_notice_keeps_every_step_although_the_leader_
     for (finish, moment) in
         [Finish::Commit, Finish::Advance].into_iter().flat_map(|it| moments().map(move |at| (it, at)))
     {
-        Setup { spares: 1, state_bytes: 1 << 30, timings: 1, ..six_hosts(finish) }.play(|job| {
+        Setup { spares: 1, state_bytes: 1 << 30, timings: 1, steady: true, ..six_hosts(finish) }.play(|job| {
             job.run_for(moment);
             job.give_notice(6);
             job.run_for(ms(60));

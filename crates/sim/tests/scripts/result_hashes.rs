@@ -50,7 +50,7 @@ fn loads(job: &Script) -> u64 {
 /// The worker of this host gets one step wrong. Returns once every member has applied that step, well before the next.
 fn drift_once(job: &mut Script, host: usize) {
     job.run_steps(3);
-    job.run_for(ms(200));
+    job.run_into_next_step();
     job.make_drift(host, 0);
     job.run_steps(1);
     job.run_for(ms(50));
@@ -133,18 +133,24 @@ fn the_only_member_stays_one_while_it_replays_a_step_that_a_spare_disputes() {
 
 /// A spare gets a step wrong, and disputes the only member's result. Returns before the member has ended its next step.
 fn play_after_a_spares_dispute(spares: usize, script: impl Fn(&mut Script)) {
-    let disputes = Cell::new(0);
     Setup { spares, compute: ms(500), timings: 6, ..with_long_steps(1) }.play(|job| {
         let follows = |job: &Script| (1..=spares).all(|host| job.applied_on(host) == [job.ledger().agreed]);
         job.run_until("the spares follow", |job| job.committed() >= 3 && follows(job));
-        drift_once(job, 1);
+        job.run_steps(3);
+        job.run_into_next_step();
+        job.make_drift(1, 0);
         // There is no dispute if a spare that is right has reported first.
-        if job.run_at_most(ms(100), |job| job.has_logged("workers disagree")) {
-            disputes.set(disputes.get() + 1);
-            script(job);
-        }
+        let last = job.ledger().last_agreed;
+        let right = job.hold(move |request| {
+            matches!(request, Request::ToCoordinator { host: 2, message: ToLeader::Hashed { attempt, .. }, .. }
+                if attempt.index > last.index)
+        });
+        job.run_steps(1);
+        job.expect_within(ms(150), "there is a dispute", |job| job.has_logged("workers disagree"));
+        job.release(right);
+        job.run_for(ms(50));
+        script(job);
     });
-    assert!(disputes.get() > 0);
 }
 
 #[test]

@@ -329,6 +329,8 @@ fn a_full_disk_lets_go_of_what_is_only_held() {
         start_slow_learner(job, 3);
         job.run_for(secs(15));
         let oldest = |job: &Script| job.disk(0).pieces.keys().next().map(|key| key.step.0);
+        let held = oldest(job).unwrap();
+        job.run_until("the snapshot is far ahead", |job| job.snapshot() > Some(held + 100));
         let snapshot = job.snapshot();
         assert!(oldest(job) < snapshot.map(|step| step - 100));
         job.fill_disk(0);
@@ -440,7 +442,8 @@ fn a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapsho
             job.run_for(secs(10));
             let oldest = |job: &Script| job.disk(0).pieces.keys().next().map(|key| key.step.0);
             let held = oldest(job);
-            assert!(held < job.snapshot().map(|step| step - 50));
+            job.run_until("the snapshot is far ahead", |job| job.snapshot() > Some(held.unwrap() + 50));
+            assert_eq!(oldest(job), held);
             let write = job.intercept("a record", |it| matches!(it, Request::WriteRecord { host: 0, .. }));
             job.kill_coordinator(0);
             job.damage_store(|store| *store = StoreContents::default());

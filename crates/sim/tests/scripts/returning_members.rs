@@ -22,7 +22,7 @@ fn loads(job: &Script) -> u64 {
 /// Returns once the job has gone on, with the number of snapshots that the two have loaded since they woke up.
 fn lose_the_third(job: &mut Script, moment: Moment, meanwhile: fn(&mut Script)) -> u64 {
     job.run_until_committed(5);
-    job.run_for(ms(100));
+    job.run_into_next_step();
     let fifth = job.ledger().last_agreed;
     let hashes = job.hold(move |request| {
         matches!(request, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { attempt, .. }, .. }
@@ -75,7 +75,7 @@ fn they_repair_the_store_if_the_third_is_lost_during_its_replay() {
 fn one_that_wakes_alone_with_a_drifted_state_is_not_believed() {
     three_hosts(true).play(|job| {
         job.run_until_committed(5);
-        job.run_for(ms(100));
+        job.run_into_next_step();
         let fifth = job.ledger().last_agreed;
         let hashes = job.hold(move |request| {
             matches!(request, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { attempt, .. }, .. }

@@ -47,7 +47,7 @@ fn a_leader_that_has_begun_in_the_gap_below_a_fence_is_noticed() {
         let store = job.back_up_store();
         job.run_steps(3);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.damage_store(|now| now.records.clone_from(&store.contents().records));
         job.start_all();
         let fence = intercept_record(job, 0);
@@ -216,7 +216,7 @@ fn a_leader_with_an_empty_ledger_turns_hosts_away_by_the_job_that_it_has_read() 
     with_a_store().play(|job| {
         let ours = job.back_up_store();
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         create_another_job(job, 1);
         job.restore_ledger(LedgerBackup::EMPTY);
         job.start_coordinator(0);
@@ -315,7 +315,7 @@ fn a_finished_job_is_not_judged_by_the_steps_of_its_other_history() {
         let store = job.back_up_store();
         job.run_until("the job has finished", |job| job.ledger().finished);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.restore_store(&store);
         job.allow_excused_fork();
         job.start_stray_run();
@@ -346,7 +346,7 @@ fn a_job_that_is_created_as_another_puts_a_record_into_its_emptied_store_is_a_kn
 fn a_leader_that_has_seen_another_job_in_a_store_waits_when_that_store_is_emptied() {
     with_a_store().play(|job| {
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         (0..3).for_each(|host| job.lose_disk(host));
         job.restore_ledger(LedgerBackup::EMPTY);
         create_another_job(job, 1);

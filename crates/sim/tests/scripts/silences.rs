@@ -7,7 +7,7 @@ use instep_sim::script::{Awaited, LedgerBackup, Node, Request, Setup, ms, secs};
 
 #[test]
 fn a_silent_host_is_removed_although_the_only_other_member_has_given_its_step_up() {
-    Setup { hosts: 2, store: true, compute: secs(1), timings: 8, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, store: true, compute: secs(1), timings: 8, steady: true, ..Setup::default() }.play(|job| {
         job.run_steps(3);
         job.make_give_up(1, 0, 1);
         // Both are computing. In most timings the other has not waited for a result when it gives up.

@@ -284,7 +284,7 @@ fn a_repair_finds_a_member_that_has_drifted_outside_the_blocks_that_it_hashes() 
         let object = job.ledger().commit.needed().next().expect("there is a snapshot").object;
         job.damage_store(|store| drop(store.objects.remove(&object)));
         job.run_steps(1);
-        job.run_for(ms(10));
+        job.run_into_next_step();
         job.make_drift(2, 0);
         job.run_steps(1);
         job.release(scrub);
@@ -299,7 +299,7 @@ const LARGE: u64 = 64 << 20;
 /// Has every member leave after the step that it is computing, and returns that step.
 fn leave_together(job: &mut Script, hosts: usize, leave: fn(&mut Script, usize, usize)) -> u64 {
     job.run_steps(5);
-    job.run_for(ms(10));
+    job.run_into_next_step();
     let last = job.ledger().agreed.0 + 1;
     (0..hosts).for_each(|host| leave(job, host, 0));
     job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
@@ -320,7 +320,7 @@ fn a_state_that_all_have_borrowed_alike_at_a_break_is_in_no_snapshot() {
 fn a_borrowed_state_is_not_taken_on_trust_because_a_host_with_copies_has_left_first() {
     Setup { hosts: 2, copies: 1, state_bytes: LARGE, ..Setup::default() }.play(|job| {
         job.run_steps(5);
-        job.run_for(ms(10));
+        job.run_into_next_step();
         let last = job.ledger().agreed.0 + 1;
         (0..2).for_each(|host| job.make_leave_with_borrowed_state(host, 0));
         job.run_until("the last step is agreed", |job| job.ledger().agreed.0 == last);
@@ -359,10 +359,12 @@ fn a_large_state_is_copied_once_at_a_break_and_proved() {
 /// afterwards, and how many were ordered.
 fn leave_as_the_others_are_lost(job: &mut Script, leave: fn(&mut Script, usize, usize)) -> (bool, usize) {
     job.run_steps(5);
-    job.run_for(ms(10));
+    job.run_into_next_step();
     let (ordered, agreed) = (watch_orders(job), job.ledger().agreed);
-    job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
     leave(job, 0, 0);
+    job.run_until("the step is agreed", |job| job.ledger().agreed > agreed);
+    // The others never apply it, and so never hash its result.
+    (1..4).for_each(|host| _ = job.pause_worker(host, 0));
     job.run_until("the step is applied", |job| job.applied_on(0)[0] > agreed);
     (1..4).for_each(|host| job.kill_host(host));
     job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
@@ -432,7 +434,7 @@ fn a_spare_saves_the_repair_that_members_who_left_with_a_borrowed_state_wait_for
         Setup { hosts, spares: 1, store: true, finish: Finish::Advance, state_bytes: 1 << 20, ..Setup::default() }
             .play(|job| {
                 job.run_steps(5);
-                job.run_for(ms(10));
+                job.run_into_next_step();
                 let puts = job.hold(|request| matches!(request, Request::Put { .. }));
                 (0..hosts).for_each(|host| job.make_leave_with_borrowed_state(host, 0));
                 let object = job.ledger().commit.needed().next().expect("there is a snapshot").object;
@@ -450,7 +452,7 @@ fn spares_that_replace_every_member_save_the_snapshot_that_those_could_not() {
     let setup = Setup { hosts: 1, spares: 2, finish: Finish::Advance, state_bytes: 1 << 20, ..Setup::default() };
     Setup { steady: true, ..setup }.play(|job| {
         job.run_steps(5);
-        job.run_for(ms(10));
+        job.run_into_next_step();
         let last = job.ledger().agreed.0 + 1;
         (0..3).for_each(|host| job.make_leave_with_borrowed_state(host, 0));
         job.expect_within(secs(1), "a spare has saved the step", |job| job.snapshot() == Some(last));
@@ -499,7 +501,7 @@ fn a_snapshot_that_the_loop_has_spoilt_is_soon_taken_again_whatever_failed_befor
 fn lose_one_side_of_a_dispute(drifting: usize, check: impl Fn(&mut Script)) {
     Setup { hosts: 2, store: true, compute: secs(2), steady: true, ..Setup::default() }.play(|job| {
         job.run_steps(3);
-        job.run_for(ms(200));
+        job.run_into_next_step();
         job.make_drift(drifting, 0);
         job.run_steps(1);
         job.run_for(secs(1));

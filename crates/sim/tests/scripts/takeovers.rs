@@ -125,7 +125,7 @@ fn the_epochs_of_a_fence_that_is_damaged_are_not_used_again() {
     Setup { store: true, ..Setup::default() }.play(|job| {
         job.run_steps(2);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         let ours = job.ledger().commit.id.sequence;
         job.damage_store(|store| drop(store.records.split_off(&ours)));
         let records = hold_records_after_fence(job, job.stray_coordinator());
@@ -181,10 +181,13 @@ fn a_spare_with_the_state_replaces_a_newcomer_that_cannot_get_it() {
         job.cut(&[Node::Host(1)], &[Node::Host(0), Node::Host(2)]);
         let last = job.committed() + 1;
         job.run_until("only the second spare has the next step", |job| has_step(job, 2, last));
+        // The leader must not learn yet that the second spare has the step.
+        let rosters = job.hold(|it| matches!(it, Request::ToCoordinator { host: 2, message: ToLeader::Roster(_), .. }));
         job.lose_disk(0);
         job.run_until("the first spare is admitted", |job| {
             job.ledger().membership.hosts.iter().any(|crew| crew.host.id.disk == job.disk_id(1))
         });
+        job.release(rosters);
         job.expect_within(secs(30), "the job goes on", |job| job.committed() > last);
         job.settle();
     });
@@ -235,7 +238,7 @@ fn a_stray_run_that_cannot_know_of_a_lost_record_is_a_known_limit() {
     Setup { store: true, ..Setup::default() }.play(|job| {
         job.run_steps(2);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         let (ours, step) = (job.ledger().commit.id.sequence, job.committed());
         job.damage_store(|store| drop(store.records.split_off(&ours)));
         job.allow_excused_fork();
@@ -259,7 +262,7 @@ fn a_store_that_lacks_the_ledgers_record_is_not_believed() {
         let ledger = job.back_up_ledger();
         job.run_steps(2);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.damage_store(|now| now.records.clone_from(&store.contents().records));
         job.restore_ledger(ledger);
         // No limit covers this, so the oracle must object if the new host takes a step.

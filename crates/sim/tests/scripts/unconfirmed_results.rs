@@ -28,7 +28,7 @@ fn apply_unconfirmed(job: &mut Script, drifts: bool) {
 /// The same, but the hashes of this many hosts arrive. The others are not heard again.
 fn apply_with_hashes_of(job: &mut Script, hosts: usize, drifts: bool) {
     job.run_until_committed(5);
-    job.run_for(ms(100));
+    job.run_into_next_step();
     let before = job.ledger().last_agreed;
     job.hold(move |request| {
         matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, audit, .. }, .. }
@@ -268,7 +268,7 @@ fn so_does_the_hash_of_a_replacement_that_comes_soon_however_long_it_then_downlo
 fn a_spare_that_has_drifted_costs_a_sound_survivor_one_replay_and_is_healed() {
     Setup { spares: 1, ..with_store(2) }.play(|job| {
         job.run_until_committed(5);
-        job.run_for(ms(100));
+        job.run_into_next_step();
         job.make_drift(2, 0);
         apply_unconfirmed(job, false);
         kill_the_others(job, 2);
@@ -282,7 +282,7 @@ fn a_spare_that_has_drifted_costs_a_sound_survivor_one_replay_and_is_healed() {
 fn a_spare_that_has_drifted_is_not_believed_because_the_survivor_is_lost_during_its_replay() {
     Setup { spares: 1, ..with_store(2) }.play(|job| {
         job.run_until_committed(5);
-        job.run_for(ms(100));
+        job.run_into_next_step();
         job.make_drift(2, 0);
         apply_unconfirmed(job, false);
         kill_the_others(job, 2);
@@ -347,7 +347,7 @@ fn with_a_spare_and_six_steps(finish: Finish) -> Setup {
 /// Returns once host 0 has applied step 6, in which the spare will drift or has drifted.
 fn apply_beside_a_drifting_spare(job: &mut Script) {
     job.run_until_committed(5);
-    job.run_for(ms(100));
+    job.run_into_next_step();
     job.make_drift(2, 0);
     apply_unconfirmed(job, false);
 }
@@ -394,7 +394,7 @@ fn nor_does_a_spare_with_a_small_state_beside_a_single_member() {
     for finish in [Finish::Commit, Finish::Advance] {
         Setup { finish, spares: 1, last_step: Some(6), state_bytes: 1 << 10, ..with_store(1) }.play(|job| {
             job.run_until_committed(5);
-            job.run_for(ms(100));
+            job.run_into_next_step();
             job.make_drift(1, 0);
             job.hold(|request| {
                 matches!(request, Request::ToCoordinator { host: 0, message: ToLeader::Hashed { .. }, .. })
@@ -430,7 +430,7 @@ fn a_spare_that_replays_the_step_only_after_the_survivor_is_lost_is_compared_wit
         for (state_bytes, drifter) in [(1 << 10, 2), (16 << 30, 2), (1 << 10, 0), (16 << 30, 0)] {
             Setup { spares: 1, last_step, store, state_bytes, timings: 2, ..with_store(2) }.play(|job| {
                 job.run_until_committed(5);
-                job.run_for(ms(100));
+                job.run_into_next_step();
                 job.make_drift(drifter, 0);
                 let pause = job.pause_worker(2, 0);
                 apply_unconfirmed(job, false);
@@ -469,7 +469,7 @@ fn so_is_a_worker_that_starts_only_then() {
 fn a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash() {
     Setup { spares: 1, last_step: Some(6), timings: 1, ..with_store(2) }.play(|job| {
         job.run_until_committed(5);
-        job.run_for(ms(100));
+        job.run_into_next_step();
         job.make_drift(2, 0);
         apply_with_hashes_of(job, 0, false);
         (0..2).for_each(|host| job.kill_host(host));
@@ -612,7 +612,7 @@ fn a_survivor_that_leaves_by_break_or_ends_its_loop_saves_a_result_that_a_spare_
         for last_step in [None, Some(6)] {
             Setup { state_bytes, last_step, spares: 1, ..with_store(hosts) }.play(|job| {
                 job.run_until_committed(5);
-                job.run_for(ms(50));
+                job.run_into_next_step();
                 if last_step.is_none() {
                     job.make_leave(0, 0);
                 }
@@ -657,7 +657,7 @@ fn nobody_replays_if_the_other_member_has_reported_or_leaves_with_a_notice() {
         for leave in [Script::kill_host, Script::give_notice] {
             Setup { finish, ..with_store(2) }.play(|job| {
                 job.run_until_committed(5);
-                job.run_for(ms(100));
+                job.run_into_next_step();
                 leave(job, 1);
                 job.run_until_committed(12);
                 assert!(!job.has_logged(REPLAYS) && !job.has_logged(DISPUTES));
@@ -739,7 +739,7 @@ fn a_member_that_was_cut_off_keeps_its_state_while_the_survivor_replays() {
 fn a_survivor_that_leaves_by_break_saves_no_drifted_state() {
     with_store(2).play(|job| {
         job.run_until_committed(5);
-        job.run_for(ms(50));
+        job.run_into_next_step();
         job.make_leave(0, 0);
         apply_unconfirmed(job, true);
         kill_the_others(job, 2);
@@ -1066,7 +1066,7 @@ fn jobs_that_lack_a_piece() -> impl Iterator<Item = Setup> {
 /// Returns once host 0 is believed. The next `away` hosts have suffered `fault`, and the others are killed.
 fn believe_the_survivor(job: &mut Script, drifter: Option<usize>, away: usize, fault: Fault) -> Vec<Ongoing> {
     job.run_until_committed(5);
-    job.run_for(ms(100));
+    job.run_into_next_step();
     let (fifth, members) = (job.ledger().last_agreed, job.ledger().membership.len());
     let mut hold_hashes = |hosts: std::ops::Range<usize>| {
         job.hold(move |request| {
@@ -1218,7 +1218,7 @@ fn jobs_with_a_store() -> impl Iterator<Item = Setup> {
 /// Returns once host 0 has applied step 6. The worker of host 1 is paused before it does, and the other members are killed.
 fn lose_all_but_a_paused_worker(job: &mut Script, drifter: Option<usize>) -> Ongoing {
     job.run_until_committed(5);
-    job.run_for(ms(100));
+    job.run_into_next_step();
     let (fifth, hosts) = (job.ledger().last_agreed, job.ledger().membership.len());
     let lost = job.hold(move |request| {
         matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, .. }, .. }
@@ -1407,7 +1407,7 @@ fn former_members_that_return_in_a_flush_are_not_awaited_for_hashes_that_they_ca
     Setup { finish: Finish::Advance, state_bytes: 16 << 30, ..setup }.play(|job| {
         job.make_all_flush();
         job.run_until_committed(5);
-        job.run_for(ms(100));
+        job.run_into_next_step();
         let fifth = job.ledger().last_agreed;
         let mut hold_hashes = |hosts: std::ops::Range<usize>| {
             job.hold(move |request| {

@@ -295,7 +295,7 @@ fn a_member_that_has_exited_keeps_its_seniority_in_a_mismatch() {
 fn a_drift_strikes_only_once_the_member_has_another_to_be_compared_with() {
     Setup { hosts: 2, late_hosts: 2, ..Setup::default() }.play(|job| {
         job.run_steps(3);
-        job.run_for(ms(10));
+        job.run_into_next_step();
         job.give_notice(1);
         job.run_until_members(1);
         job.make_drift(0, 0);
