@@ -27,7 +27,7 @@ LEARNERS = [
     ),
     scripted(
         "loss-not-named",
-        [Edit(MOVING, "Holdup { reason, data_lost: true }", "Holdup { reason, data_lost: false }")],
+        [Edit(MOVING, "reason, data_lost: true }", "reason, data_lost: false }")],
         "a_job_whose_learner_can_get_neither_the_log_nor_a_snapshot_keeps_asking_for_its_operator",
     ),
     scripted(
