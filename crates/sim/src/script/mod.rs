@@ -109,21 +109,18 @@ impl Script {
         self.run_until_committed(self.committed() + steps);
     }
 
-    /// Runs until the members that are awake are all in the middle of computing the step after the newest agreed one. What
-    /// a script then does to a worker strikes that step.
+    /// Runs until the members that are awake have all begun the step after the newest agreed one, and one of them has had a
+    /// third of the usual time for it. The quickest step takes half.
     #[track_caller]
     pub fn run_into_next_step(&mut self) {
-        self.run_until("the next step has begun", |job| {
+        self.run_until("the next step is under way", |job| {
             let (world, ledger) = (&job.cluster.world, job.ledger());
             let workers = job.cluster.workers.iter().zip(&world.arenas);
             let awake = workers.filter(|(_, arena)| arena.paused_until < world.now).flat_map(|(worker, _)| worker);
-            let mut members = awake.filter(|worker| ledger.membership.contains(worker.id));
-            members.all(|member| member.attempt() == ledger.attempt)
+            let mut attempts = awake.filter(|worker| ledger.membership.contains(worker.id)).map(|it| it.attempt());
+            attempts.clone().all(|(attempt, _)| attempt == ledger.attempt)
+                && attempts.any(|(_, since)| world.now >= since + world.scenario.compute / 3)
         });
-        // The quickest step takes half of the usual time.
-        let agreed = self.ledger().agreed;
-        let third = self.cluster.world.scenario.compute / 3;
-        self.expect_throughout(third, "the step is being computed", |job| job.ledger().agreed == agreed);
     }
 
     /// Runs until the ledger and the store have taken what was on its way to them, as after a blackout.
