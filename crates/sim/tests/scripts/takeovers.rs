@@ -179,15 +179,15 @@ fn a_spare_with_the_state_replaces_a_newcomer_that_cannot_get_it() {
         let has_step = |job: &Script, host, step| job.applied_on(host).iter().any(|applied| applied.0 == step);
         job.run_until("both spares are up to date", |job| (1..3).all(|host| has_step(job, host, job.committed())));
         job.cut(&[Node::Host(1)], &[Node::Host(0), Node::Host(2)]);
+        // It would not be admitted once a fetch had failed.
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 1 }));
         let last = job.committed() + 1;
         job.run_until("only the second spare has the next step", |job| has_step(job, 2, last));
-        // The leader must not learn yet that the second spare has the step.
-        let rosters = job.hold(|it| matches!(it, Request::ToCoordinator { host: 2, message: ToLeader::Roster(_), .. }));
         job.lose_disk(0);
         job.run_until("the first spare is admitted", |job| {
             job.ledger().membership.hosts.iter().any(|crew| crew.host.id.disk == job.disk_id(1))
         });
-        job.release(rosters);
+        job.release(fetches);
         job.expect_within(secs(30), "the job goes on", |job| job.committed() > last);
         job.settle();
     });
