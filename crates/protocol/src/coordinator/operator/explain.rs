@@ -160,6 +160,9 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
         let both = || Awaited::Workers.said_as(format!("{}; and for {}", awaited_workers(cx, leader), saving.reason));
         return Some(if is_both { both() } else { saving });
     }
+    if let Some(reason) = leader.durability.verification().holdup(cx) {
+        return Some(reason);
+    }
     if let Some(wait) = leader.result_hashes.awaited_opinion(cx) {
         return Some(Awaited::SecondHash.said_as(wait.describe(cx)));
     }
@@ -299,13 +302,13 @@ fn survives(cx: &Context, protection: Protection) -> String {
     match protection {
         _ if cx.job.commit.snapshot.is_none() => "nothing is saved yet".into(),
         Protection { stored: true, .. } => "the loss of every host: the store has every committed step".into(),
-        _ if let Some(suspect) = &cx.store_health.suspect => {
+        _ if let Some(suspect) = cx.store_health.suspect() => {
             format!("AT RISK: part of what is committed can't be read from the store: {}", suspect.error)
         }
         _ if let Some(trouble) = cx.store_calls.listing_trouble(cx.now) => {
             format!("AT RISK: what is committed can't be listed in {trouble}")
         }
-        _ if !cx.store_health.damaged.is_empty() => {
+        _ if cx.store_health.has_faults() => {
             "AT RISK: the store has lost part of what is committed, until a new snapshot is saved".into()
         }
         Protection { copies: 0, .. } => "no loss: part of the snapshot or log has no copy on a reachable host".into(),
