@@ -96,7 +96,7 @@ bench: build tools
 .PHONY: golden
 # Brings the golden bytes up to date after a deliberate change to a saved type or a message.
 golden:
-	INSTEP_UPDATE_GOLDEN=1 cargo test --workspace --exclude instep-python --test golden
+	INSTEP_UPDATE_GOLDEN=1 cargo test $(REAL_TIME_CRATES) --test golden
 
 .PHONY: planted
 # Do the simulator and the checker catch real bugs? For example ARGS='--only reshape'.

@@ -161,7 +161,7 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
         return Some(if is_both { both() } else { saving });
     }
     if let Some(reason) = leader.durability.verification().holdup(cx) {
-        return Some(reason);
+        return Some(Awaited::Store.said_as(reason));
     }
     if let Some(wait) = leader.result_hashes.awaited_opinion(cx) {
         return Some(Awaited::SecondHash.said_as(wait.describe(cx)));
