@@ -359,12 +359,10 @@ fn a_large_state_is_copied_once_at_a_break_and_proved() {
 /// afterwards, and how many were ordered.
 fn leave_as_the_others_are_lost(job: &mut Script, leave: fn(&mut Script, usize, usize)) -> (bool, usize) {
     job.run_steps(5);
-    job.run_into_next_step();
+    job.run_for(ms(10));
     let (ordered, agreed) = (watch_orders(job), job.ledger().agreed);
+    job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
     leave(job, 0, 0);
-    job.run_until("the step is agreed", |job| job.ledger().agreed > agreed);
-    // The others never apply it, and so never hash its result.
-    (1..4).for_each(|host| _ = job.pause_worker(host, 0));
     job.run_until("the step is applied", |job| job.applied_on(0)[0] > agreed);
     (1..4).for_each(|host| job.kill_host(host));
     job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
