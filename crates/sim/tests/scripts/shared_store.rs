@@ -195,10 +195,10 @@ fn a_finished_job_is_not_judged_by_the_steps_of_another() {
     Setup { last_step: Some(3), ..with_a_store() }.play(|job| {
         job.run_until("the job has finished", |job| job.ledger().finished);
         job.run_for(secs(1));
-        // Otherwise the leader may put its fence back first, and the other job is never created.
-        let fence = hold_records(job, 0);
+        // If the leader wrote to the emptied store first, the other job would never be created.
+        let ours = hold_records(job, 0);
         create_another_job(job, 3);
-        job.release(fence);
+        job.release(ours);
         job.run_for(secs(1));
     });
 }
