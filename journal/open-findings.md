@@ -142,7 +142,6 @@ All three were traced, and none shows a fault of the runtime. [sweeps.md](sweeps
 
 - A worker of `test_mismatch.py` was once found asleep, without its parent, four minutes after it had started. The run had been interrupted meanwhile. †
 - The campaigns don't check for free space before they begin. Four jobs of `safeguards` once failed to start on a full disk.
-- `make test` takes about 26 minutes from a fresh clone on 32 cores, where ten are wanted.
 
 ### False alarms
 - The oracle doesn't know two things that follow from a reserve, and objects to them in scripts: `instep recover` may go on from one whose agreed steps a term in between has dropped,

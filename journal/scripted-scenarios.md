@@ -42,3 +42,43 @@ Five scripts at first passed with their fix switched off, so a script proves not
 | A learner hashes at once when no member has the state | Dead members stay members until a learner is ready | It evicts them |
 
 Writing that last script found a wrong answer, in which [a drifted spare became the only member](state-hash.md#the-last-step).
+
+## Robustness to new timings
+With one random stream, a single new message changed every later delay, so each change to the protocol played all scripts with
+new timings, and a few failed for no fault of that change.
+
+- **Separate streams.** Faults, the ledger, the store, each disk and each direction of each link have their own (`dice.rs`). The processes and their users still share one.
+- **A type for what the job awaits** (`Awaited`). Scripts still match words where the words are the point: a command that the operator must be told, a figure, a line of the log, or a command's answer.
+- **`make perturbed`** plays all scripts with other seeds, latencies of 0.4 to 2 ms, steps that are 10% shorter or longer, and an extra message after one in eight.
+
+| perturbation | latency | steps | of 760 unchanged scripts, these failed |
+| --- | --- | --- | --- |
+| none, but the new streams | 1 ms | | 3 |
+| 1 | 1 ms | | 8 |
+| 2 | 0.4 ms | shorter | 12 |
+| 3 | 2 ms | longer | 24 |
+| 4 | 1.4 ms | | 9 |
+| 5 | 1 ms | shorter | 7 |
+| 6 | 0.4 ms | longer | 8 |
+
+Those were 36 different scripts. **The guess that the 657 fixed waits were the cause was mostly wrong.** Most of them are the length of a fault, or leave
+seconds for what takes milliseconds. So only two patterns were replaced, in 45 places, by `run_into_next_step` and `run_until_requests_land`. The other causes:
+
+| cause | remedy |
+| --- | --- |
+| One step in 50 is up to ten times as slow, and now and then gets a healthy member removed | `steady`, where the script is about a fixed membership |
+| The set-up left a race to chance, such as which hash arrives first, or whether all members leave after the same step | `hold`, or a wait for the moment |
+| A number of seconds stood for a number of steps | `run_until` |
+| The script demands a pace, which twice the latency misses | None. No limit was loosened |
+| A fault of the system | The script stays as it is |
+
+A first `run_into_next_step` also waited for the spares. A spare with a large state lags, so scripts about step 6 began at step 125. A second always waited
+a third of a step, which under `advance` could pass the step's end. It now counts from the step's beginning.
+
+The perturbations found a real loss, which has been fixed: a member with a notice left without saving the only state. They also showed these, which are open:
+
+| perturbation | script (its first words) | what happens |
+| --- | --- | --- |
+| 3 | `a_spare_that_completes_no_copy` | Once a host that can fetch no copy has become a member, every snapshot is given up, and the log grows. |
+| 3 | `a_fence_has_room_of_its_own` | In a store whose quota is unknown and barely holds two snapshots, the log takes the room, and no further snapshot is saved. |
+| 2, 3, 4 | `a_handover_keeps_no_host_for_long` | A host with a notice exits 40 ms before a commit, and the oracle counts two of three copies. The oracle may be too strict. Not traced. |

@@ -1,0 +1,48 @@
+# How long the tests take
+
+## The problem
+`make test` took about 30 minutes on 32 cores, so it was run too seldom. Its stages ran one after another, and the Python
+tests eight at a time. It must also pass on two cores and 24 GiB within 90 minutes, builds included.
+
+## Where the time went
+One run on 759261fb recorded each test's duration and processor time. Other work had loaded the 32 cores to between 25 and 200, so all figures are high.
+
+| part | tests | their durations, summed | processor time |
+| --- | --- | --- | --- |
+| Python, side by side | 1,731 | 11,500 s | 8,300 s |
+| Python, on cores of their own or alone | 55 | 790 s | 1,050 s |
+| The simulator's 24,000 seeds | | | 1,460 s |
+| The simulator's scripts | 760 | | 880 s |
+| The model checker | | | 490 s |
+| All other Rust tests | | 50 s | 130 s |
+
+That is 12,300 s of processor time, so 32 cores can't be quicker than 6.4 minutes, and two cores than 100. The average Python test keeps
+two thirds of a core busy, so eight at a time left most cores idle. A worker that imports PyTorch and builds an optimizer costs about 6 s before its first step.
+
+## What was done
+
+| change | what it gains by itself |
+| --- | --- |
+| One Python test for each core, and one more, as far as there are 3 GiB for each | The stage's time is the sum of durations over that number. With 26 at a time it took 425 s, where eight would need 1,300 s |
+| The longest tests first, from `tests/durations.json`, and the others mixed | With 20 at a time in the files' order, the stage took 47 s more than an even share. Now it took 30 s more, collection included |
+| One thread for PyTorch in pytest's own process, as in every worker | 1,720 s of processor time there became 1,090 s. Its 32 threads had spun on tiny tensors |
+| Tests that share a module's fixture go to one worker | It keeps the mixed order from running a fixture's job once for each worker |
+| The Rust tests run beside the Python tests, and the simulated ones at the lowest priority | They had taken 12 minutes by themselves at that load, and are now hidden |
+| The simulator and the model are built with the profile `sim` | 22%: 150 seeds took 6.1 s of processor time, against 7.8 s |
+| A simulated line is shared out once a tick, not once a transfer | One script had taken 296 s, two thirds of it there. All scripts took 342 s on twelve threads before, and 86 s on ten after |
+| Two tests that ran alone get eight cores of their own | Their 127 s now overlap with other tests |
+| All builds, linters and installs run side by side, before any test | Not measured by itself |
+
+No test's limits, timing or workload changed. One test moved the other way: `test_a_long_log_of_many_shards_fits_an_etcd_with_default_limits`
+needs 400 s of processor time, and took 269 of its 300 s among the others, so it now has cores of its own.
+
+## Options that were not taken
+- **A long `--patience` for every test that is not about failure detection.** It was not needed: with the defaults, two whole runs had no failure at those loads.
+  It would also have stopped most tests from running what users run.
+- **cargo-nextest.** The Rust tests are no longer on the critical path, and it would be one more tool to install.
+- **Four cores in place of eight for `own_cores`.** It would halve that stage, but those tests use up to ten cores in bursts, and count on not being starved.
+- **Fewer tests alone.** The demo and the tests with 64 and 102 workers size themselves by the machine, and the leader's takeover keeps a deadline of 1.5 s on a disk that all tests share.
+
+## Wrong guesses
+- An optimized simulator was expected to be several times as fast. The development profile already had `opt-level = 1`.
+- Cached bytecode for the tests' own modules was expected to speed the workers' start up. It took about 0.5 s either way, and 3.8 s with PyTorch.
