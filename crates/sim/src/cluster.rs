@@ -193,6 +193,7 @@ impl Cluster {
         let world = &mut self.world;
         let Some(pid) = world.machines[machine].end() else { return };
         let Some(agent) = self.agents[pid].take() else { return };
+        self.progress.agents_ended.insert(agent.id.disk, world.now);
         agent.settle_writes(world);
         agent.connections().filter(|_| !silently).for_each(|connection| world.send_up(connection, Packet::Closed));
         self.workers.iter_mut().for_each(|worker| drop(worker.take_if(|worker| worker.agent() == pid)));

@@ -1,12 +1,13 @@
 //! What is demanded of a job that is left alone: errors in time, bounded records, and everyone back at work.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use instep_protocol::message::Awaited;
 use instep_protocol::message::{Answer, Command};
 use instep_protocol::status::Status;
-use instep_protocol::{Time, encode};
+use instep_protocol::{DiskId, Time, encode};
 
 use crate::Violation;
 use crate::cluster::Cluster;
@@ -28,6 +29,8 @@ const RESUME_WITHIN: Duration = ms(20_000);
 const GATHER_WITHIN: Duration = ms(100_000);
 /// Without a store, the last hosts stay this long after their notice. Only then are their machines started again.
 const STAY_AFTER_NOTICE: Duration = ms(20_000);
+/// They stay up to this long while another host has been gone for less, since that may come back to take their copies.
+const STAY_FOR_ABSENT_HOST: Duration = ms(40_000);
 /// The 5 s of the promise, and the slowest compute.
 const BLAME_WITHIN: Duration = ms(5_000 + 3_500);
 /// Steps in one epoch that show the job to be steady.
@@ -52,6 +55,8 @@ pub struct Progress {
     pub interventions: u32,
     /// When the job was last seen to be short of workers.
     understaffed: Time,
+    /// When the last agent on each disk ended.
+    pub agents_ended: BTreeMap<DiskId, Time>,
     /// When a mismatch last had to wait for a leader that was rightly still in recovery.
     held_in_recovery: Time,
     /// The operator's `stop` has reached the ledger.
@@ -192,6 +197,13 @@ impl Cluster {
             && record.needed().all(|location| world.oracle.copies.has_had_two(location.key))
     }
 
+    fn stay_after_notice(&self) -> Duration {
+        let is_running = |disk: DiskId| self.agents.iter().flatten().any(|agent| agent.id.disk == disk);
+        let mut ended = self.progress.agents_ended.iter();
+        let has_just_gone = ended.any(|(disk, at)| !is_running(*disk) && self.world.now < *at + STAY_FOR_ABSENT_HOST);
+        if has_just_gone { STAY_FOR_ABSENT_HOST } else { STAY_AFTER_NOTICE }
+    }
+
     /// When a job that has stood still `since` then must have committed a step.
     fn deadline_to_resume(&self, since: Time) -> Time {
         let since = since.max(self.progress.understaffed);
@@ -285,7 +297,7 @@ impl Cluster {
         let awaits_successor = staff == 0
             && status.store.is_none()
             && !self.world.scenario.embedded
-            && oracle.notices.latest().is_some_and(|notice| now < notice + STAY_AFTER_NOTICE);
+            && oracle.notices.latest().is_some_and(|notice| now < notice + self.stay_after_notice());
         if awaits_successor || (status.awaited == Some(Awaited::Workers) && now < calm + GATHER_WITHIN) {
             self.progress.understaffed = now;
         }
