@@ -6,7 +6,7 @@ use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::DecisionKind;
 use instep_protocol::piece::ObjectName;
-use instep_sim::script::{LedgerBackup, Node, Request, Setup, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Node, Request, Setup, ms, secs};
 
 #[test]
 fn a_step_whose_object_is_lost_after_it_was_found_is_reported_although_its_spare_copy_is_deleted() {
@@ -56,12 +56,12 @@ fn a_command_that_two_leaders_carry_out_does_not_give_up_the_steps_that_follow_i
     Setup { hosts: 2, coordinators: 2, ..Setup::default() }.play(|job| {
         job.run_steps(3);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         let cut = job.cut(&[Node::Coordinator(0)], &[Node::Host(1)]);
         job.cut(&[Node::Coordinator(1)], &[Node::Host(0)]);
         (0..2).for_each(|host| job.start_host(host));
         job.start_coordinator(0);
-        job.run_until_waiting_for("1 more of the last 2 hosts");
+        job.run_until_it_awaits(Awaited::LastHosts { needed: 1, of: 2 });
         job.begin_decision(DecisionKind::Recover, true);
         let fence = job.intercept("the first leader's fence", |request| {
             matches!(request, Request::Append { coordinator: 0, item: Item::Checkpoint(_) })
@@ -103,7 +103,7 @@ fn another_job_is_adopted_once_the_only_process_that_knew_ours_has_ended() {
         job.insert_foreign_disk(1);
         job.start_host(1);
         job.start_coordinator(0);
-        job.run_until_waiting_for("Stop the others");
+        job.run_until_it_awaits(Awaited::OneJob);
 
         let answers = job.hold(|it| matches!(it, Request::Append { .. }));
         job.kill_host(0);
@@ -190,7 +190,7 @@ fn a_large_state_takes_its_time_to_get_another_copy() {
 
 #[test]
 fn a_learner_that_is_behind_finds_its_drift_at_the_newest_step() {
-    Setup { spares: 1, finish: Finish::Advance, state_bytes: 32, ..Setup::default() }.play(|job| {
+    Setup { spares: 1, finish: Finish::Advance, state_bytes: 32, steady: true, ..Setup::default() }.play(|job| {
         job.run_until("the spare is up to date", |job| job.applied_on(3).iter().any(|it| it.0 >= job.committed()));
         let pause = job.pause_worker(3, 0);
         job.run_steps(25);
@@ -231,7 +231,7 @@ fn the_steps_of_a_second_history_are_given_up_although_the_first_has_nothing_lef
         });
         job.kill_coordinator(rival);
         job.start_coordinator(0);
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         job.run_for(secs(7));
         job.decide(DecisionKind::Recover, true);
         job.settle();
@@ -255,7 +255,7 @@ fn a_job_waits_for_pieces_that_were_released_by_a_snapshot_whose_records_are_all
             !job.store().objects.contains_key(&first) && job.disk(0).pieces.keys().all(|key| key.step > Step(3))
         });
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.lose_disk(0);
         job.restore_ledger(ledger);
         job.damage_store(|now| now.records.clone_from(&store.contents().records));
@@ -290,7 +290,7 @@ fn a_job_waits_for_a_damaged_record_with_the_highest_number_although_it_is_of_an
         job.start_coordinator(0);
         job.run_steps(2);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         let highest = job.store().records.keys().last().unwrap() + 1;
         job.damage_store(|store| drop(store.records.insert(highest, store.records[&1].clone())));
         job.damage_record(highest);
