@@ -34,10 +34,12 @@ demo: build tools
 wheel: .venv/created
 	$(BIN)/pip wheel --no-deps --wheel-dir dist .
 
-# Everything is built first, since compilers would starve the tests.
+# Everything is built first, since compilers would starve the tests. `test-rust` is short and keeps deadlines of 300 ms,
+# so nothing runs beside it.
 test:
 	$(MAKE) $(SIDE_BY_SIDE) lint test-tools build-rust-tests build-sim-tests
-	$(MAKE) $(SIDE_BY_SIDE) test-rust test-sim test-together
+	$(MAKE) --no-print-directory test-rust
+	$(MAKE) $(SIDE_BY_SIDE) test-sim test-together
 	$(MAKE) --no-print-directory test-alone
 
 lint: .venv/run.installed .venv/lint.installed .venv/test.installed

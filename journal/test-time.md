@@ -27,7 +27,7 @@ two thirds of a core busy, so eight at a time left most cores idle. A worker tha
 | The longest tests first, from `tests/durations.json`, and the others mixed | With 20 at a time in the files' order, the stage took 47 s more than an even share. Now it took 30 s more, collection included |
 | One thread for PyTorch in pytest's own process, as in every worker | 1,720 s of processor time there became 1,090 s. Its 32 threads had spun on tiny tensors |
 | Tests that share a module's fixture go to one worker | It keeps the mixed order from running a fixture's job once for each worker |
-| The Rust tests run beside the Python tests, and the simulated ones at the lowest priority | They had taken 12 minutes by themselves at that load, and are now hidden |
+| The simulator and the model run beside the Python tests, at the lowest priority | They had taken 407 s by themselves at that load |
 | The simulator and the model are built with the profile `sim` | 22%: 150 seeds took 6.1 s of processor time, against 7.8 s |
 | A simulated line is shared out once a tick, not once a transfer | One script had taken 296 s, two thirds of it there. All scripts took 342 s on twelve threads before, and 86 s on ten after |
 | Two tests that ran alone get eight cores of their own | Their 127 s now overlap with other tests |
@@ -44,5 +44,7 @@ needs 400 s of processor time, and took 269 of its 300 s among the others, so it
 - **Fewer tests alone.** The demo and the tests with 64 and 102 workers size themselves by the machine, and the leader's takeover keeps a deadline of 1.5 s on a disk that all tests share.
 
 ## Wrong guesses
+- The other Rust tests at first ran beside the Python tests too. At a load above 200, `calls_go_round_a_silent_link_and_use_it_again_once_healed` then waited 20 s for a call.
+  By the code, a connection to etcd that has never answered gets `FIRST_ANSWER_TIMEOUT`, and the test's proxy keeps one from before or during the cut silent for good. That is not fixed. These tests run by themselves again.
 - An optimized simulator was expected to be several times as fast. The development profile already had `opt-level = 1`.
 - Cached bytecode for the tests' own modules was expected to speed the workers' start up. It took about 0.5 s either way, and 3.8 s with PyTorch.
