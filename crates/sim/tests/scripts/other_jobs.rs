@@ -2,8 +2,8 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::job_state::{Body, Item};
-use instep_protocol::message::DecisionKind;
-use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, secs};
+use instep_protocol::message::{DecisionKind, ToLeader};
+use instep_sim::script::{Awaited, LedgerBackup, Request, Script, Setup, StoreContents, secs};
 
 #[test]
 fn a_late_fence_in_another_jobs_store_is_not_judged_by_the_job_that_was_created_since() {
@@ -49,12 +49,15 @@ fn a_coordinator_does_not_leave_its_ledgers_job_for_an_earlier_one_on_a_disk() {
 #[test]
 fn a_job_that_is_adopted_again_after_another_was_created_may_wait_for_its_operator() {
     Setup { hosts: 1, cold: true, ..Setup::default() }.play(|job| {
+        // No step may be taken before the first blackout.
+        let reports = job.hold(|it| matches!(it, Request::ToCoordinator { message: ToLeader::Report(..), .. }));
         job.start_all();
         job.decide(DecisionKind::Init, false);
         job.run_until("the disk has a state", |job| {
             job.disk(0).record.as_ref().is_some_and(|it| it.snapshot.is_some())
         });
         job.black_out();
+        job.discard(reports);
         job.restore_ledger(LedgerBackup::EMPTY);
         job.start_coordinator(0);
         job.decide(DecisionKind::Init, false);
@@ -91,7 +94,7 @@ fn a_loss_that_the_ledger_has_gone_on_without_needs_the_operator_again() {
         job.run_for(secs(3));
         let reached = job.ledger().commit.step;
         job.start_host(2);
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         job.settle_with_operator();
         assert!(job.ledger().commit.lineage.current().kept >= Some(reached));
     });
@@ -115,7 +118,7 @@ fn a_ledger_that_has_gone_on_with_steps_that_a_loss_gave_up_needs_the_operator_a
         (0..2).for_each(|host| job.start_host(host));
         job.run_for(secs(3));
         job.start_host(2);
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         job.settle_with_operator();
     });
 }
@@ -164,7 +167,7 @@ fn an_earlier_jobs_fence_that_lands_in_the_emptied_store_of_the_next_is_removed_
         empty_store(job);
         job.release(fence);
         job.start_all();
-        job.run_until_waiting_for("the right store or ledger");
+        job.run_until_it_awaits(Awaited::MatchingStore);
         job.settle_with_operator();
     });
 }

@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{DecisionKind, ToLeader};
-use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn with_a_store() -> Setup {
     Setup { store: true, ..Setup::default() }
@@ -47,7 +47,7 @@ fn a_leader_that_has_begun_in_the_gap_below_a_fence_is_noticed() {
         let store = job.back_up_store();
         job.run_steps(3);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.damage_store(|now| now.records.clone_from(&store.contents().records));
         job.start_all();
         let fence = intercept_record(job, 0);
@@ -132,7 +132,7 @@ fn no_agreed_step_is_committed_on_a_snapshot_that_the_other_history_has_deleted(
         job.kill_host(stray);
 
         job.start_coordinator(0);
-        job.run_until_waiting_for("two histories");
+        job.run_until_it_awaits(Awaited::OneHistory);
         job.decide(DecisionKind::Recover, true);
         job.settle();
     });
@@ -195,7 +195,10 @@ fn a_finished_job_is_not_judged_by_the_steps_of_another() {
     Setup { last_step: Some(3), ..with_a_store() }.play(|job| {
         job.run_until("the job has finished", |job| job.ledger().finished);
         job.run_for(secs(1));
+        // If the leader wrote to the emptied store first, the other job would never be created.
+        let ours = hold_records(job, 0);
         create_another_job(job, 3);
+        job.release(ours);
         job.run_for(secs(1));
     });
 }
@@ -216,11 +219,11 @@ fn a_leader_with_an_empty_ledger_turns_hosts_away_by_the_job_that_it_has_read() 
     with_a_store().play(|job| {
         let ours = job.back_up_store();
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         create_another_job(job, 1);
         job.restore_ledger(LedgerBackup::EMPTY);
         job.start_coordinator(0);
-        job.run_until_waiting_for("another leader to stop");
+        job.run_until_it_awaits(Awaited::OtherLeader);
         job.hold(|it| matches!(it, Request::Store { request: StoreRequest::ListRecords, .. }));
         job.restore_store(&ours);
         job.start_host(0);
@@ -315,7 +318,7 @@ fn a_finished_job_is_not_judged_by_the_steps_of_its_other_history() {
         let store = job.back_up_store();
         job.run_until("the job has finished", |job| job.ledger().finished);
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         job.restore_store(&store);
         job.allow_excused_fork();
         job.start_stray_run();
@@ -346,14 +349,14 @@ fn a_job_that_is_created_as_another_puts_a_record_into_its_emptied_store_is_a_kn
 fn a_leader_that_has_seen_another_job_in_a_store_waits_when_that_store_is_emptied() {
     with_a_store().play(|job| {
         job.black_out();
-        job.run_for(ms(500));
+        job.run_until_requests_land();
         (0..3).for_each(|host| job.lose_disk(host));
         job.restore_ledger(LedgerBackup::EMPTY);
         create_another_job(job, 1);
         job.start_coordinator(0);
-        job.run_until_waiting_for("another leader to stop");
+        job.run_until_it_awaits(Awaited::OtherLeader);
         job.damage_store(|store| store.records.clear());
-        job.run_until_waiting_for("is it mounted?");
+        job.run_until_it_awaits(Awaited::StoreContents);
         job.settle_with_operator();
     });
 }
@@ -450,7 +453,7 @@ fn a_leader_does_not_take_another_jobs_store_for_its_own_once_the_record_that_it
         job.kill_coordinator(0);
         create_another_job(job, 1);
         job.start_coordinator(0);
-        job.run_until_waiting_for("the right store or ledger");
+        job.run_until_it_awaits(Awaited::MatchingStore);
         job.damage_record(1);
         job.expect_throughout(secs(5), "it puts nothing there", |job| job.store().records.len() == 1);
     });

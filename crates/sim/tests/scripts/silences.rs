@@ -3,11 +3,11 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind};
-use instep_sim::script::{LedgerBackup, Node, Request, Setup, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Node, Request, Setup, ms, secs};
 
 #[test]
 fn a_silent_host_is_removed_although_the_only_other_member_has_given_its_step_up() {
-    Setup { hosts: 2, store: true, compute: secs(1), timings: 8, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, store: true, compute: secs(1), timings: 8, steady: true, ..Setup::default() }.play(|job| {
         job.run_steps(3);
         job.make_give_up(1, 0, 1);
         // Both are computing. In most timings the other has not waited for a result when it gives up.
@@ -65,7 +65,7 @@ fn a_starting_leader_does_not_wait_for_ever_on_the_link_of_a_member_that_has_van
             job.lose_newest_record();
             job.run_for(secs(2));
             job.end(pause);
-            job.run_until_waiting_for("to say which steps it holds");
+            job.run_until_it_awaits(Awaited::Inventory);
             job.start_host(1);
             job.expect_within(secs(15), "the term begins", |job| !job.status().recovering);
             assert!(

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use instep_protocol::Step;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind, ToHost, ToLeader};
-use instep_sim::script::{Ongoing, Request, Route, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Ongoing, Request, Route, Script, Setup, ms, secs};
 
 const LARGE: u64 = 64 << 20;
 const REPLAYS: &str = "only one member has hashed the last step's result";
@@ -28,7 +28,7 @@ fn apply_unconfirmed(job: &mut Script, drifts: bool) {
 /// The same, but the hashes of this many hosts arrive. The others are not heard again.
 fn apply_with_hashes_of(job: &mut Script, hosts: usize, drifts: bool) {
     job.run_until_committed(5);
-    job.run_for(ms(100));
+    job.run_into_next_step();
     let before = job.ledger().last_agreed;
     job.hold(move |request| {
         matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, audit, .. }, .. }
@@ -268,7 +268,7 @@ fn so_does_the_hash_of_a_replacement_that_comes_soon_however_long_it_then_downlo
 fn a_spare_that_has_drifted_costs_a_sound_survivor_one_replay_and_is_healed() {
     Setup { spares: 1, ..with_store(2) }.play(|job| {
         job.run_until_committed(5);
-        job.run_for(ms(100));
+        job.run_into_next_step();
         job.make_drift(2, 0);
         apply_unconfirmed(job, false);
         kill_the_others(job, 2);
@@ -282,7 +282,7 @@ fn a_spare_that_has_drifted_costs_a_sound_survivor_one_replay_and_is_healed() {
 fn a_spare_that_has_drifted_is_not_believed_because_the_survivor_is_lost_during_its_replay() {
     Setup { spares: 1, ..with_store(2) }.play(|job| {
         job.run_until_committed(5);
-        job.run_for(ms(100));
+        job.run_into_next_step();
         job.make_drift(2, 0);
         apply_unconfirmed(job, false);
         kill_the_others(job, 2);
@@ -324,7 +324,7 @@ fn a_contradicted_spare_keeps_its_state_for_an_operators_decision_if_the_saved_d
         let (before, object) = (loads(job), job.ledger().commit.needed().next().expect("there is a snapshot").object);
         job.damage_disk(2, |disk| disk.pieces.clear());
         job.damage_store(|store| drop(store.objects.remove(&object)));
-        job.run_until_waiting_for(CONTESTED);
+        job.run_until_it_awaits(Awaited::Arbiter);
         job.expect_throughout(secs(20), "it waits", |job| loads(job) == before && job.committed() == 6);
         job.decide(DecisionKind::Recover, true);
         job.run_until_committed(9);
@@ -347,7 +347,7 @@ fn with_a_spare_and_six_steps(finish: Finish) -> Setup {
 /// Returns once host 0 has applied step 6, in which the spare will drift or has drifted.
 fn apply_beside_a_drifting_spare(job: &mut Script) {
     job.run_until_committed(5);
-    job.run_for(ms(100));
+    job.run_into_next_step();
     job.make_drift(2, 0);
     apply_unconfirmed(job, false);
 }
@@ -394,7 +394,7 @@ fn nor_does_a_spare_with_a_small_state_beside_a_single_member() {
     for finish in [Finish::Commit, Finish::Advance] {
         Setup { finish, spares: 1, last_step: Some(6), state_bytes: 1 << 10, ..with_store(1) }.play(|job| {
             job.run_until_committed(5);
-            job.run_for(ms(100));
+            job.run_into_next_step();
             job.make_drift(1, 0);
             job.hold(|request| {
                 matches!(request, Request::ToCoordinator { host: 0, message: ToLeader::Hashed { .. }, .. })
@@ -430,7 +430,7 @@ fn a_spare_that_replays_the_step_only_after_the_survivor_is_lost_is_compared_wit
         for (state_bytes, drifter) in [(1 << 10, 2), (16 << 30, 2), (1 << 10, 0), (16 << 30, 0)] {
             Setup { spares: 1, last_step, store, state_bytes, timings: 2, ..with_store(2) }.play(|job| {
                 job.run_until_committed(5);
-                job.run_for(ms(100));
+                job.run_into_next_step();
                 job.make_drift(drifter, 0);
                 let pause = job.pause_worker(2, 0);
                 apply_unconfirmed(job, false);
@@ -469,7 +469,7 @@ fn so_is_a_worker_that_starts_only_then() {
 fn a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash() {
     Setup { spares: 1, last_step: Some(6), timings: 1, ..with_store(2) }.play(|job| {
         job.run_until_committed(5);
-        job.run_for(ms(100));
+        job.run_into_next_step();
         job.make_drift(2, 0);
         apply_with_hashes_of(job, 0, false);
         (0..2).for_each(|host| job.kill_host(host));
@@ -612,7 +612,7 @@ fn a_survivor_that_leaves_by_break_or_ends_its_loop_saves_a_result_that_a_spare_
         for last_step in [None, Some(6)] {
             Setup { state_bytes, last_step, spares: 1, ..with_store(hosts) }.play(|job| {
                 job.run_until_committed(5);
-                job.run_for(ms(50));
+                job.run_into_next_step();
                 if last_step.is_none() {
                     job.make_leave(0, 0);
                 }
@@ -657,7 +657,7 @@ fn nobody_replays_if_the_other_member_has_reported_or_leaves_with_a_notice() {
         for leave in [Script::kill_host, Script::give_notice] {
             Setup { finish, ..with_store(2) }.play(|job| {
                 job.run_until_committed(5);
-                job.run_for(ms(100));
+                job.run_into_next_step();
                 leave(job, 1);
                 job.run_until_committed(12);
                 assert!(!job.has_logged(REPLAYS) && !job.has_logged(DISPUTES));
@@ -684,7 +684,7 @@ fn a_survivor_keeps_its_state_until_its_host_has_read_the_saved_data() {
         apply_unconfirmed(job, true);
         let (before, fetches) = (loads(job), job.hold(|request| matches!(request, Request::Fetch { host: 0 })));
         kill_the_others(job, 2);
-        job.run_until_waiting_for("to read the saved data");
+        job.run_until_it_awaits(Awaited::TrialRead);
         job.expect_throughout(secs(10), "it waits", |job| loads(job) == before && job.committed() == 6);
         job.release(fetches);
         expect_healing(job);
@@ -739,7 +739,7 @@ fn a_member_that_was_cut_off_keeps_its_state_while_the_survivor_replays() {
 fn a_survivor_that_leaves_by_break_saves_no_drifted_state() {
     with_store(2).play(|job| {
         job.run_until_committed(5);
-        job.run_for(ms(50));
+        job.run_into_next_step();
         job.make_leave(0, 0);
         apply_unconfirmed(job, true);
         kill_the_others(job, 2);
@@ -760,7 +760,7 @@ fn the_last_snapshot_is_saved_although_the_survivor_is_lost_while_its_host_reads
                 apply_unconfirmed(job, drifts);
                 let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 0 }));
                 kill_the_others(job, 2);
-                job.run_until_waiting_for("to read the saved data");
+                job.run_until_it_awaits(Awaited::TrialRead);
                 job.run_for(ms(200));
                 lose(job);
                 job.run_for(secs(1));
@@ -781,7 +781,7 @@ fn the_workers_timeout_does_not_run_while_the_saved_data_is_being_read() {
             job.make_line_thin(Route::Store, 100 << 20, ms(0));
             kill_the_others(job, 2);
             job.damage_disk(0, |disk| disk.pieces.clear());
-            job.run_until_waiting_for("to read the saved data");
+            job.run_until_it_awaits(Awaited::TrialRead);
             let reports = Rc::new(Cell::new(0));
             let seen = reports.clone();
             job.hold(move |request| {
@@ -791,7 +791,7 @@ fn the_workers_timeout_does_not_run_while_the_saved_data_is_being_read() {
             });
             for _ in 0..20 {
                 job.run_for(secs(3));
-                assert!(job.waiting_for().contains("to read the saved data"));
+                assert!(job.awaits(Awaited::TrialRead));
                 assert!(reports.take() > 0, "the worker was told of no progress");
             }
             job.expect_within(secs(900), "it goes on", |job| job.committed() >= 9 || job.snapshot() == Some(6));
@@ -1092,7 +1092,6 @@ fn a_drift_is_healed_if_a_paused_member_wakes_just_after_the_survivor_is_believe
 }
 
 const BELIEVED: &str = "the saved data can't be read to check it";
-const CONTESTED: &str = "whose result of step 6 is right";
 
 /// Jobs without a store in which no two disks have every piece, with members that hash all of the state or only shares.
 fn jobs_that_lack_a_piece() -> impl Iterator<Item = Setup> {
@@ -1112,7 +1111,7 @@ fn jobs_that_lack_a_piece() -> impl Iterator<Item = Setup> {
 /// Returns once host 0 is believed. The next `away` hosts have suffered `fault`, and the others are killed.
 fn believe_the_survivor(job: &mut Script, drifter: Option<usize>, away: usize, fault: Fault) -> Vec<Ongoing> {
     job.run_until_committed(5);
-    job.run_for(ms(100));
+    job.run_into_next_step();
     let (fifth, members) = (job.ledger().last_agreed, job.ledger().membership.len());
     let mut hold_hashes = |hosts: std::ops::Range<usize>| {
         job.hold(move |request| {
@@ -1143,7 +1142,7 @@ fn both_keep_their_states_until_the_saved_data_shows_whether_the_survivor_or_a_r
                 let before = loads(job);
                 job.run_for(ms(delay));
                 faults.into_iter().for_each(|fault| job.end(fault));
-                job.run_until_waiting_for(CONTESTED);
+                job.run_until_it_awaits(Awaited::Arbiter);
                 job.expect_throughout(secs(20), "both wait", |job| loads(job) == before && job.snapshot() == Some(0));
                 job.start_all();
                 job.run_until_committed(9);
@@ -1215,7 +1214,7 @@ fn an_operator_may_choose_between_the_survivor_and_a_returning_member() {
             setup.play(|job| {
                 let faults = believe_the_survivor(job, Some(drifter), 1, Script::pause_host);
                 faults.into_iter().for_each(|fault| job.end(fault));
-                job.run_until_waiting_for(CONTESTED);
+                job.run_until_it_awaits(Awaited::Arbiter);
                 job.run_for(secs(10));
                 job.kill_host(drifter);
                 job.expect_throughout(secs(10), "it waits", |job| job.snapshot() == Some(0));
@@ -1232,7 +1231,7 @@ fn a_sound_survivors_state_is_saved_as_a_reserve_while_a_drifted_member_contests
         setup.play(|job| {
             let faults = believe_the_survivor(job, Some(1), 1, Script::pause_host);
             faults.into_iter().for_each(|fault| job.end(fault));
-            job.run_until_waiting_for(CONTESTED);
+            job.run_until_it_awaits(Awaited::Arbiter);
             job.run_until("the ledger names a reserve", |job| job.ledger().reserve.is_some());
             (0..2).for_each(|host| job.kill_host(host));
             job.start_host(0);
@@ -1264,7 +1263,7 @@ fn jobs_with_a_store() -> impl Iterator<Item = Setup> {
 /// Returns once host 0 has applied step 6. The worker of host 1 is paused before it does, and the other members are killed.
 fn lose_all_but_a_paused_worker(job: &mut Script, drifter: Option<usize>) -> Ongoing {
     job.run_until_committed(5);
-    job.run_for(ms(100));
+    job.run_into_next_step();
     let (fifth, hosts) = (job.ledger().last_agreed, job.ledger().membership.len());
     let lost = job.hold(move |request| {
         matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { attempt, .. }, .. }
@@ -1296,7 +1295,7 @@ fn believe_despite_a_store(job: &mut Script, drifter: usize) -> (Ongoing, impl F
 fn lose_the_leader_of_a_contest(job: &mut Script, drifter: usize, hosts: &[usize]) -> impl FnOnce(&mut Script) + use<> {
     let (pause, restore) = believe_despite_a_store(job, drifter);
     job.end(pause);
-    job.run_until_waiting_for(CONTESTED);
+    job.run_until_it_awaits(Awaited::Arbiter);
     job.run_for(secs(1));
     hosts.iter().for_each(|host| job.kill_host(*host));
     job.kill_coordinator(0);
@@ -1311,8 +1310,8 @@ fn a_contest_outlasts_the_leader_and_the_host_with_the_right_state() {
             setup.play(|job| {
                 let restore = lose_the_leader_of_a_contest(job, drifter, &[sound]);
                 job.expect_throughout(secs(60), "it waits", |job| job.snapshot() == Some(0));
-                let awaited = if sound == 1 { CONTESTED } else { "a host or a store that holds" };
-                assert!(job.waiting_for().contains(awaited));
+                let awaited = if sound == 1 { Awaited::Arbiter } else { Awaited::SavedData };
+                assert!(job.awaits(awaited));
                 restore(job);
                 job.run_until_committed(9);
             });
@@ -1326,7 +1325,7 @@ fn an_operator_may_end_a_contest_that_a_new_leader_has_found_in_the_ledger() {
         setup.play(|job| {
             drop(lose_the_leader_of_a_contest(job, 1, &[1]));
             job.run_for(secs(10));
-            job.run_until_waiting_for(CONTESTED);
+            job.run_until_it_awaits(Awaited::Arbiter);
             let forecast = job.decide(DecisionKind::Recover, false);
             assert!(format!("{forecast:?}").contains("different hashes of the result of step 6"), "{forecast:?}");
             job.decide(DecisionKind::Recover, true);
@@ -1363,7 +1362,7 @@ fn a_contest_outlasts_a_ledger_that_is_restored_from_just_before_it() {
                 let (pause, restore) = believe_despite_a_store(job, drifter);
                 let backup = job.back_up_ledger();
                 job.end(pause);
-                job.run_until_waiting_for(CONTESTED);
+                job.run_until_it_awaits(Awaited::Arbiter);
                 job.run_for(secs(1));
                 job.kill_host(sound);
                 job.kill_coordinator(0);
@@ -1453,7 +1452,7 @@ fn former_members_that_return_in_a_flush_are_not_awaited_for_hashes_that_they_ca
     Setup { finish: Finish::Advance, state_bytes: 16 << 30, ..setup }.play(|job| {
         job.make_all_flush();
         job.run_until_committed(5);
-        job.run_for(ms(100));
+        job.run_into_next_step();
         let fifth = job.ledger().last_agreed;
         let mut hold_hashes = |hosts: std::ops::Range<usize>| {
             job.hold(move |request| {
