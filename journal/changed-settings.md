@@ -9,6 +9,9 @@
 | Only attributes named like a constructor's arguments | It misses `self.warmup = steps`, and a group's own decay. |
 | The program's values with those that the first worker had at `join` (chosen) | A program that loads a checkpoint of its own has current values there. For it, only `defaults`, `initial_lr` and the constructor's names count. |
 
+The numbers in a scheduler's `functools.partial` count too, since every schedule of transformers is one. Those in a lambda's closure don't: the transformer example is run again with more steps, and its new
+schedule takes effect, as it always has.
+
 The comparison is made when the worker is offered its first step, and not in `join`. That returns with the newest snapshot, and the log after it may have an adoption.
 
 ## Adopting them

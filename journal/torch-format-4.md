@@ -11,6 +11,9 @@
 
 The first new step carries an [amendment](torch-closed-state.md), at which every worker changes the layout.
 
+**The evidence.** 759261fb saved three jobs for each of 288 programs: the hand-written optimizers of the tests, and the survey's libraries. One was stopped cleanly, one was killed after a snapshot, and one was killed with only
+its first snapshot. For 287 programs all three went on, through another kill, to the bits of an unbroken run. The last reads a global through a `functools.partial`, which 759261fb never saved.
+
 **Times.** The old version hashed a formula in place of each time. The first writer only repeated the placeholders that the snapshot had, and so could not replay a step that stores a time for the first time.
 The clocks are therefore still marked while such a step is replayed, and at no other time.
 

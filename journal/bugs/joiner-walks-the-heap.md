@@ -18,4 +18,8 @@ Frozen garbage would never be freed, so a callback unfreezes everything just bef
 
 **The finds.** 42 programs, with six forms of average that begin at several steps, were refused at the very same steps before and after the change.
 
+**The pace.** The same job keeps 0.96 of its calm pace: 329 ms a step in calm, and 342 ms under churn (one run, on a busy machine). A search now takes about 20 ms with 400 tensors.
+
+**A wrong first version.** The list of objects had found itself, and that cycle kept every replaced tensor alive, so an average that each step replaces was missed. The existing tests caught it.
+
 **Tests.** `test_no_step_lists_the_objects_that_the_process_had_before_join` and the two after it, in `tests/test_torch_averages.py`.

@@ -9,6 +9,8 @@
 **Fix.** `join` unwraps Accelerate's optimizers and schedulers. For any other wrapper, a hook notes whether an optimizer inside it has stepped. If none has, and neither the wrapper's saved attributes nor its weights
 have changed although it had gradients, the step is refused.
 
+**Review.** An independent review found that the wrapper's `zero_grad` still dropped micro-batches by the same count. It is now an error after `backward`.
+
 **Test.** `tests/test_torch_wrappers.py`.
 
 **Left.** A wrapper that counts its calls, and skips because of a variable that the loop sets, passes. That variable breaks the contract, and only the hashes can show it.
