@@ -46,3 +46,19 @@ Now it is done only if the optimizer's code names a clock, and the two tries are
 ## Statistics that an evaluation has moved
 They can't be saved: a worker that is killed just after its evaluation leaves the same data as one that is killed just before. Carrying them into the next step was the old design, and a restart changed the model.
 Dropping them would lose `update_bn` in silence. So they are refused. That costs programs like the DCGAN tutorial one line.
+
+## Frozen parameters
+None of 600 random programs that freeze and thaw gave a wrong result. One of them runs every epoch's loop and is refused all the same (seed 5011 of `tests/test_torch_freezing_fuzz.py`, which fails for it).
+It sets a flag after `join`, reverses that in step 1, and is resumed inside its first loop. That process can't tell the line from one that is meant for its next step. Setting the flag before `join` mends it.
+
+## Costs
+CPU time of a whole step for a Llama with 399 tiny tensors, in ms. Each is the median and the range of three runs on a very busy machine, so only large differences count.
+
+| optimizer | 759261fb | now |
+| --- | --- | --- |
+| AdamW | 96 (94 to 117) | 88 (86 to 110) |
+| Lion | 88 (80 to 92) | 80 (75 to 100) |
+| Lion, with an average in `on_apply` | 150 (141 to 155) | 113 (103 to 113) |
+
+The checks of what `apply` reaches, of modules' attributes, of flags and of averages took 2.2 to 3.7 ms together there, and the older guard took 5 to 11 ms. The aim of 2 ms for all of them is not met.
+Keeping the model's `state_dict` saved 3 to 4 ms, or 8 with an average. The short form for an optimizer's entries saved Lion 3 ms.
