@@ -5,10 +5,10 @@ BIN := $(CURDIR)/.venv/bin
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 
-# The average test keeps three quarters of a core busy, and one with PyTorch takes 3 GiB. See journal/test-time.md.
+# The average test keeps two thirds of a core busy, and one with PyTorch takes 3 GiB. See journal/test-time.md.
 CORES := $(shell nproc)
 MEMORY_GIB := $(shell awk '/^MemTotal/ { print int($$2 / 2^20) }' /proc/meminfo)
-TEST_JOBS ?= $(shell printf '%s\n' $$(( $(CORES) * 3 / 4 + 2 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
+TEST_JOBS ?= $(shell printf '%s\n' $$(( $(CORES) + 1 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
 OWN_CORES_JOBS ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 8 )))
 SCENARIO_JOBS ?= $(shell echo $$(( $(CORES) < 17 ? ($(CORES) + 3) / 4 : 5 )))
 
@@ -34,10 +34,12 @@ demo: build tools
 wheel: .venv/created
 	$(BIN)/pip wheel --no-deps --wheel-dir dist .
 
-# Everything is built first, since compilers would starve the tests.
+# Everything is built first, since compilers would starve the tests. `test-rust` is short and keeps deadlines of 300 ms,
+# so nothing runs beside it.
 test:
 	$(MAKE) $(SIDE_BY_SIDE) lint test-tools build-rust-tests build-sim-tests
-	$(MAKE) $(SIDE_BY_SIDE) test-rust test-sim test-together
+	$(MAKE) --no-print-directory test-rust
+	$(MAKE) $(SIDE_BY_SIDE) test-sim test-together
 	$(MAKE) --no-print-directory test-alone
 
 lint: .venv/run.installed .venv/lint.installed .venv/test.installed
@@ -96,12 +98,20 @@ bench: build tools
 .PHONY: golden
 # Brings the golden bytes up to date after a deliberate change to a saved type or a message.
 golden:
-	INSTEP_UPDATE_GOLDEN=1 cargo test --workspace --exclude instep-python --test golden
+	INSTEP_UPDATE_GOLDEN=1 cargo test $(REAL_TIME_CRATES) --test golden
 
 .PHONY: planted
 # Do the simulator and the checker catch real bugs? For example ARGS='--only reshape'.
 planted: tools
 	PYTHONPATH=scripts $(PYTHON) -m planted $(ARGS)
+
+.PHONY: perturbed
+# The simulator's scripts with other latencies and extra messages. For example ARGS=notice::, or PERTURBATIONS='3 4'.
+PERTURBATIONS ?= $(shell seq 12)
+perturbed:
+	@for number in $(PERTURBATIONS); do \
+		INSTEP_SIM_PERTURB=$$number cargo test --quiet $(SIMULATED_CRATES) --test scripts -- $(ARGS) || failed="$$failed $$number"; \
+	done; [ -z "$$failed" ] || { echo "scripts fail with INSTEP_SIM_PERTURB set to:$$failed"; exit 1; }
 
 tools:
 	scripts/install-tools.sh
