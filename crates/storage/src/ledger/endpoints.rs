@@ -138,6 +138,31 @@ impl Member {
         answer
     }
 
+    /// Replaces a connection that has fallen silent. One that is dialled during a cut stays silent after it, and one with a
+    /// slow lookup needs its time. So a new one is begun every second beside the earlier ones, and the first to answer is kept.
+    async fn redial(&self) {
+        self.disconnect();
+        let dial = || async {
+            let mut client = Client::connect([&self.url], Some(self.options.clone())).await.ok()?;
+            // An error is an answer too.
+            client.status().await.ok();
+            Some(client)
+        };
+        let (mut dialling, mut next_dial) = (FuturesUnordered::new(), Instant::now());
+        loop {
+            tokio::select! {
+                Some(answer) = dialling.next() => if let Ok(client) = answer {
+                    *lock(&self.client) = Arc::new(tokio::sync::OnceCell::new_with(client));
+                    return;
+                },
+                () = sleep_until(next_dial) => {
+                    dialling.push(timeout(FIRST_ANSWER_TIMEOUT, dial()));
+                    next_dial = Instant::now() + WATCH_TIMEOUT;
+                }
+            }
+        }
+    }
+
     /// Keeps a live connection ready for the moment when it is needed, and notices when this member leads.
     async fn watch(self: Arc<Self>, index: usize, preferred: Arc<AtomicUsize>) {
         let mut has_answered = false;
@@ -151,10 +176,8 @@ impl Member {
                             preferred.store(index, Ordering::Relaxed);
                         }
                     }
-                    Err(_) => {
-                        has_answered = false;
-                        self.disconnect();
-                    }
+                    Err(_) if has_answered => self.redial().await,
+                    Err(_) => self.disconnect(),
                 },
                 Ok(Err(_)) => {}
                 Err(_) => self.disconnect(),

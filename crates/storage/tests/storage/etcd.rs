@@ -64,6 +64,15 @@ async fn a_paused_or_killed_leader_costs_one_election() {
 
 #[tokio::test]
 async fn calls_go_round_a_silent_link_and_use_it_again_once_healed() {
+    cut_and_heal(Duration::ZERO).await;
+}
+
+#[tokio::test]
+async fn a_link_is_used_again_although_it_was_dialled_while_it_was_cut() {
+    cut_and_heal(Duration::from_secs(3)).await;
+}
+
+async fn cut_and_heal(further_silence: Duration) {
     let etcd = Etcd::start(3);
     let mut links = Vec::new();
     for member in &etcd.cluster.members {
@@ -74,6 +83,7 @@ async fn calls_go_round_a_silent_link_and_use_it_again_once_healed() {
 
     links[leader].set_cut(true);
     assert!(slowest_call(&ledger, 30..40).await < FAILOVER);
+    tokio::time::sleep(further_silence).await;
 
     // Only a new connection to the leader can work now.
     links.iter().enumerate().for_each(|(n, link)| link.set_cut(n != leader));
