@@ -75,10 +75,17 @@ seconds for what takes milliseconds. So only two patterns were replaced, in 45 p
 A first `run_into_next_step` also waited for the spares. A spare with a large state lags, so scripts about step 6 began at step 125. A second always waited
 a third of a step, which under `advance` could pass the step's end. It now counts from the step's beginning.
 
+Afterwards, 15 of those 36 still fail under some perturbation: 3, 2, 12, 5, 1 and 4 of them under numbers 1 to 6. All 788 scripts were played again only
+without a perturbation, where none fails, and with number 1. Fixes to the runtime landed in between.
+
+Of the 40 planted bugs whose scripts had changed, 39 were still caught. `borrowed-state-believed` is not, also with its script as it was. Why is not known.
+
 The perturbations found a real loss, which has been fixed: a member with a notice left without saving the only state. They also showed these, which are open:
 
 | perturbation | script (its first words) | what happens |
 | --- | --- | --- |
+| 1, 3, 4, 5 | `a_spare_with_a_notice_saves_a_reserve_however` | [Every step is lost.](bugs/spare-one-step-behind-saves-nothing.md) |
+| 3 | `no_step_is_lost_if_a_sound_survivor` | The survivor is lost a second after another host is back, and the job waits for a lost shard. Not traced. |
 | 3 | `a_spare_that_completes_no_copy` | Once a host that can fetch no copy has become a member, every snapshot is given up, and the log grows. |
 | 3 | `a_fence_has_room_of_its_own` | In a store whose quota is unknown and barely holds two snapshots, the log takes the room, and no further snapshot is saved. |
 | 2, 3, 4 | `a_handover_keeps_no_host_for_long` | A host with a notice exits 40 ms before a commit, and the oracle counts two of three copies. The oracle may be too strict. Not traced. |

@@ -48,3 +48,7 @@ needs 400 s of processor time, and took 269 of its 300 s among the others, so it
   By the code, a connection to etcd that has never answered gets `FIRST_ANSWER_TIMEOUT`, and the test's proxy keeps one from before or during the cut silent for good. That is not fixed. These tests run by themselves again.
 - An optimized simulator was expected to be several times as fast. The development profile already had `opt-level = 1`.
 - Cached bytecode for the tests' own modules was expected to speed the workers' start up. It took about 0.5 s either way, and 3.8 s with PyTorch.
+
+## Not measured
+The whole of `make test` has not yet been timed on a quiet machine, nor run on two cores, where three tests now run at once.
+`tests/durations.json` is from 759261fb, before the tests of PyTorch were rewritten.

@@ -710,3 +710,26 @@ fn a_reserve_that_gave_way_to_an_older_one_counts_again_when_its_host_is_back() 
         });
     }
 }
+
+/// An open bug: journal/bugs/spare-one-step-behind-saves-nothing.md.
+#[test]
+#[should_panic(expected = "No whole snapshot is left")]
+fn a_spare_with_a_notice_saves_its_state_although_it_is_one_step_behind() {
+    Setup { spares: 1, steady: true, timings: 1, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(20);
+        job.run_into_next_step();
+        let step = job.applied_on(6)[0];
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 6 }));
+        job.run_until("the ledger has the next step's record", |job| job.ledger().commit.step > step);
+        (0..6).for_each(|host| job.power_off_host(host));
+        (0..6).for_each(|host| job.lose_disk(host));
+        job.release(fetches);
+        job.give_notice(6);
+        job.expect_within(secs(25), "the host has left", |job| !job.is_running(6));
+        job.kill_coordinator(0);
+        job.start_all();
+        job.run_for(secs(10));
+        let answer = job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().commit.step >= step, "{answer:?}");
+    });
+}
