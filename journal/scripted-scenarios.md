@@ -78,7 +78,7 @@ a third of a step, which under `advance` could pass the step's end. It now count
 Afterwards, 15 of those 36 still fail under some perturbation: 3, 2, 12, 5, 1 and 4 of them under numbers 1 to 6. All 788 scripts were played again only
 without a perturbation, where none fails, and with number 1. Fixes to the runtime landed in between.
 
-Of the 40 planted bugs whose scripts had changed, 39 were still caught. `borrowed-state-believed` is not, also with its script as it was. Why is not known.
+Of the 40 planted bugs whose scripts had changed, 39 were still caught. `borrowed-state-believed` is not, and was already missed before these changes. Why is not known.
 
 The perturbations found a real loss, which has been fixed: a member with a notice left without saving the only state. They also showed these, which are open:
 

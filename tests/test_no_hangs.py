@@ -64,6 +64,8 @@ def test_a_wait_speaks_up_lets_threads_run_and_answers_ctrl_c(cluster, where):
     assert raised.type == "KeyboardInterrupt" and raised.time - sent < 2
 
 
+# It allows only 0.5 s between the start of the timeout and the worker's record of it.
+@pytest.mark.own_cores
 @pytest.mark.parametrize("where", WAITS)
 def test_a_wait_ends_at_its_timeout_with_the_reason(cluster, where):
     _, stuck = start_stuck(cluster, where, timeout=5)
