@@ -29,3 +29,16 @@ The weight lies in the header of the worker's shared memory. So it is carried in
 - A `sample_mean` of integers is exact in 128 bits, which leaves no room for a fraction. That submission is refused.
 - PyTorch's floating-point buffers are averaged by the same weights. A member of weight zero changes no buffer, like one without samples.
 
+## The cost
+Milliseconds from `crates/reduce/examples/kernels.rs`, on one core of a quiet AMD EPYC. Each is the median of seven alternating runs, which differ by about 10%.
+"After" includes the test for results that are [not finite](non-finite.md). Whole steps were not timed.
+
+| 16 workers | local sum, before | after | finish, before | after |
+| --- | --- | --- | --- | --- |
+| 4 MiB of f32 | 2.91 | 2.99 | 0.66 | 0.58 |
+| 4 MiB of bf16 | 3.83 | 4.00 | 1.50 | 1.10 |
+| 4 MiB of f16 | 7.79 | 7.40 | 2.01 | 1.39 |
+| 400 tensors of 64 bytes | 0.073 | 0.091 | 0.004 | 0.004 |
+
+Two first tries were slower. With that test merely added to its loop, finishing f32 took 0.77 ms. Now a finite block skips the cases for NaN and infinity, and any other is finished again.
+Converting a weight from a u128 in one go took the last row's local sum to 0.124 ms.

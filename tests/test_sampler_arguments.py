@@ -86,6 +86,23 @@ def test_workers_that_are_seeded_by_rank_fail_at_once(cluster):
     assert not cluster.events("receipt")
 
 
+def mix_two_data_sets(seeds):
+    with join() as job:
+        other = instep.torch.Sampler(job, 50, seed=seeds[local_rank()])
+        for step in loop(instep.torch.Sampler(job, 100), job.applied + 2):
+            if local_rank() == 0:
+                other.index(step.samples[0])
+            step.advance()
+
+
+def test_a_second_sampler_in_the_same_steps_is_compared_too(cluster):
+    def run(*seeds):
+        host = cluster.host(mix_two_data_sets, 2, {"seeds": seeds}, dir=cluster.dir / "job", min_workers=2)
+        return host.wait(), "Sampler(job, 50, seed=2)" in host.output()
+
+    assert [run(1, 2), run(1, 1), run(2, 2)] == [(1, True), (0, False), (1, True)]
+
+
 def test_a_joiner_with_another_seed_is_refused_and_one_with_the_jobs_takes_part(cluster):
     cluster.coordinator(store=cluster.store(), patience=600)
     first = cluster.host(endless, args={"seed": 1})

@@ -16,7 +16,8 @@ and the job exited with 0. A resume with another seed did the same to the pass t
 
 A worker that either error ends is not restarted. At first it was, and the job took about 40 s on a busy machine to fail four times in the same way.
 
-A step that `sampler.steps` yields counts for that sampler. In a loop over `job.steps` that calls `sampler.index`, the newest sampler counts.
+A step counts for the sampler that yields it, and for all that were made together with the newest one. At first only one counted, and an independent test mixed in a second data set that was seeded by rank.
+Counting the samplers whose `index` a step has called would refuse sound programs, since that can depend on a worker's samples.
 
 | option | why not |
 | --- | --- |

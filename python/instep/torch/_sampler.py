@@ -57,7 +57,7 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
         self._size = whole_number("size", size, 1)
         self._shuffle = Shuffle(size, seed) if shuffle else None
         self._arguments = SamplerArguments(self._size, whole_number("seed", seed) if shuffle else 0, bool(shuffle))
-        job._training.sampling.note_made(self._arguments)
+        job._training.sampling.note_made(self, self._arguments)
         self._step: Step | None = None
         self._ordered: deque[list[int]] = deque()
         """The positions in each batch that the loader is working on, from the current step's onwards."""
@@ -77,7 +77,6 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
             raise UsageError("make the DataLoader with batch_sampler= this sampler, and leave in_order=True")
         batches = None
         self._ordered.clear()
-        self._job._training.sampling.default = None
         try:
             for step in self._job.steps(until):
                 self._step = step
