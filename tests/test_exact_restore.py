@@ -325,3 +325,8 @@ def test_an_export_has_each_arrays_own_type_or_says_that_it_lacks_it(cluster):
     expected = {name: (name, [2, 3]) for name in EXPORTED_TYPES}
     expected |= {"__metadata__'": ("F32", [2]), "wide": ("U8", [2, 16])}
     assert {name: (entry["dtype"], entry["shape"]) for name, entry in header.items()} == expected
+
+
+def test_a_load_does_not_take_an_enumeration_of_numbers_with_the_same_name():
+    namesake = enum.Enum("Phase", "WARMUP MAIN")
+    assert all(state["late"] is Phase.MAIN is not namesake.MAIN for state in check_exact(strings))

@@ -2,60 +2,42 @@
 
 One file for each bug that has been found since `17b4704`: how it showed, its cause, the fix, its test and its cost. A number is that of a scenario in
 [tests/attacks](../../tests/attacks). K and a number is a finding of the earlier reviews, and L and a number is one of [the limits](../../docs/promises.md#the-limits).
-The README ranks [what is still open](../../docs/limitations.md).
+[docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
-- [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md) (partly fixed)
-- [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md) (partly fixed)
-- [508: A hand-written optimizer was saved only in part](508-optimizer-saved-in-part.md) (partly fixed)
-- [513: The initial state of a failed first run replaced that of the mended program](513-failed-first-attempt-is-kept.md) (partly fixed)
-- [705, 709, 712: A job had no end but `until`, and the end of any loop counted as one](705-709-712-the-end-of-a-job.md) (partly fixed)
-- [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md) (partly fixed)
-- [An average of the weights outside the state began again on every restart](average-outside-the-state.md) (partly fixed)
-- [A change to the state is dropped without an error if every worker is killed just after it](change-just-before-a-kill.md) (open)
-- [A loop clipped each worker's own gradient without the promised error](clipping-that-is-not-seen.md) (partly fixed)
-- [A load parted a constant of the program from the state, or wrote into it](constant-array-in-several-places.md) (partly fixed)
-- [A constant list in an object of an optimizer's state gives another hash after a load](constant-in-an-optimizers-object.md) (open)
-- [A host that is cut off stays after its notice, although its reserve is saved](cut-off-host-stays-after-its-notice.md) (open)
-- [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md) (partly fixed)
-- [A survivor's drift becomes the job's state if the others die before they apply that step](drift-that-nobody-else-has-hashed.md) (partly fixed)
-- [A duration in a hand-written optimizer was hashed](duration-in-an-optimizer.md) (partly fixed)
-- [Five seeds of the last sweeps fail](failing-seeds.md) (open)
-- [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md) (partly fixed)
-- [A resumed job went on from a first value that `apply` changes in place](first-value-changed-in-place.md) (partly fixed)
-- [A step that a worker was told is given up gets a receipt](given-up-before-the-fence-is-synced.md) (partly fixed)
-- [Steps that draw from Python's or NumPy's global generator can't be replayed](global-random-numbers.md) (open)
-- [A healthy survivor reloads if the other members are lost before they have hashed a step's result](healthy-lone-survivor-reloads.md) (partly fixed)
-- [Without a store, hosts that were lost after the loop took the model along](hosts-lost-during-the-evaluation.md) (partly fixed)
-- [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md) (partly fixed)
-- [K23: Steps that a minority committed are committed again after the ledger is restored](k23-minority-and-a-restored-ledger.md) (partly fixed)
-- [L11: A step that an absent host has refused is committed](l11-refused-step-and-a-lost-fence.md) (open)
-- [L16: A replay of the very last step is not checked](l16-result-of-the-last-step.md) (partly fixed)
-- [L3, L7, L8: Without a store, a restored or copied ledger lets steps be committed twice](l3-l7-l8-minority-and-another-ledger.md) (open)
-- [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md) (open)
-- [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md) (partly fixed)
-- [The last members left with every copy, although their replacements' hosts were connected](last-members-leave-with-every-copy.md) (partly fixed)
-- [After a job's end, a damaged snapshot and a lost log were not repaired in the store](last-snapshot-damaged-by-the-store.md) (partly fixed)
-- [A last snapshot that the store had lost was never replaced](last-snapshot-lost-by-the-store.md) (partly fixed)
-- [The log is lost after a healthy survivor has dropped its state in order to replay it](log-lost-during-a-replay.md) (partly fixed)
-- [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md) (partly fixed)
-- [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)
-- [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md) (partly fixed)
-- [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md) (partly fixed)
-- [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md) (open)
-- [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md) (open)
-- [A spare's snapshot does not survive a restart if the last member had committed alone](no-reserve-after-a-lone-member.md) (open)
-- [An optimizer's state in global containers was not saved](optimizer-state-in-globals.md) (partly fixed)
-- [An `OrderedDict` in the state lost its order in a load](order-of-an-ordered-dict.md) (partly fixed)
-- [A step that was done again thawed a second layer](refused-attempt-keeps-its-thaw.md) (partly fixed)
-- [A scheduler that was made after `join` was not saved, and got no error](scheduler-made-after-join.md) (partly fixed)
-- [A dict or a list in two places of the state was not restored as one, or not as two](shared-dicts-and-lists.md) (partly fixed)
-- [A load parted a list that an optimizer's entry held in two places](shared-list-in-an-optimizers-entry.md) (partly fixed)
-- [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md) (open)
-- [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md) (partly fixed)
-- [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md) (open)
-- [A restart undid a thaw between two loops, if the program skips finished epochs](thaw-between-loops-is-undone.md) (partly fixed)
-- [Three wrong PyTorch loops look like sound ones](torch-loops-that-look-sound.md) (open)
+- [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
+- [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
+- [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
+- [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
+- [L16: A replay of the very last step is not checked](l16-result-of-the-last-step.md)
+- [Hosts exited with 0 although the store had lost the last snapshot](last-snapshot-lost-by-the-store.md)
+- [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
+- [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
+- [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
+- [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
+- [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md)
+- [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
+- [A spare that is one step behind leaves without saving the only state](spare-one-step-behind-saves-nothing.md)
+- [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
+
+## What is left is a limit of the promises, or of the checks on a program
+- [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
+- [513: The initial state of a failed first run replaced that of the mended program](513-failed-first-attempt-is-kept.md)
+- [705, 709, 712: A job had no end but `until`, and the end of any loop counted as one](705-709-712-the-end-of-a-job.md)
+- [An average of the weights outside the state began again on every restart](average-outside-the-state.md)
+- [A change to the state is dropped without an error if every worker is killed just after it](change-just-before-a-kill.md)
+- [A host that is cut off stays after its notice, although its reserve is saved](cut-off-host-stays-after-its-notice.md)
+- [A survivor's drift becomes the job's state if the others die before they apply that step](drift-that-nobody-else-has-hashed.md)
+- [A step that a worker was told is given up gets a receipt](given-up-before-the-fence-is-synced.md)
+- [A healthy survivor reloads if the other members are lost before they have hashed a step's result](healthy-lone-survivor-reloads.md)
+- [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md)
+- [K23: Steps that a minority committed are committed again after the ledger is restored](k23-minority-and-a-restored-ledger.md)
+- [L11: A step that an absent host has refused is committed](l11-refused-step-and-a-lost-fence.md)
+- [L3, L7, L8: Without a store, a restored or copied ledger lets steps be committed twice](l3-l7-l8-minority-and-another-ledger.md)
+- [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md)
+- [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md)
+- [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md)
+- [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md)
 
 ## Fixed
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
@@ -121,6 +103,7 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [505: A scheduler that `join` was not given began again after a restart](505-scheduler-not-saved.md)
 - [506: The adapter raised an error in a committed step](506-step-that-cannot-be-applied.md)
 - [507: The first evaluation with `torch_ema` was an error](507-torch-ema-refused.md)
+- [508: A hand-written optimizer was saved only in part](508-optimizer-saved-in-part.md)
 - [509: A GAN that froze only its generator was never refused](509-gan-that-freezes-its-generator.md)
 - [510: A skipped step dropped a mask that the loop had set in it](510-buffer-in-a-skipped-step.md)
 - [511: Two sound loops got a `UsageError`](511-sound-loops-refused.md)
@@ -159,14 +142,19 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [A `break` from a sampler's steps went unnoticed under a progress bar](break-from-a-samplers-steps.md)
 - [A buffer of integers was given fractions, and stayed as it was](buffer-is-cast-in-apply.md)
 - [A change between `join` and the first step was undone](change-before-the-first-step.md)
+- [A restart with another learning rate or schedule was ignored](changed-settings-are-ignored.md)
 - [A request to check the state refused a step that was then committed](check-refuses-an-ended-step.md)
-- [The check of the promises restarted a refused program, and demanded steps](check-restarts-a-refused-program.md) (not a bug)
+- [The check of the promises restarted a refused program, and demanded steps](check-restarts-a-refused-program.md)
+- [A loop clipped each worker's own gradient without the promised error](clipping-that-is-not-seen.md)
 - [After a restart on sound disks, commits waited for a whole new snapshot](commits-wait-after-a-restart.md)
 - [Common forms of Muon, Shampoo and Sophia were refused](common-optimizers-are-refused.md)
+- [A load parted a constant of the program from the state, or wrote into it](constant-array-in-several-places.md)
+- [A constant list in an object of an optimizer's state gives another hash after a load](constant-in-an-optimizers-object.md)
 - [A new leader missed that a result was contested](contest-missed-by-a-new-leader.md)
 - [An optimizer's deep copies of the parameters were not saved](copied-parameters-in-an-optimizer.md)
 - [A host said that it had copied a piece although its disk had other bytes for it](copy-trusts-other-bytes.md)
 - [An optimizer's counter was not saved if its name began like one of PyTorch's](counter-under-pytorchs-names.md)
+- [Known damage in the store was forgotten at a takeover](damage-forgotten-at-a-takeover.md)
 - [A deletion that was under way removed a record of the job whose share had just been mounted](deletion-follows-a-new-mount.md)
 - [A reserve of a drifted state became the job's state](drifted-reserve.md)
 - [A drill reported a hang if the machine's clock was set during it](drill-and-a-clock-step.md)
@@ -174,26 +162,35 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [A drill said "passed" although its job hung or a process fell over at the end](drill-passes-too-easily-at-its-end.md)
 - [A dry run of `instep recover --dir` undid a resize](dry-run-undoes-a-resize.md)
 - [A dry run of `instep store` said that the data in an emptied bucket could be reached](dry-run-vouches-for-an-emptied-store.md)
+- [A duration in a hand-written optimizer was hashed](duration-in-an-optimizer.md)
 - [A worker finishes with an entry that its loop has replaced after the last step](entry-replaced-after-the-last-step.md)
+- [A link to etcd stayed dead for 20 s after a cut had healed](etcd-link-dialled-during-a-cut.md)
 - [An evicted host stayed in the job, if one of its workers was still starting](evicted-host-stays.md)
 - [An evicted member that had drifted in the last step ended as "finished"](evicted-member-finishes-unchecked.md)
 - [The last members saved no snapshot when they were evicted](evicted-members-save-no-snapshot.md)
 - [`instep export --join` said that a job had no committed state](export-during-a-new-term.md)
 - [`instep export` ran out of descriptors](export-runs-out-of-descriptors.md)
+- [An exported `model.safetensors` gave `from_pretrained` random weights](export-that-loads-as-random-weights.md)
+- [Five seeds of the sweeps failed](failing-seeds.md)
 - [`status` never called a job finished if its other members vanished as it ended](finished-job-with-vanished-members.md)
 - [A loop that ends one step short of a killed job finishes without a snapshot](finished-one-step-short.md)
+- [A resumed job went on from a first value that `apply` changes in place](first-value-changed-in-place.md)
+- [A fleet had no store unless it was given one](fleet-without-a-store-by-default.md)
 - [A floating-point sum that fits its type could overflow midway](float-sum-overflows-midway.md)
 - [A full store that was down for a few seconds was given up](full-store-and-a-short-outage.md)
 - [On one machine, workers waited a minute for one that was waiting for their snapshot](gathering-waits-for-a-commit.md)
+- [Steps that draw from Python's or NumPy's global generator can't be replayed](global-random-numbers.md)
 - [A leader that was cut off from the store during a listing never handed over](handover-during-a-listing.md)
 - [The last hosts left before their handover was done, or stayed for a dead host](handover-ends-early.md)
 - [A job that had lost its initial state rejected every new one](hash-of-a-lost-initial-state.md)
 - [A hook could give the optimizer more parameters without an error](hook-adds-a-group.md)
 - [A hook that gave one buffer another's tensor left the new value in both](hook-hands-a-buffer-on.md)
 - [A host with notice stayed another 10 s for each new leader](host-with-notice-stays-for-each-leader.md)
+- [Without a store, hosts that were lost after the loop took the model along](hosts-lost-during-the-evaluation.md)
 - [A job was created in a store that had lost another job's commit records and not its data](init-beside-a-jobs-data.md)
 - [One Ctrl-C during a replay made `instep recover` offer to give up sound steps](interrupted-replay.md)
 - [A restarted worker froze a layer again that the job had thawed](joiner-freezes-again.md)
+- [Each PyTorch joiner stalled the job for 16 steps](joiner-walks-the-heap.md)
 - [K16: A member that could never get the last step kept the job from repairing its log](k16-member-that-is-one-step-behind.md)
 - [K19: A sample that makes every worker give its step up doesn't end the job](k19-sample-that-every-worker-gives-up.md)
 - [K21: `instep recover` offers a step on which `apply` raises, if workers are not restarted](k21-unreplayable-step-without-restarts.md)
@@ -201,7 +198,7 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [K27: The oracle reported a wrong answer when two leaders carried out one `instep recover`](k27-one-command-two-leaders.md)
 - [K28: A leader fenced another job's store whose records were all damaged](k28-store-without-a-readable-record.md)
 - [K29, K30, K32: Three broken promises after several faults around a takeover](k29-k30-k32-takeovers.md)
-- [K31, K34, K37: Seeds that had not been traced](k31-k34-k37-seeds-that-were-not-traced.md) (not a bug)
+- [K31, K34, K37: Seeds that had not been traced](k31-k34-k37-seeds-that-were-not-traced.md)
 - [K33: Workers load the state again without need, after a takeover](k33-needless-reloads.md)
 - [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md)
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
@@ -210,21 +207,26 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [L13: A damaged newest record was passed over although it had receipts](l13-damaged-newest-record.md)
 - [A large disk hid that the small ones beside it were filling](large-disk-hides-small-ones.md)
 - [The last host left while another was still fetching the only copy of the state from it](last-host-leaves-during-a-copy.md)
+- [The last members left with every copy, although their replacements' hosts were connected](last-members-leave-with-every-copy.md)
+- [After a job's end, a damaged snapshot and a lost log were not repaired in the store](last-snapshot-damaged-by-the-store.md)
 - [A member that hashed a result in the others' place was removed as late](late-for-hashing-in-the-others-place.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
 - [A worker that has left its loop is asked to check a later step, and is never released](leaver-is-asked-about-a-later-step.md)
 - [A list that an optimizer keeps both in a group and in an attribute became two lists](list-shared-with-a-group.md)
 - [The log was two steps longer than the documents say](log-keeps-two-more-steps.md)
+- [The log is lost after a healthy survivor has dropped its state in order to replay it](log-lost-during-a-replay.md)
 - [The log filled a tight disk between two snapshots](log-outruns-the-free-space.md)
 - [A snapshot was given up while a worker was still copying it](long-copy-gives-a-snapshot-up.md)
 - [The status of a full store advised accepting a loss while transfers were moving](loss-advised-while-bytes-move.md)
 - [`instep recover` reported no loss if its leader restarted just after carrying it out](loss-that-is-not-reported.md)
+- [A mean over tokens was weighted by samples](mean-over-tokens.md)
 - [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md)
 - [The adapter misread an optimizer's source](misread-optimizer-source.md)
 - [The tracebacks of two workers were mixed until neither could be read](mixed-tracebacks.md)
 - [`instep store` reported a move that differed only by having no options as done](move-that-drops-the-options.md)
 - [Trouble with name servers broke up a fleet whose hosts knew each other](names-that-were-forgotten.md)
 - [A healthy newcomer was removed for the time that it hashes a large state](newcomer-late-for-its-hashes.md)
+- [A spare's snapshot did not survive a restart of its host](no-reserve-after-a-lone-member.md)
 - [The last host saved no reserve after a restart of the leader, or if it was a spare with a notice](no-reserve-after-a-restart-or-a-notice.md)
 - [The last host of a wave saved no reserve in four cases](no-reserve-in-four-cases.md)
 - [Every user got into a job that ran as "nobody" in a user namespace](nobody-in-a-user-namespace.md)
@@ -232,9 +234,12 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [An older state replaced the reserve while its host was away](older-state-replaces-the-reserve.md)
 - [One file that could not be deleted kept all later ones in a directory store](one-file-stops-all-deletions.md)
 - [With one name for all coordinators, hosts and commands stayed with the wrong one](one-name-and-a-deposed-leader.md)
+- [One worker's NaN made the job skip every step, and finish](one-worker-sends-nan.md)
 - [One wrong replay is counted as two drifts](one-wrong-replay-counts-twice.md)
 - [A buffer that an optimizer or its hook changed was put back](optimizer-hook-changes-a-buffer.md)
 - [A job could not be resumed if its optimizer's load cleared a cache](optimizer-resets-a-cache-in-its-load.md)
+- [An optimizer's state in global containers was not saved](optimizer-state-in-globals.md)
+- [An `OrderedDict` in the state lost its order in a load](order-of-an-ordered-dict.md)
 - [The padding of an array's elements was hashed and saved](padding-in-an-array.md)
 - [A parameter that moved to other memory was taken for a changed one](parameter-that-moves.md)
 - [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md)
@@ -245,6 +250,7 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [`instep recover` could take more than 20 s to answer after a lost ledger](recover-after-a-lost-ledger-is-slow.md)
 - [`instep recover` passes over the reserve for a state that is only in memory](recover-passes-over-the-reserve.md)
 - [`instep recover` made the reserve useless while a worker had the only other state](recover-voids-the-reserve.md)
+- [A step that was done again thawed a second layer](refused-attempt-keeps-its-thaw.md)
 - [A member loaded its state again for a check that it had already passed](reload-for-a-check-that-was-done.md)
 - [A member that had just been removed saved no reserve](removed-member-saves-no-reserve.md)
 - [A spare's wrong replay was saved although a lost survivor's hash contradicted it](replay-that-was-not-reported.md)
@@ -255,9 +261,13 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [One `resize` undid another that had named only the other limit](resize-undoes-another.md)
 - [A restart hides the error for a GAN that doesn't freeze](restart-hides-the-error-for-a-gan.md)
 - [Members that return after the sole survivor is lost drop their right states](returning-members-drop-their-state.md)
+- [Samplers with different arguments were accepted](samplers-differ.md)
 - [Data of an earlier version could have been misread](saved-format-3.md)
+- [A scheduler that was made after `join` was not saved, and got no error](scheduler-made-after-join.md)
 - [A scheduler whose wrapper saved only a part of it was resumed wrongly](scheduler-saved-in-part.md)
 - [The search for averages crashed other threads](search-crashes-another-thread.md)
+- [A dict or a list in two places of the state was not restored as one, or not as two](shared-dicts-and-lists.md)
+- [A load parted a list that an optimizer's entry held in two places](shared-list-in-an-optimizers-entry.md)
 - [A coordinator crawled if the name of etcd was slow to look up](slow-lookup-of-etcd.md)
 - [A message that took over 1.5 s to arrive was taken for silence](slow-message-taken-for-silence.md)
 - [A store whose syncs take 5.5 s committed nothing](slow-syncs-in-a-store.md)
@@ -267,6 +277,7 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [A spare that was left as the only member saved no reserve](spare-left-as-the-only-member.md)
 - [A spare saved no reserve, since the job had not kept the hash of its state](spare-whose-hash-was-not-kept.md)
 - [A worker with another `global_batch` took a job over during an evaluation](stale-batch-during-an-evaluation.md)
+- [A counter that `apply` kept beside the state gave a wrong model](state-hidden-in-apply.md)
 - [`instep status` gave the samples of a step that was not yet committed](status-samples-of-an-uncommitted-step.md)
 - [`instep status` vouched for a store in which a learner had found damage](status-vouches-for-a-damaged-store.md)
 - [`instep store` failed although a finished job on one machine had moved](store-command-misses-the-exit.md)
@@ -276,5 +287,9 @@ The README ranks [what is still open](../../docs/limitations.md).
 - [Members that could never get the last step held up the only one that had it](stranded-members-hold-up-the-repair.md)
 - [A drifted survivor was believed although the other hosts came back before its state was committed](survivor-believed-although-the-hosts-return.md)
 - [A tensor that a step had made lost its class, and a late parametrization made a job unloadable](tensor-subclasses-and-parametrizations.md)
+- [A restart undid a thaw between two loops, if the program skips finished epochs](thaw-between-loops-is-undone.md)
 - [`instep timeline` fails after a takeover](timeline-after-a-takeover.md)
 - [A job below `--min-workers` doesn't name the command that ends its wait](too-few-workers-and-no-command.md)
+- [Three wrong PyTorch loops look like sound ones](torch-loops-that-look-sound.md)
+- [A sample that crashed every worker was never named](unreadable-sample.md)
+- [An optimizer from Accelerate skipped committed steps](wrapped-optimizer-skips-steps.md)
