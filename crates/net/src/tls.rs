@@ -6,12 +6,13 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
+use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256};
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, DigitallySignedStruct, ServerConfig, SignatureScheme};
+use rustls::{ClientConfig, DigitallySignedStruct, NamedGroup, ServerConfig, SignatureScheme};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -33,12 +34,18 @@ impl Tls {
     pub fn new() -> Result<Self, Error> {
         // Deprecated only for having no post-quantum key exchange, which we do without: see journal/handshake.md.
         #[allow(deprecated)]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let identity = rcgen::generate_simple_self_signed([NAME.to_owned()]).map_err(failed)?;
-        let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
+        let mut provider = rustls::crypto::ring::default_provider();
+        // The libraries prefer P-384, which costs several times as much as X25519 and P-256. A wide fleet makes thousands
+        // of handshakes at once.
+        provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+        let provider = Arc::new(provider);
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(failed)?;
+        let certificate =
+            CertificateParams::new([NAME.to_owned()]).and_then(|it| it.self_signed(&key)).map_err(failed)?;
+        let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(vec![identity.cert.into()], key))
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(vec![certificate.into()], key))
             .map_err(failed)?;
         server.send_tls13_tickets = 0;
 
