@@ -19,6 +19,12 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 /// After this many of our pings without a byte back, a new connection is tried. They are counted, not timed, so
 /// that our own pause doesn't count.
 const QUIET_PINGS: u32 = 3;
+/// A coordinator that was only slow is given twice as many the next time, up to this many. They lapse one by one.
+const MOST_QUIET_PINGS: u32 = 24;
+const PINGS_PER_LAPSE: u32 = 10;
+/// A coordinator's machine must accept a connection within [`DIAL`]. A coordinator that is too busy to answer in that
+/// time gets twice as long at each further try, up to this long.
+const LONGEST_DIAL: Duration = Duration::from_secs(12);
 const DIAL: Duration = Duration::from_millis(1_500);
 /// The longest that one coordinator waits while the other addresses are tried for the first time. It is less than a
 /// coordinator waits for a greeting.
@@ -45,6 +51,42 @@ pub fn link_all(addresses: Vec<String>, job: Option<JobId>, security: &Security,
     }
 }
 
+/// For how many of our pings a connection has been quiet.
+#[derive(Default)]
+struct Quiet {
+    pings: u32,
+    /// For so many more pings, the limit is raised because the coordinator was slow.
+    credit: u32,
+}
+
+impl Quiet {
+    fn limit(&self) -> u32 {
+        (self.credit / PINGS_PER_LAPSE).max(QUIET_PINGS)
+    }
+
+    fn is_too_long(&self) -> bool {
+        self.pings >= self.limit()
+    }
+
+    /// Returns whether the quiet has just become too long.
+    fn add_ping(&mut self) -> bool {
+        let was_too_long = self.is_too_long();
+        self.pings += 1;
+        self.credit = self.credit.saturating_sub(1);
+        self.is_too_long() && !was_too_long
+    }
+
+    /// Something has arrived. Returns whether the quiet had been too long.
+    fn end(&mut self) -> bool {
+        let was_too_long = self.is_too_long();
+        if was_too_long {
+            self.credit = (2 * self.limit()).min(MOST_QUIET_PINGS) * PINGS_PER_LAPSE;
+        }
+        self.pings = 0;
+        was_too_long
+    }
+}
+
 struct Dialler {
     link: Link,
     address: String,
@@ -62,7 +104,7 @@ struct Connection {
 
 impl Connection {
     async fn open(address: &str, security: &Security, identifies: bool) -> Result<Self, instep_net::Error> {
-        let (mut reader, mut writer) = instep_net::dial(address, security).await?;
+        let (mut reader, mut writer) = instep_net::dial_within(address, security, DIAL, || ()).await?;
         let mut identity = None;
         if identifies {
             writer.send(Frame::of(&Greeting::Identify)).await?;
@@ -94,8 +136,9 @@ impl Dialler {
 
     async fn dial(&self) -> Connection {
         let (address, mut tries, mut was_skipped) = (&self.address, 0u32, false);
+        let mut limit = DIAL;
         loop {
-            let (dialled, why) = match timeout(DIAL, self.connect()).await {
+            let (dialled, why) = match timeout(limit, self.connect()).await {
                 Ok(Ok(connection)) => {
                     match self.judge(connection.identity.as_ref()).await {
                         Verdict::Greet => return connection,
@@ -110,7 +153,10 @@ impl Dialler {
                 }
                 Ok(Err(error)) if error.is_rejection() => (Dialled::Rejected, error.to_string()),
                 Ok(Err(error)) => (Dialled::Unanswered, error.to_string()),
-                Err(_) => (Dialled::Unanswered, "no answer".into()),
+                Err(_) => {
+                    limit = (2 * limit).min(LONGEST_DIAL);
+                    (Dialled::Unanswered, "no answer".into())
+                }
             };
             tries += 1;
             lock(&self.list).set_dialled(self.link, dialled);
@@ -218,7 +264,7 @@ impl Dialler {
         tokio::pin!(writing, redial, leader);
         let mut pings = tokio::time::interval_at(Instant::now() + PING_EVERY, PING_EVERY);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut quiet, mut progress, mut term) = (0, ProgressCheck::new(&reader), None);
+        let (mut quiet, mut progress, mut term) = (Quiet::default(), ProgressCheck::new(&reader), None);
         loop {
             tokio::select! {
                 biased;
@@ -241,17 +287,18 @@ impl Dialler {
                     lock(&self.list).set_term(link, term);
                     event_sender.post(Event::Heard(link, message));
                     progress.handle_message(&reader);
-                    if std::mem::take(&mut quiet) >= QUIET_PINGS {
+                    if quiet.end() {
+                        redial.set(self.dial());
                         lock(&self.list).set_instance(link, instance);
                     }
                 }
                 _ = pings.tick() => {
                     // A new connection would begin a large message again, on a line that is slow already.
-                    if progress.is_arriving(&reader) && std::mem::take(&mut quiet) >= QUIET_PINGS {
+                    if progress.is_arriving(&reader) && quiet.end() {
+                        redial.set(self.dial());
                         lock(&self.list).set_instance(link, instance);
                     }
-                    quiet += 1;
-                    if quiet == QUIET_PINGS {
+                    if quiet.add_ping() {
                         // Another address of this coordinator may still work.
                         lock(&self.list).set_instance(link, None);
                         lock(&self.list).set_term(link, None);
@@ -259,7 +306,7 @@ impl Dialler {
                     // Not before the greeting, which the control loop sends.
                     event_sender.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
                 }
-                connection = &mut redial, if quiet >= QUIET_PINGS => return Some(connection),
+                connection = &mut redial, if quiet.is_too_long() => return Some(connection),
                 connection = &mut leader => return Some(connection),
             }
         }

@@ -7,7 +7,7 @@ use instep_protocol::commit::RecordId;
 use instep_protocol::host::{Link, NonFinitePart, Wanted, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
-use instep_protocol::message::{CopyId, Sink, ToHost};
+use instep_protocol::message::{CopyId, LinkReport, Sink, ToHost};
 use instep_protocol::piece::ObjectName;
 use instep_protocol::tensor::Signature;
 use instep_protocol::transfer::{Failure, FetchFailure};
@@ -35,6 +35,7 @@ pub enum Event {
         shard: u32,
         hash: u64,
     },
+    Links(AttemptId, LinkReport),
     PeerTrouble(AttemptId, HostId),
     Overflow(AttemptId, Arc<Signature>),
     NonFinite(AttemptId, Vec<NonFinitePart>),

@@ -39,7 +39,7 @@ use tokio::sync::mpsc;
 use self::control::Control;
 use self::launcher::JobStage;
 pub use self::launcher::Outcome;
-pub use self::message::{Errand, Purpose, ToPeer};
+pub use self::message::{Purpose, ToPeer};
 pub use self::restarts::RestartPolicy;
 
 /// The longest that the exit waits for the disk, and for the agent's threads to let go of shared memory.

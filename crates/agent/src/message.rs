@@ -2,7 +2,7 @@
 
 use instep_protocol::saved::Extent;
 use instep_protocol::{AttemptId, HostId, Step};
-use instep_reduce::ChunkHead;
+use instep_reduce::LinkMessage;
 use serde::{Deserialize, Serialize};
 
 /// The first message on a connection.
@@ -18,30 +18,9 @@ pub enum Purpose {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToPeer {
-    Chunk(ChunkHead),
+    Link(LinkMessage),
     /// A finished shard, for a host that follows the attempt.
     Shard(ShardHead),
-    /// Answered on the connection that carries the peer's chunks to us, so that it tests both directions.
-    Ping,
-    Pong,
-    /// To a relay host, and on from it. A chunk's bytes go along.
-    Forward {
-        to: HostId,
-        errand: Errand,
-    },
-    Forwarded {
-        from: HostId,
-        errand: Errand,
-    },
-    /// The sender has waited unusually long for these.
-    Missing(Vec<ChunkHead>),
-}
-
-/// What may take a detour.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Errand {
-    Chunk(ChunkHead),
-    Missing(Vec<ChunkHead>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args as _, FromArgMatches};
-use instep_coordinator::{Monitor, Shell};
+use instep_coordinator::{LedgerCalls, Monitor, Shell};
 use instep_net::{Listener, Security, SecurityArgs};
 use instep_protocol::coordinator::Config;
 use instep_protocol::membership::Limits;
 use instep_storage::{Disk, EtcdArgs, Ledger, Store};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -92,7 +93,7 @@ impl JobArgs {
     fn shell(
         &self,
         address: String,
-        ledger: Ledger,
+        ledger: LedgerCalls,
         purpose: Option<Purpose>,
         security: &Security,
     ) -> anyhow::Result<Shell> {
@@ -129,7 +130,8 @@ impl JobArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    crate::block_on(async {
+    let etcd_thread = Builder::new_multi_thread().worker_threads(1).thread_name("instep-etcd").enable_all().build()?;
+    let outcome = crate::block_on(async {
         let security = args.security.load()?;
         let listener = Listener::bind(&args.listen, &security).await?;
         let bound = listener.local_addr();
@@ -139,9 +141,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             None => args.listen.rsplit_once(':').context("--listen needs HOST:PORT")?.0.into(),
         };
         let ledger = if args.etcd.etcd.is_empty() {
-            Ledger::embedded(&args.dir.join("ledger"))?
+            LedgerCalls::new(Ledger::embedded(&args.dir.join("ledger"))?)
         } else {
-            Ledger::etcd(&args.etcd).await?
+            etcd_thread.spawn(async move { Ledger::etcd(&args.etcd).await.map(LedgerCalls::new) }).await??
         };
         let shell = args.job.shell(format!("{host}:{}", bound.port()), ledger, None, &security)?;
         tracing::info!("listening on {bound}");
@@ -150,7 +152,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             error = shell.run(listener) => Err(error.into()),
             _ = terminate.recv() => Ok(ExitCode::SUCCESS),
         }
-    })
+    });
+    etcd_thread.shutdown_background();
+    outcome
 }
 
 /// What a coordinator on a thread of this process is for.
@@ -171,7 +175,8 @@ pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -
     let ledger = Ledger::embedded(&dir.join("ledger"))?;
     let listener = runtime.block_on(Listener::bind("127.0.0.1:0", security))?;
     let address = listener.local_addr().to_string();
-    let shell = runtime.block_on(async { job.shell(address.clone(), ledger, Some(purpose), security) })?;
+    let shell =
+        runtime.block_on(async { job.shell(address.clone(), LedgerCalls::new(ledger), Some(purpose), security) })?;
     // Only a convenience, which a full disk must not make fatal.
     let published = crate::local_job::publish(dir, &address).ok();
     std::thread::Builder::new().name("instep-leader".into()).spawn(move || {

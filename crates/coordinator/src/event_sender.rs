@@ -15,6 +15,8 @@ pub struct Link {
 }
 
 pub(crate) enum Event {
+    /// With the time at which it was due.
+    Tick(std::time::Instant),
     Hello(Hello, Link),
     Message(HostId, u64, ToLeader),
     Closed(HostId, u64),

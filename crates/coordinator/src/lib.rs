@@ -3,11 +3,13 @@
 mod client;
 mod event_sender;
 mod figures;
+mod ledger_calls;
 mod links;
 mod monitor;
 mod shell;
 pub mod timeline;
 
+pub use self::ledger_calls::LedgerCalls;
 pub use client::Client;
 pub use event_sender::EventSender;
 pub use figures::Figures;

@@ -6,20 +6,18 @@ use std::time::{Duration, Instant};
 
 use instep_net::{Frame, Listener};
 use instep_protocol::HostId;
-use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK, Uptime};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK};
 use instep_protocol::demand::Demand;
 use instep_protocol::job_state::Item;
 use instep_protocol::message::{Answer, Command, Identity};
 use instep_protocol::transfer::FailureKind;
-use instep_storage::{Appended, Ledger, Store};
+use instep_storage::Store;
 use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinHandle;
-use tokio::time::MissedTickBehavior;
 
 use crate::event_sender::{Event, EventSender, Link};
-use crate::{Error, links};
+use crate::{Error, LedgerCalls, links};
 
 /// How long an operator is kept on the line while a demand is pending. Less than the client waits for one answer.
 const HOLD: Duration = Duration::from_millis(500);
@@ -32,14 +30,12 @@ struct OpenStore {
 
 pub struct Shell {
     machine: Coordinator,
-    ledger: Ledger,
+    ledger: LedgerCalls,
     /// By URL. There is another only when an operator names one.
     stores: FxHashMap<String, OpenStore>,
     links: FxHashMap<HostId, Link>,
     event_sender: EventSender,
     events: mpsc::UnboundedReceiver<Event>,
-    /// Work that is skipped while the last of its kind still runs.
-    pulsing: Option<JoinHandle<()>>,
     /// Operators are told at once, since a job on one machine takes its coordinator along when it stops.
     held: Vec<(Demand, Instant, oneshot::Sender<Answer>)>,
     /// Those that wait for the final snapshot, for the same reason.
@@ -51,7 +47,7 @@ pub struct Shell {
 }
 
 impl Shell {
-    pub fn new(config: Config, ledger: Ledger) -> Self {
+    pub fn new(config: Config, ledger: LedgerCalls) -> Self {
         let (event_sender, events) = EventSender::new();
         Self {
             embedded: config.embedded,
@@ -62,7 +58,6 @@ impl Shell {
             links: FxHashMap::default(),
             event_sender,
             events,
-            pulsing: None,
             held: Vec::new(),
             stopping: Vec::new(),
             origin: since_boot(),
@@ -82,8 +77,7 @@ impl Shell {
     /// Serves until something is wrong that no retry can mend.
     pub async fn run(mut self, listener: Listener) -> Error {
         tokio::spawn(links::accept(listener, self.event_sender()));
-        let mut ticks = tokio::time::interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        self.schedule_tick(Instant::now());
         loop {
             self.answer_held();
             self.answer_stopping();
@@ -91,8 +85,9 @@ impl Shell {
                 self.perform(action);
             }
             let outcome = tokio::select! {
+                biased;
+                Some(answer) = self.ledger.next_answer() => self.handle(answer),
                 Some(event) = self.events.recv() => self.handle(event),
-                _ = ticks.tick() => self.tick(),
             };
             if let Err(error) = outcome {
                 return error;
@@ -122,22 +117,31 @@ impl Shell {
         }
     }
 
-    /// What has arrived is heard first, so that a backlog of ours is not taken for anyone's silence.
-    fn tick(&mut self) -> Result<(), Error> {
-        while let Ok(event) = self.events.try_recv() {
-            self.handle(event)?;
-        }
+    /// A tick takes the same way as a host's message: through a task of this thread, and then through the queue. So all that
+    /// had reached a socket when it was due is heard before it, and a backlog of ours is not taken for anyone's silence.
+    fn schedule_tick(&self, due: Instant) {
+        let event_sender = self.event_sender();
+        spawn(async move {
+            tokio::time::sleep_until(due.into()).await;
+            event_sender.post(Event::Tick(due));
+        });
+    }
+
+    fn tick(&mut self, due: Instant) {
+        self.machine.handle_backlog(due.elapsed().saturating_sub(TICK));
         for (url, _) in self.stores.iter().filter(|(_, open)| open.has_moved.swap(false, Relaxed)) {
             self.machine.handle_store_moved(url);
         }
         self.machine.handle_tick(self.now());
-        Ok(())
+        let period = self.machine.tick_every();
+        self.schedule_tick((due + period).max(Instant::now() + period / 2));
     }
 
     fn handle(&mut self, event: Event) -> Result<(), Error> {
         let now = self.now();
         let is_current = |host, number| self.links.get(&host).is_some_and(|link| link.number == number);
         match event {
+            Event::Tick(due) => self.tick(due),
             Event::Hello(hello, link) => {
                 tracing::debug!("{} connected from {}", hello.host.name, hello.host.address);
                 // What was meant for the old link must not go to the new one.
@@ -196,7 +200,7 @@ impl Shell {
     }
 
     fn perform(&mut self, action: Action) {
-        let (ledger, event_sender) = (self.ledger.clone(), self.event_sender.clone());
+        let event_sender = self.event_sender.clone();
         match action {
             Action::Send(hosts, message) => {
                 let frame = Frame::of(&message);
@@ -215,37 +219,12 @@ impl Shell {
             Action::Append { position, after, item } => {
                 let is_new_job = matches!(&item, Item::Checkpoint(record) if record.commit.store.is_none())
                     && self.machine.record().job.is_none();
-                // It is taken now, so that it is from before the checks that have led to this append.
-                let lease = ledger.uptime_lease().filter(|_| is_new_job);
-                spawn(async move {
-                    if let Some(lease) = lease
-                        && let Err(error) = ledger.mark_creation(position, lease).await
-                    {
-                        tracing::debug!("could not save the lease from before the job's creation: {error}");
-                    }
-                    let bytes = item.to_saved();
-                    let append = || ledger.append_after(position, after, &bytes);
-                    event_sender.post(Event::Appended(persist("append to the ledger", append).await == Appended::Yes));
-                })
+                self.ledger.append(position, after, item, is_new_job);
             }
-            Action::Read { from } => {
-                let may_create_job = self.machine.record().job.is_none();
-                spawn(async move {
-                    if may_create_job && ledger.uptime_lease().is_none() {
-                        ledger.uptime().await.ok();
-                    }
-                    event_sender.post(Event::Page(persist("read the ledger", || ledger.read(from)).await))
-                })
-            }
-            Action::Pulse => spawn_unless_busy(&mut self.pulsing, async move { drop(ledger.pulse().await) }),
-            Action::ReadUptime => spawn(async move {
-                let at_least = ledger.uptime().await.unwrap_or_default();
-                let is_since_creation = ledger.has_run_since_creation().await.unwrap_or_default();
-                event_sender.post(Event::Uptime(Uptime { at_least, is_since_creation }))
-            }),
-            Action::Compact { before, kept } => {
-                spawn(async move { or_later("compact the ledger", ledger.compact_before(before, kept).await) })
-            }
+            Action::Read { from } => self.ledger.read(from, self.machine.record().job.is_none()),
+            Action::Pulse => self.ledger.pulse(),
+            Action::ReadUptime => self.ledger.read_uptime(),
+            Action::Compact { before, kept } => self.ledger.compact(before, kept),
             Action::Store { id, url, request } => match self.store(url) {
                 Ok(store) => spawn(async move { event_sender.post(Event::Stored(id, store.answer(request).await)) }),
                 Err(error) if request == StoreRequest::Prepare => {
@@ -275,32 +254,4 @@ fn since_boot() -> Duration {
 
 fn spawn(work: impl Future<Output = ()> + Send + 'static) {
     tokio::spawn(work);
-}
-
-fn spawn_unless_busy(slot: &mut Option<JoinHandle<()>>, work: impl Future<Output = ()> + Send + 'static) {
-    if slot.as_ref().is_none_or(JoinHandle::is_finished) {
-        *slot = Some(tokio::spawn(work));
-    }
-}
-
-/// Tidying that fails is made up for by the next.
-fn or_later(what: &str, outcome: instep_storage::Result<()>) {
-    if let Err(error) = outcome {
-        tracing::warn!("can't {what} just now: {error}");
-    }
-}
-
-async fn persist<T, F: Future<Output = instep_storage::Result<T>>>(what: &str, attempt: impl Fn() -> F) -> T {
-    let mut warned: Option<Instant> = None;
-    loop {
-        match attempt().await {
-            Ok(value) => return value,
-            Err(error) if warned.is_none_or(|at| at.elapsed() > Duration::from_secs(5)) => {
-                tracing::warn!("can't {what}, and will keep trying: {error}");
-                warned = Some(Instant::now());
-            }
-            Err(_) => {}
-        }
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
 }

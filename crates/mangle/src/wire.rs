@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use instep_agent::{Errand, Purpose, ToPeer};
+use instep_agent::{Purpose, ToPeer};
 use instep_net::{Listener, Security};
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::job_state::Item;
@@ -11,7 +11,9 @@ use instep_protocol::local::{Introduction, Span, ToAgent, ToWorker};
 use instep_protocol::message::{Answer, Greeting, ToHost, ToLeader};
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, HostId, Rank, decode, encode, frame};
-use instep_reduce::{Action, ChunkHead, ChunkKind, Contributor, Exchange, Layout, Team, Tuning, sum_local};
+use instep_reduce::{
+    Action, ChunkHead, ChunkKind, Contributor, Errand, Exchange, Layout, LinkMessage, Team, Tuning, sum_local,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -102,9 +104,9 @@ pub fn sound_messages() -> Vec<Vec<u8>> {
     };
     let host = HostId { disk: 3, boot: 4 };
     let detours = [
-        ToPeer::Missing(vec![head; 2]),
-        ToPeer::Forward { to: host, errand: Errand::Missing(vec![head; 3]) },
-        ToPeer::Forwarded { from: host, errand: Errand::Chunk(head) },
+        ToPeer::Link(LinkMessage::Direct(Errand::Missing(vec![head; 2]))),
+        ToPeer::Link(LinkMessage::Forward { to: host, errand: Errand::Missing(vec![head; 3]) }),
+        ToPeer::Link(LinkMessage::Forwarded { from: host, errand: Errand::Chunk(head) }),
     ];
     crate::job::traffic().into_iter().chain(detours.iter().map(encode)).collect()
 }

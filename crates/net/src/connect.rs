@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::mem::{Discriminant, discriminant};
 use std::net::SocketAddr;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{self, Handle};
+use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -36,18 +37,36 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Connects to `HOST:PORT` and runs the handshake. The caller sets the deadline.
 pub async fn dial(addr: &str, security: &Security) -> Result<(Reader, Writer), Error> {
+    dial_any(addr, security, Arc::default()).await
+}
+
+/// As [`dial`], but the other end's kernel must accept the connection within `limit`, and `on_accepted` is called then.
+/// The handshake gets as long as a listener allows. A busy process is slow with it, and another dial would only add to its load.
+pub async fn dial_within(addr: &str, security: &Security, limit: Duration, on_accepted: impl FnOnce()) -> Outcome {
+    let accepted = Arc::new(Notify::new());
+    let mut dial = std::pin::pin!(dial_any(addr, security, accepted.clone()));
+    tokio::select! {
+        biased;
+        outcome = &mut dial => return outcome,
+        in_time = timeout(limit, accepted.notified()) => in_time.map_err(io::Error::from)?,
+    }
+    on_accepted();
+    timeout(HANDSHAKE_DEADLINE, dial).await.map_err(io::Error::from)?
+}
+
+async fn dial_any(addr: &str, security: &Security, accepted: Arc<Notify>) -> Outcome {
     match resolve(addr, security).await?.as_slice() {
-        &[only] => dial_one(only, security).await,
-        several => dial_all(several, security).await,
+        &[only] => dial_one(only, security, &accepted).await,
+        several => dial_all(several, security, &accepted).await,
     }
 }
 
 /// Dials all of a name's addresses at once, so that a dead one can't use up the deadline. The first to succeed is taken.
-async fn dial_all(addresses: &[SocketAddr], security: &Security) -> Outcome {
+async fn dial_all(addresses: &[SocketAddr], security: &Security, accepted: &Arc<Notify>) -> Outcome {
     let mut dials = JoinSet::new();
     for &address in addresses {
-        let security = security.clone();
-        dials.spawn(async move { dial_one(address, &security).await });
+        let (security, accepted) = (security.clone(), accepted.clone());
+        dials.spawn(async move { dial_one(address, &security, &accepted).await });
     }
     let mut failure = Error::from(io::Error::from(io::ErrorKind::AddrNotAvailable));
     while let Some(Ok(outcome)) = dials.join_next().await {
@@ -61,13 +80,14 @@ async fn dial_all(addresses: &[SocketAddr], security: &Security) -> Outcome {
     Err(failure)
 }
 
-async fn dial_one(address: SocketAddr, security: &Security) -> Outcome {
+async fn dial_one(address: SocketAddr, security: &Security, accepted: &Notify) -> Outcome {
     let tcp = TcpStream::connect(address).await?;
     // Dialling a dead local port in the ephemeral range can connect a socket to itself, which is no rejection.
     if tcp.local_addr()? == tcp.peer_addr()? {
         return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
     }
     tune(&tcp)?;
+    accepted.notify_one();
     counters::add_handshake();
     shake(tcp, Side::Dialler, security).await
 }
@@ -276,7 +296,8 @@ mod tests {
         let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut listener = Listener::bind("127.0.0.1:0", &security).await.unwrap();
         let addresses = [silent.local_addr().unwrap(), listener.local_addr()];
-        let both = async { tokio::join!(dial_all(&addresses, &security), listener.accept()) };
+        let accepted = Arc::default();
+        let both = async { tokio::join!(dial_all(&addresses, &security, &accepted), listener.accept()) };
         timeout(Duration::from_secs(30), both).await.unwrap().0.unwrap();
     }
 }

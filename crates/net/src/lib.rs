@@ -14,7 +14,7 @@ mod security;
 mod tls;
 mod writer;
 
-pub use connect::{Listener, dial};
+pub use connect::{Listener, dial, dial_within};
 pub use counters::network_counts;
 pub use error::Error;
 pub use handshake::VERSION;

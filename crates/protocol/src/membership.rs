@@ -1,10 +1,10 @@
 //! Who is in an epoch, and the proposals that make the next one.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, Range};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::cursor::Pace;
 use crate::{Epoch, HostId, Serial, WorkerId};
@@ -101,17 +101,70 @@ impl Proposal {
     }
 }
 
+/// The members' hosts in rank order, of which none is empty. It is encoded as a plain list.
+///
+/// A leader looks hosts up and counts workers for every message, so neither may take a walk through the list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
+#[serde(from = "Vec<HostMembers>")]
+pub struct RankedHosts {
+    list: Vec<HostMembers>,
+    indices: BTreeMap<HostId, usize>,
+    workers: usize,
+}
+
+impl RankedHosts {
+    pub fn index_of(&self, host: HostId) -> Option<usize> {
+        self.indices.get(&host).copied()
+    }
+}
+
+impl From<Vec<HostMembers>> for RankedHosts {
+    fn from(list: Vec<HostMembers>) -> Self {
+        let indices = list.iter().enumerate().map(|(index, it)| (it.host.id, index)).collect();
+        let workers = list.iter().map(|it| it.members.len()).sum();
+        Self { list, indices, workers }
+    }
+}
+
+impl FromIterator<HostMembers> for RankedHosts {
+    fn from_iter<I: IntoIterator<Item = HostMembers>>(hosts: I) -> Self {
+        Vec::from_iter(hosts).into()
+    }
+}
+
+impl Deref for RankedHosts {
+    type Target = [HostMembers];
+
+    fn deref(&self) -> &[HostMembers] {
+        &self.list
+    }
+}
+
+impl<'a> IntoIterator for &'a RankedHosts {
+    type Item = &'a HostMembers;
+    type IntoIter = std::slice::Iter<'a, HostMembers>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.list.iter()
+    }
+}
+
+impl Serialize for RankedHosts {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.list.serialize(serializer)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Membership {
     pub epoch: Epoch,
-    /// In rank order; none is empty.
-    pub hosts: Vec<HostMembers>,
+    pub hosts: RankedHosts,
 }
 
 impl Membership {
     pub fn len(&self) -> usize {
-        self.hosts.iter().map(|crew| crew.members.len()).sum()
+        self.hosts.workers
     }
 
     pub fn is_empty(&self) -> bool {
@@ -132,7 +185,7 @@ impl Membership {
     }
 
     pub fn host(&self, host: HostId) -> Option<&HostMembers> {
-        self.hosts.iter().find(|crew| crew.host.id == host)
+        self.hosts.index_of(host).map(|index| &self.hosts[index])
     }
 
     pub fn contains(&self, worker: WorkerId) -> bool {
@@ -151,7 +204,7 @@ impl Membership {
     /// The next epoch.
     #[must_use]
     pub fn changed_by(&self, proposal: &Proposal) -> Self {
-        let mut crews = self.hosts.clone();
+        let mut crews = self.hosts.to_vec();
         for joining in &proposal.join {
             match crews.iter_mut().find(|crew| crew.host.id == joining.host.id) {
                 Some(crew) => crew.members.extend(&joining.members),
@@ -167,7 +220,7 @@ impl Membership {
         // Ranks are summed host by host. Ordering hosts by size first gives two runs of the same fleet the same
         // brackets around the same ranks, and so the same bits, whichever host came up first.
         crews.sort_by(|a, b| a.order().cmp(&b.order()));
-        Self { epoch: self.epoch.next(), hosts: crews }
+        Self { epoch: self.epoch.next(), hosts: crews.into() }
     }
 }
 

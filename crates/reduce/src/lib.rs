@@ -8,10 +8,12 @@
 mod exchange;
 mod kernel;
 mod layout;
+mod links;
 mod sum;
 
-pub use exchange::{Action, BadChunk, ChunkHead, ChunkKind, Done, Exchange, Overdue, Place, Task, Team, Tuning};
+pub use exchange::{Action, BadChunk, ChunkHead, ChunkKind, Done, Exchange, Place, Task, Team, Tuning};
 pub use instep_protocol::host::Contributor;
 pub use instep_protocol::piece::SHARD_BYTES;
 pub use layout::Layout;
+pub use links::{ConnectionEvent, ConnectionId, Errand, Inflow, LinkAction, LinkMessage, Links};
 pub use sum::{Chunk, Summary, Totals, find_non_finite, sum_local};

@@ -82,7 +82,9 @@ impl Cluster {
 
     pub fn dispatch(&mut self, event: Event) {
         let world = &mut self.world;
+        let Some(event) = world.await_processor(event) else { return };
         match event {
+            Event::Dequeued(_) => unreachable!("an event waits for one turn"),
             Event::Agent(pid, input) => {
                 let Some(agent) = &mut self.agents[pid] else { return };
                 let (machine, until) = (agent.machine, world.machines[agent.machine].paused_until);

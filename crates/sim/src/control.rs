@@ -26,7 +26,10 @@ pub enum Packet {
 }
 
 pub enum Input {
-    Tick,
+    /// With the time for which it has waited behind other events.
+    Tick {
+        waited: Time,
+    },
     Link(usize, Packet),
     Appended(bool),
     Page(Page),
@@ -40,7 +43,7 @@ pub enum Input {
 impl Input {
     pub fn source(&self) -> usize {
         match self {
-            Self::Tick => 0,
+            Self::Tick { .. } => 0,
             Self::Appended(_) => 1,
             Self::Page(_) | Self::Uptime(_) => 2,
             Self::Store(..) => 3,
@@ -102,7 +105,7 @@ impl Control {
             remembered: None,
             accepted: None,
         });
-        world.within(TICK, Event::Control(pid, Input::Tick));
+        world.within(TICK, Event::Control(pid, Input::Tick { waited: Time::ZERO }));
         Self { pid, seat, machine, store, moving_to: None, links: BTreeMap::new(), clock_lag: Time::ZERO }
     }
 
@@ -113,11 +116,12 @@ impl Control {
     pub fn handle(&mut self, world: &mut World, input: Input) {
         let now = world.now - self.clock_lag;
         match input {
-            Input::Tick => {
+            Input::Tick { waited } => {
+                self.machine.handle_backlog(waited);
                 self.machine.handle_tick(now);
                 // A standby has little to do, and ticks are most of a run's cost.
-                let period = if self.machine.is_leader() { TICK } else { 4 * TICK };
-                world.after(period, Event::Control(self.pid, Input::Tick));
+                let period = if self.machine.is_leader() { self.machine.tick_every() } else { 4 * TICK };
+                world.after(period, Event::Control(self.pid, Input::Tick { waited: Time::ZERO }));
             }
             Input::Link(connection, packet) => self.receive(world, connection, packet),
             Input::Appended(landed) => self.machine.handle_appended(now, landed),

@@ -19,6 +19,7 @@ mod nemesis;
 mod net;
 mod operator;
 mod oracle;
+mod processor;
 mod progress;
 mod scenario;
 pub mod script;

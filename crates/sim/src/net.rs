@@ -21,7 +21,15 @@ pub struct Connection {
 struct Path {
     cut_until: Time,
     last_arrival: Time,
-    resets: u32,
+    breaks: Breaks,
+}
+
+/// How often the connections from one host to another were broken. One that is older than a break loses all that it carries.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Breaks {
+    pub resets: u32,
+    /// Neither end is told of these.
+    silent: u32,
 }
 
 /// Nodes are the machines, then the seats, then the ledger.
@@ -61,13 +69,16 @@ impl Net {
         self.paths.iter_mut().flat_map(|path| [&mut path.cut_until, &mut path.last_arrival])
     }
 
-    /// A chunk is lost if this changes while it is on its way.
-    pub fn resets(&self, from: usize, to: usize) -> u32 {
-        self.paths[from * self.nodes + to].resets
+    pub fn breaks(&self, from: usize, to: usize) -> Breaks {
+        self.paths[from * self.nodes + to].breaks
     }
 
     pub fn reset_peers(&mut self, from: usize, to: usize) {
-        self.paths[from * self.nodes + to].resets += 1;
+        self.paths[from * self.nodes + to].breaks.resets += 1;
+    }
+
+    pub fn forget_peers(&mut self, from: usize, to: usize) {
+        self.paths[from * self.nodes + to].breaks.silent += 1;
     }
 }
 

@@ -16,6 +16,7 @@ use crate::nemesis::Sequel;
 use crate::net::Net;
 use crate::operator::Operator;
 use crate::oracle::{LeaderKnowledge, Oracle};
+use crate::processor::Processor;
 use crate::scenario::{Mix, Scenario};
 use crate::storage::{Put, Storage, StoreCall, StoreId};
 use crate::worker::Arena;
@@ -49,6 +50,8 @@ pub enum Event {
     Agent(Pid, agent::Input),
     Worker(Pid, worker::Input),
     Control(Pid, control::Input),
+    /// An event of a starved process has had its turn.
+    Dequeued(Box<Event>),
     Ledger(Call),
     Store(Box<StoreCall>),
     /// A put takes effect although its host was told that it failed.
@@ -69,6 +72,7 @@ pub enum Event {
 pub struct Node {
     pub process: Option<Pid>,
     pub paused_until: Time,
+    pub processor: Processor,
     /// When its process last started, or the last fault that touched this machine ends.
     pub troubled_until: Time,
     /// Until then, no piece that it fetches for a copy arrives, although its probes pass. Only scripts set this.

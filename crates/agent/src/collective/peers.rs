@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_net::{Frame, Listener, Outbox, Reader, Security, Writer};
+use instep_net::{Frame, Listener, Reader, Security, Writer};
 use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::piece::{Buffer, PieceKey};
@@ -13,7 +13,6 @@ use tokio::time::timeout;
 
 use super::flow::Flow;
 use super::inbox::{Inbox, Input};
-use crate::Task;
 use crate::disk_scheduler::DiskScheduler;
 use crate::message::{Purpose, ShardHead, ToPeer};
 use crate::result_buffers::ResultBuffers;
@@ -49,11 +48,11 @@ impl Server {
 
     async fn listen(&self, from: HostId, mut reader: Reader) {
         let flow = Flow::default();
-        self.inbox.post(Input::LineIn(from, flow.clone()));
+        self.inbox.post(Input::Incoming(from, flow.clone()));
         while let Ok(Ok((message, payload))) = timeout(IDLE, flow.recv(&mut reader)).await {
             match message {
                 ToPeer::Shard(head) => self.shelve(head, payload),
-                message => self.inbox.post(Input::Peer(from, message, payload)),
+                ToPeer::Link(message) => self.inbox.post(Input::Peer(from, message, payload)),
             }
         }
     }
@@ -83,32 +82,6 @@ impl Server {
                 return;
             }
         }
-    }
-}
-
-/// Our connection to one peer. Frames may be pushed at once; they are written when it is up.
-pub struct PeerConnection {
-    pub outbox: Outbox,
-    pub number: u64,
-    _task: Task,
-}
-
-impl PeerConnection {
-    pub fn dial(me: HostId, peer: &HostInfo, number: u64, security: &Security, inbox: &Inbox) -> Self {
-        let (outbox, queue) = Outbox::channel();
-        outbox.push(Frame::of(&Purpose::Exchange { from: me, to: peer.id }));
-        let (peer, security, inbox) = (peer.clone(), security.clone(), inbox.clone());
-        let task = tokio::spawn(async move {
-            if let Ok(Ok((mut reader, writer))) = timeout(DIAL, instep_net::dial(&peer.address, &security)).await {
-                // Nothing is ever sent back, so reading only tells of the connection's end.
-                tokio::select! {
-                    _ = writer.drain(queue) => {}
-                    _ = reader.recv::<()>() => {}
-                }
-            }
-            inbox.post(Input::LineDown(peer.id, number));
-        });
-        Self { outbox, number, _task: Task(task) }
     }
 }
 

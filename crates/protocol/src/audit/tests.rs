@@ -33,7 +33,7 @@ fn job(members: usize, newcomers: usize) -> JobState {
     let crew = (0..members).map(|serial| Member { serial: serial as Serial, pid: 0, batch: 1 }).collect();
     let crews = vec![HostMembers { host: HostInfo::default(), members: crew }];
     JobState {
-        membership: Arc::new(Membership { hosts: crews, ..Membership::default() }),
+        membership: Arc::new(Membership { hosts: crews.into(), ..Membership::default() }),
         newcomers: (members - newcomers..members).map(worker).collect(),
         agreed: Step(10),
         ..JobState::default()

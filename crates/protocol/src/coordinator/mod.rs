@@ -1,7 +1,7 @@
 //! The coordinator's machine: it follows the ledger, takes office when the leader falls silent, and then leads.
 //!
 //! Events go in by `handle_*`, actions come out of [`Coordinator::poll`], and [`Coordinator::handle_tick`] is called
-//! every [`TICK`]. At most one append is in flight, and nobody is told of it until the ledger has taken it.
+//! as [`Coordinator::tick_every`] says. At most one append is in flight, and nobody is told of it until the ledger has taken it.
 
 mod commands;
 mod durability;
@@ -31,15 +31,18 @@ pub use self::shared::action::{Action, Config, FILLERS, Page, StoreAnswer, Store
 use self::shared::context::{Context, Restart};
 use self::shared::fleet::PING_EVERY;
 use self::shared::fleet::Peer;
+use self::shared::overload::PeakDelay;
 use self::shared::start::Start;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
 use crate::job_state::{Body, Entry, Item, JobState};
-use crate::message::{Hello, ToHost, ToLeader};
+use crate::message::{Cadence, Hello, ToHost, ToLeader};
 use crate::transfer::FailureKind;
 use crate::{HostId, Time};
 
 pub const TICK: Duration = ms(5);
+/// A tick looks at every host, so a wide fleet gets fewer, and they take the same share of the time.
+const TICK_PER_HOST: Duration = Duration::from_micros(40);
 /// How often the ledger is read: by a standby to follow it, and by a leader to learn if it was deposed.
 const READ_EVERY: Duration = ms(80);
 /// Entries between checkpoints, which bounds the ledger's size and the time to read it.
@@ -59,6 +62,8 @@ struct Watch {
     pulse: Option<u64>,
     moved: Time,
     quiet_reads: u32,
+    /// How much later than usual the ledger has lately moved.
+    late_pulses: PeakDelay,
 }
 
 #[derive(Clone, Debug)]
@@ -139,6 +144,7 @@ impl Coordinator {
     /// A host has connected, or connected again. Messages on its earlier link must not be handed in any more.
     pub fn handle_hello(&mut self, now: Time, hello: Hello) {
         self.advance_clock(now);
+        self.read_if_overdue();
         let host = hello.host.id;
         self.cx.fleet.connect(self.cx.now, hello);
         match &mut self.role {
@@ -162,6 +168,8 @@ impl Coordinator {
     pub fn handle_message(&mut self, now: Time, host: HostId, message: ToLeader) {
         self.advance_clock(now);
         let Some(silence) = self.cx.fleet.hear(self.cx.now, host) else { return };
+        self.note_delay(host, silence);
+        self.read_if_overdue();
         match (&mut self.role, message) {
             (Role::Recovering(recovery), ToLeader::Inventory(it)) => recovery.handle_inventory(&mut self.cx, host, *it),
             (Role::Recovering(recovery), ToLeader::Pieces(pieces)) => recovery.handle_pieces(host, pieces),
@@ -183,6 +191,16 @@ impl Coordinator {
             }
             _ => {}
         }
+    }
+
+    /// A host sends heartbeats to the leader that has welcomed it, and only pings any other coordinator.
+    fn note_delay(&mut self, host: HostId, silence: Duration) {
+        let is_following = self.cx.fleet.get(host).is_some_and(|peer| peer.roster.is_some());
+        let period = match self.role {
+            Role::Leading(_) if is_following => Cadence::of(self.cx.job.membership.hosts.len()).heartbeat,
+            _ => PING_EVERY,
+        };
+        self.cx.fleet.overload.handle_delay(self.cx.now, host, silence.saturating_sub(period));
     }
 
     /// Bytes of a request to this store have moved since the last call. It is to be called before a tick.
@@ -233,15 +251,21 @@ impl Coordinator {
         self.last_contact = Some(self.outside);
     }
 
+    /// How often to call [`Self::handle_tick`].
+    pub fn tick_every(&self) -> Duration {
+        (TICK_PER_HOST * self.cx.fleet.len() as u32).clamp(TICK, READ_EVERY / 2)
+    }
+
+    /// Messages that arrived within this time may not have been handed in yet. It is to be called before a tick.
+    pub fn handle_backlog(&mut self, backlog: Duration) {
+        self.cx.fleet.overload.handle_backlog(backlog);
+    }
+
     pub fn handle_tick(&mut self, now: Time) {
         self.advance_clock(now);
-        let watching = self.cx.config.shared_ledger || matches!(self.role, Role::Standby(_));
-        let idle = self.reading.is_none() && (self.is_leader() || self.appending.is_none());
-        if watching && idle && self.cx.since(self.last_read) >= READ_EVERY {
-            // Recovery may wait long without an append, so it reads its own last item again to see that it is still there.
-            let is_recovering = matches!(self.role, Role::Recovering(_));
-            self.read(self.position.saturating_sub(is_recovering.into()));
-        }
+        let hosts = self.cx.fleet.len();
+        self.cx.fleet.overload.handle_tick(self.cx.now, hosts);
+        self.read_after(READ_EVERY);
         self.ask_for_uptime();
         if self.cx.since(self.last_ping) >= PING_EVERY {
             self.last_ping = self.cx.now;

@@ -46,8 +46,8 @@ use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{
-    CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, LastStep, Reachable, Report, Roster, Sink, ToHost, ToLeader,
-    Trouble,
+    CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, LastStep, LinkReport, Reachable, Report, Roster, Sink,
+    ToHost, ToLeader, Trouble,
 };
 use crate::mismatch::Tenure;
 use crate::piece::ObjectName;
@@ -635,7 +635,13 @@ impl Host {
         }
     }
 
-    /// The attempt's exchange with that peer has stalled, or may have lost a chunk.
+    pub fn handle_link_report(&mut self, attempt: AttemptId, report: LinkReport) {
+        if self.open_attempt() == Some(attempt) {
+            self.cx.send(ToLeader::Report(attempt, Report::Links(report)));
+        }
+    }
+
+    /// A chunk of the attempt from that peer had to be dropped.
     pub fn handle_peer_trouble(&mut self, attempt: AttemptId, peer: HostId) {
         if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
             open.complain(&mut self.cx, Trouble::Peer(peer));

@@ -1,5 +1,6 @@
 //! What a host reports about the open attempt.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ pub enum Report {
         gradients: Vec<(Serial, Gradients)>,
     },
     Trouble(Trouble),
+    Links(LinkReport),
     /// The sum of this tensor is too large for its integer type.
     Overflow(Arc<Signature>),
 }
@@ -58,10 +60,25 @@ pub struct Closing {
     pub profile: Option<StepProfile>,
 }
 
+/// How a host's links are doing in the open attempt. It replaces that host's last report.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LinkReport {
+    /// The peers that owe a chunk and have been silent for too long, or that can't be dialled although they are owed one.
+    pub failed: BTreeSet<HostId>,
+    pub survey: Option<LinkSurvey>,
+}
+
+/// What has come of a ping to each of a host's peers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LinkSurvey {
+    pub answered: BTreeSet<HostId>,
+    pub unanswered: BTreeSet<HostId>,
+}
+
 /// Why an attempt can't finish although nobody is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Trouble {
-    /// Chunks to or from this host may have been lost.
+    /// A chunk from this host had to be dropped.
     Peer(HostId),
     /// This member went on with its loop without calling `commit`.
     Abandoned(Serial),

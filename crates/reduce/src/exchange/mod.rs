@@ -156,6 +156,16 @@ impl Exchange {
         self.started.front().copied()
     }
 
+    /// The most shards that are started and unfinished.
+    pub(crate) fn window(&self) -> usize {
+        self.team.tuning.window
+    }
+
+    /// The bytes of the largest shard so far.
+    pub(crate) fn largest_shard(&self) -> u64 {
+        self.rounds.iter().filter_map(|round| Some(round.layout.as_ref()?.shard(0).end)).max().unwrap_or(0)
+    }
+
     /// A third host that exchanges with both this one and `peer`. Successive `turn`s give different ones.
     pub fn relay_host(&self, peer: usize, turn: usize) -> Option<usize> {
         let circle = self.circles.iter().find(|circle| circle.hosts.binary_search(&peer).is_ok())?;

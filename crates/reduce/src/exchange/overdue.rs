@@ -23,6 +23,7 @@ pub struct Overdue {
     alarms: u32,
     longest: Option<Duration>,
     recent: VecDeque<Duration>,
+    least_wait: Duration,
 }
 
 impl Overdue {
@@ -40,10 +41,15 @@ impl Overdue {
         }
     }
 
+    /// Past attempts know nothing of an overload that has only just begun. No wait below this is unusual.
+    pub fn set_least_wait(&mut self, wait: Duration) {
+        self.least_wait = wait;
+    }
+
     pub fn usual(&self) -> Duration {
         let mut recent = Vec::from(self.recent.clone());
         recent.sort_unstable();
-        recent.get(recent.len() / 2).copied().unwrap_or(FIRST_GUESS).max(LEAST / 2)
+        recent.get(recent.len() / 2).copied().unwrap_or(FIRST_GUESS).max(LEAST / 2).max(self.least_wait)
     }
 
     pub fn next_alarm(&self) -> Option<Time> {

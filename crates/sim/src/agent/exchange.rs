@@ -2,53 +2,43 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::host::{Round, Team};
 use instep_protocol::piece::Buffer;
 use instep_protocol::saved::part_hash;
 use instep_protocol::{AttemptId, HostId, encode};
-use instep_reduce::{Action, ChunkHead, Exchange, Layout, find_non_finite, sum_local};
+use instep_reduce::{Action, BadChunk, ChunkHead, Exchange, Layout, find_non_finite, sum_local};
 
 use super::passing::{PassedShard, pass_on};
-use super::{Agent, Held, Input};
+use super::{Agent, Held};
 use crate::Promise;
 use crate::oracle::broken;
 use crate::storage::Piece;
-use crate::world::{Event, Pid, World, ms};
-
-/// How long an exchange stands still before the peers that can't be reached are complained of.
-const STALL: Duration = ms(800);
+use crate::world::World;
 
 pub struct Chunk {
     from: HostId,
     head: ChunkHead,
     payload: Bytes,
-    /// Of its path, when it was sent.
-    resets: u32,
 }
 
 pub struct Exchanging {
     team: Team,
-    exchange: Exchange,
+    pub exchange: Exchange,
     rounds: BTreeMap<u32, (Round, Arc<Layout>)>,
     shards: BTreeMap<Buffer, Vec<Piece>>,
-    still: Duration,
 }
 
 impl Exchanging {
-    fn host(&self, place: usize) -> HostId {
-        self.team.membership.hosts[place].host.id
-    }
-
     fn place_of(&self, host: HostId) -> Option<usize> {
-        self.team.membership.hosts.iter().position(|crew| crew.host.id == host)
+        self.team.membership.hosts.index_of(host)
     }
 }
 
 impl Agent {
     pub(super) fn begin(&mut self, world: &mut World, attempt: AttemptId, team: Option<Team>) {
+        self.perform_link_actions(world);
         self.begun = attempt;
         self.workers.values_mut().for_each(|worker| worker.read = 0);
         self.exchanging = team.map(|team| {
@@ -60,8 +50,9 @@ impl Agent {
                 total_weight: team.total_samples,
                 tuning: world.scenario.tuning,
             });
-            Exchanging { team, exchange, rounds: BTreeMap::new(), shards: BTreeMap::new(), still: Duration::ZERO }
+            Exchanging { team, exchange, rounds: BTreeMap::new(), shards: BTreeMap::new() }
         });
+        self.peers.links.handle_attempt(self.exchanging.as_ref().map(|it| (&it.team, &it.exchange)));
         std::mem::take(&mut self.early).into_iter().for_each(|chunk| self.deliver(world, chunk));
     }
 
@@ -72,7 +63,6 @@ impl Agent {
         let layout = Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.extent.shard_bytes()));
         exchanging.exchange.handle_round(round.index, layout.clone());
         exchanging.rounds.insert(round.index, (round, layout));
-        exchanging.still = Duration::ZERO;
     }
 
     pub(super) fn withdraw(&mut self, world: &mut World, rounds: std::ops::Range<u32>) {
@@ -80,24 +70,18 @@ impl Agent {
         self.exchanging.iter_mut().for_each(|exchanging| exchanging.exchange.handle_withdraw(rounds.clone()));
     }
 
-    pub(super) fn receive_chunk(&mut self, world: &mut World, chunk: Chunk) {
-        let sender = chunk.from.boot as Pid;
-        if world.net.resets(world.homes[sender], self.machine) == chunk.resets {
-            return self.deliver(world, chunk);
-        }
-        world.count("chunks lost");
-        world.within(ms(50), Event::Agent(sender, Input::PeerTrouble(chunk.head.attempt, self.id)));
-        self.host.handle_peer_trouble(chunk.head.attempt, chunk.from);
+    pub(super) fn receive_chunk(&mut self, world: &mut World, from: HostId, head: ChunkHead, payload: Bytes) {
+        self.deliver(world, Chunk { from, head, payload });
     }
 
     fn deliver(&mut self, world: &mut World, chunk: Chunk) {
         let Chunk { from, head, .. } = chunk;
         match &mut self.exchanging {
             Some(exchanging) if head.attempt == self.begun => {
-                exchanging.still = Duration::ZERO;
                 let place = exchanging.place_of(from);
                 let taken = place.map(|place| exchanging.exchange.handle_chunk(place, head, chunk.payload));
-                if taken != Some(Ok(())) {
+                // A chunk that was sent again may have been only late.
+                if !matches!(taken, Some(Ok(()) | Err(BadChunk::Duplicate))) {
                     world.check(broken(Promise::Contract, format!("an honest chunk is refused: {taken:?}")));
                 }
             }
@@ -110,20 +94,6 @@ impl Agent {
                 }
             }
             None => {}
-        }
-    }
-
-    pub(super) fn watch_exchange(&mut self, world: &World, period: Duration) {
-        let Some(exchanging) = &mut self.exchanging else { return };
-        exchanging.still += period;
-        if exchanging.still < STALL {
-            return;
-        }
-        exchanging.still = Duration::ZERO;
-        for peer in exchanging.exchange.awaited().into_iter().map(|place| exchanging.host(place)) {
-            if !world.machine_of(peer).is_some_and(|machine| world.answers(self.machine, machine)) {
-                self.host.handle_peer_trouble(self.begun, peer);
-            }
         }
     }
 
@@ -142,17 +112,14 @@ impl Agent {
                 exchanging.exchange.handle_local(round, shard, partial);
             }
             Action::Compute(task) => exchanging.exchange.handle_done(task.run()),
-            Action::Send { to, head, payload } => {
-                for peer in to.into_iter().map(|place| exchanging.host(place).boot as Pid) {
-                    let (payload, resets) = (payload.clone(), world.net.resets(self.machine, world.homes[peer]));
-                    let chunk = Chunk { from: self.id, head, payload, resets };
-                    world.send(self.machine, world.homes[peer], Event::Agent(peer, Input::Chunk(chunk)));
-                }
-            }
+            Action::Send { to, head, payload } => self.peers.links.send_chunk(world.now, &to, head, payload),
             Action::Overflow { round, tensor } => {
                 self.host.handle_overflow(self.begun, exchanging.rounds[&round].0.signatures[tensor].clone());
             }
             Action::Finished { round, shard, parts, has_non_finite } => {
+                if !parts.is_empty() {
+                    self.peers.links.handle_finished((round, shard), &exchanging.exchange);
+                }
                 let (Round { signatures, first_shard, extent, contributors, .. }, layout) = &exchanging.rounds[&round];
                 if has_non_finite {
                     let source = |who, tensor| source(round, who, tensor);

@@ -46,6 +46,7 @@ impl Cluster {
             visit(&mut node.paused_until);
             visit(&mut node.troubled_until);
             visit(&mut node.copies_lost_until);
+            visit(&mut node.processor.starved_until);
         }
         for arena in &mut world.arenas {
             visit(&mut arena.paused_until);

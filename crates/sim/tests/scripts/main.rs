@@ -32,6 +32,7 @@ mod non_finite;
 mod notice;
 mod open_waits;
 mod other_jobs;
+mod overload;
 mod recover;
 mod refusals;
 mod removed_member;

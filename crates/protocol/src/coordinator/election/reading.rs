@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::store_name;
-use crate::coordinator::{Action, Context, Coordinator, Page, Role, Watch};
+use crate::coordinator::{Action, Context, Coordinator, Page, READ_EVERY, Role, Watch};
 use crate::job_state::{Body, Item};
 
 /// A standby takes over when the ledger has stood still for this long, and for this many reads.
@@ -14,7 +14,31 @@ pub(in crate::coordinator) const TAKEOVER: (Duration, u32) = (ms(550), 3);
 /// One that would lift an operator's stop does the same.
 const LAST_RESORT: Duration = ms(3_000);
 
+/// A healthy leader moves the ledger at least this often, as a standby sees it.
+const USUAL_PULSE_GAP: Duration = ms(250);
+/// A standby waits longer by this many times the recent delay of the pulse, up to a limit. A takeover is such a delay too,
+/// so a successor, which has to hear every host first, is given longer than the leader that it replaced.
+const PULSE_MARGIN: u32 = 4;
+const MOST_PULSE_DELAY: Duration = ms(1_000);
+
 impl Coordinator {
+    /// Reads the ledger if the last read began at least this long ago.
+    pub(in crate::coordinator) fn read_after(&mut self, period: Duration) {
+        let watching = self.cx.config.shared_ledger || matches!(self.role, Role::Standby(_));
+        let idle = self.reading.is_none() && (self.is_leader() || self.appending.is_none());
+        if watching && idle && self.cx.since(self.last_read) >= period {
+            // Recovery may wait long without an append, so it reads its own last item again to see that it is still there.
+            let is_recovering = matches!(self.role, Role::Recovering(_));
+            self.read(self.position.saturating_sub(is_recovering.into()));
+        }
+    }
+
+    /// A leader renews its office after each read. When it is busy its ticks wait behind the hosts' messages, so those
+    /// begin reads too. It keeps the office for as long as it handles events, and loses it when it hangs.
+    pub(in crate::coordinator) fn read_if_overdue(&mut self) {
+        self.read_after(READ_EVERY + READ_EVERY / 2);
+    }
+
     pub(in crate::coordinator) fn read(&mut self, from: u64) {
         self.last_read = self.cx.now;
         self.reading = Some(from);
@@ -100,6 +124,10 @@ impl Coordinator {
         let is_fresh = seen.is_some() && self.stale_pages == 0;
         self.stale_pages = self.stale_pages.saturating_sub(1);
         if seen != Some(page.pulse) || !page.items.is_empty() {
+            if seen.is_some() {
+                let delay = self.cx.since(watch.moved).saturating_sub(USUAL_PULSE_GAP);
+                watch.late_pulses.add(self.cx.now, delay.min(MOST_PULSE_DELAY));
+            }
             (watch.moved, watch.quiet_reads) = (self.cx.now, 0);
             // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
             self.cx.has_seen_stop |= from > 0 && self.cx.job.stopped && !self.cx.job.recovering;
@@ -115,6 +143,7 @@ impl Coordinator {
         let would_lift_stop = job.stopped && !self.cx.has_seen_stop;
         let patience =
             TAKEOVER.0 + jitter + if is_misconfigured || would_lift_stop { LAST_RESORT } else { Duration::ZERO };
+        let patience = patience + self.cx.fleet.slack() + watch.late_pulses.at(self.cx.now) * PULSE_MARGIN;
         // An address proves nothing: another coordinator may have the same one, and so did our own earlier run.
         let is_ours = self.own_claim.is_some_and(|nonce| job.claims.back() == Some(&nonce));
         let vacant = !config.shared_ledger || job.leader.is_empty() || is_ours;

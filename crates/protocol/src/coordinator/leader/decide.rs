@@ -86,8 +86,7 @@ impl Leader {
             let is_hash_known = self.census.resting > 0 && self.newest_result_hash(cx).is_some();
             self.early_leavers.decide(cx, self.census, &mut self.snapshots, is_hash_known)
         });
-        let saving =
-            self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.retry_policy.why_broken().is_some());
+        let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.retry_policy.is_broken());
         let is_data_lost = !cx.job.can_step() && self.failed_downloads.shows_loss(cx);
         let mut proposal = || {
             let proposal = self.admission.between_commits(cx, &self.detector, is_data_lost);

@@ -80,10 +80,10 @@ impl Leader {
             self.durability.next_attempt(cx);
             self.catalogue.next_attempt();
             self.detector.next_attempt(cx.now);
-            self.retry_policy.next_attempt(cx, &mut self.detector);
+            let is_first_attempt = matches!(entry.body, Body::Agree { .. });
+            self.retry_policy.next_attempt(cx, &mut self.detector, is_first_attempt);
             (self.mismatch_check, self.census) = Default::default();
             self.blocked_since = None;
-            let is_first_attempt = matches!(entry.body, Body::Agree { .. });
             let plan = self.planner.publish(cx);
             self.negotiation = cx.job.can_step().then(|| Negotiation::new(cx, plan, is_first_attempt));
         }

@@ -213,6 +213,7 @@ impl Leader {
             }
             Report::Vote { digest, gradients } => negotiation.handle_vote(cx.now, host, digest, gradients),
             Report::Trouble(trouble) => self.retry_policy.handle(cx, host, trouble),
+            Report::Links(report) => self.retry_policy.handle_links(cx, host, report),
             Report::Overflow(tensor) => self.mismatch_check.handle_overflow(cx, &tensor),
         }
     }
@@ -224,7 +225,7 @@ impl Leader {
             let is_blocked = self.census.waiting > 0 && !negotiation.is_sealed();
             self.mismatch_check.handle_tick(cx, is_blocked);
             self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(cx.now));
-            if self.blocked_since.is_some_and(|since| cx.since(since) >= CANCEL_PLAN_AFTER) {
+            if self.blocked_since.is_some_and(|since| cx.since(since) >= CANCEL_PLAN_AFTER + cx.fleet.slack()) {
                 negotiation.cancel_plan(cx);
             }
         }
@@ -285,11 +286,11 @@ impl Leader {
     }
 
     fn take_census(&self, cx: &Context) -> Census {
-        let mut census = Census { is_broken: self.retry_policy.why_broken().is_some(), ..Census::default() };
+        let mut census = Census { is_broken: self.retry_policy.is_broken(), ..Census::default() };
         for crew in &cx.job.membership.hosts {
             census.resting += members::resting(cx, crew).count();
             let (Some(negotiation), Some(peer)) = (&self.negotiation, cx.fleet.get(crew.host.id)) else { continue };
-            if cx.since(peer.heard) > ms(400) {
+            if cx.since(peer.heard) > ms(400) + cx.fleet.slack() {
                 continue;
             }
             if negotiation.has_closed(crew.host.id) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::failure_detector::FailureDetector;
 use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
+use super::gathering::has_gathered;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::ending::finish;
@@ -18,9 +19,6 @@ use crate::{Step, Time, WorkerId};
 
 /// The least time between two epochs that only admit.
 const JOIN_EVERY: Duration = ms(500);
-/// How long the first workers of an idle job wait for those that are still starting, so that all begin together.
-const GATHERING: Duration = ms(3_000);
-const GATHERING_EMBEDDED: Duration = ms(60_000);
 /// How long an operator's proposal waits for a commit before it voids the attempt.
 const OPERATOR_WAIT: Duration = ms(2_000);
 /// How long no member's host may be able to save anything before a learner is admitted for that alone.
@@ -352,13 +350,6 @@ fn add_surplus(cx: &Context, proposal: &mut Proposal) {
 pub fn listeners(cx: &Context) -> Vec<HostInfo> {
     let asking = cx.fleet.awake(cx.now).filter(|(_, roster)| roster.listening).map(|(peer, _)| peer.info());
     asking.filter(|host| cx.job.membership.host(host.id).is_none()).cloned().collect()
-}
-
-fn has_gathered(cx: &Context, is_data_lost: bool) -> bool {
-    let Some(first) = cx.fleet.iter().filter_map(|peer| peer.applied).min() else { return false };
-    let arriving = !cx.config.embedded && cx.fleet.iter().any(|peer| cx.since(peer.connected) < ms(200));
-    let coming = arriving || cx.fleet.awake(cx.now).any(|(_, roster)| roster.coming > 0);
-    !coming || cx.since(first) >= if cx.config.embedded && !is_data_lost { GATHERING_EMBEDDED } else { GATHERING }
 }
 
 /// The workers that an operator means by a worker string, or by a host's name, id or address.

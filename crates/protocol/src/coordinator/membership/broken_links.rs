@@ -74,6 +74,11 @@ impl BrokenLinks {
         self.failing.insert(Link(one.min(other), one.max(other)));
     }
 
+    /// The links that have failed in the open attempt count as broken, since they were dialled anew for it.
+    pub fn handle_relapse(&mut self, now: Time) {
+        self.recent.push(FailedAttempt { ended: now, links: self.failing.clone() });
+    }
+
     /// Takes the record that opens the next attempt.
     pub fn next_attempt(&mut self, cx: &Context, detector: &mut FailureDetector) {
         let links = std::mem::take(&mut self.failing);
@@ -155,7 +160,6 @@ impl BrokenLinks {
         let has_other_source = cx.config.store.is_some() || self.veteran_removed_after == Some(cx.job.agreed);
         let is_unproven = veterans.len() == 1 && has_other_source;
         let may_go = |(host, other): &(HostId, HostId)| is_new(host) || !is_new(other) || is_unproven;
-        let membership = cx.job.membership.clone();
         loop {
             let ends = broken.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]).filter(may_go);
             let Some((out, other)) = ends.max_by_key(|(host, _)| {
@@ -164,17 +168,51 @@ impl BrokenLinks {
                 return proposal;
             };
             broken.retain(|link| !link.ends().contains(&out));
-            if let (Some(crew), Some(peer)) = (membership.host(out), membership.host(other)) {
-                proposal.leave.extend(crew.workers());
-                proposal.because(format!("{} can't reach {}", crew.host.name, peer.host.name));
-                cx.send(out, ToHost::MustReach(peer.host.clone()));
-                // A probe passes if only the other direction fails, or only large packets are lost.
-                detector.keep_out(cx.now, failure_detector::whole(out));
-                self.kept_out.insert(out, (!is_new(&out)).then_some(cx.job.agreed));
-                if !is_new(&out) {
-                    self.veteran_removed_after = Some(cx.job.agreed);
-                }
+            self.remove(cx, detector, &mut proposal, out, other);
+        }
+    }
+
+    /// Removes the hosts outside the largest connected part of a split fleet. Each must reach a host of that part, if
+    /// possible one that it has failed to reach, before it returns.
+    pub fn cut_off(
+        &mut self,
+        cx: &mut Context,
+        detector: &mut FailureDetector,
+        outside: &BTreeSet<HostId>,
+    ) -> Proposal {
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+        proposal.because(format!("the fleet is split, and {} hosts are outside its largest part", outside.len()));
+        let any_inside = cx.job.membership.hosts.iter().map(|it| it.host.id).find(|host| !outside.contains(host));
+        let ends = self.failing.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]);
+        let unreached: BTreeMap<HostId, HostId> = ends.filter(|(_, other)| !outside.contains(other)).collect();
+        for &out in outside {
+            if let Some(other) = unreached.get(&out).copied().or(any_inside) {
+                self.handle_failure(out, other);
+                self.remove(cx, detector, &mut proposal, out, other);
             }
+        }
+        proposal
+    }
+
+    fn remove(
+        &mut self,
+        cx: &mut Context,
+        detector: &mut FailureDetector,
+        proposal: &mut Proposal,
+        out: HostId,
+        other: HostId,
+    ) {
+        let membership = cx.job.membership.clone();
+        let (Some(removed), Some(unreached)) = (membership.host(out), membership.host(other)) else { return };
+        proposal.leave.extend(removed.workers());
+        proposal.because(format!("{} can't reach {}", removed.host.name, unreached.host.name));
+        cx.send(out, ToHost::MustReach(unreached.host.clone()));
+        // A probe passes if only the other direction fails, or only large packets are lost.
+        detector.keep_out(cx.now, failure_detector::whole(out));
+        let is_veteran = is_veteran(&cx.job, removed);
+        self.kept_out.insert(out, is_veteran.then_some(cx.job.agreed));
+        if is_veteran {
+            self.veteran_removed_after = Some(cx.job.agreed);
         }
     }
 }
@@ -196,6 +234,9 @@ fn count_by_host<'a>(links: impl Iterator<Item = &'a Link>) -> BTreeMap<HostId, 
 
 /// The members' hosts that took part in the last step.
 fn veteran_hosts(job: &JobState) -> BTreeSet<HostId> {
-    let is_veteran = |crew: &&HostMembers| crew.workers().any(|worker| !job.newcomers.contains(&worker));
-    job.membership.hosts.iter().filter(is_veteran).map(|crew| crew.host.id).collect()
+    job.membership.hosts.iter().filter(|host| is_veteran(job, host)).map(|it| it.host.id).collect()
+}
+
+fn is_veteran(job: &JobState, host: &HostMembers) -> bool {
+    host.workers().any(|worker| !job.newcomers.contains(&worker))
 }

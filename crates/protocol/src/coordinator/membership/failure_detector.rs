@@ -152,7 +152,8 @@ impl FailureDetector {
 
     /// Whether every host that this leader used to hear is gone. A standby may be better placed.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
-        !cx.job.membership.is_empty() && self.last_heard.is_some_and(|heard| cx.since(heard) > SELF_DOUBT)
+        !cx.job.membership.is_empty()
+            && self.last_heard.is_some_and(|heard| cx.since(heard) > SELF_DOUBT + cx.fleet.slack())
     }
 
     pub fn next_attempt(&mut self, now: Time) {
@@ -219,7 +220,7 @@ impl FailureDetector {
     pub fn add_dead(&self, cx: &Context, proposal: &mut Proposal) {
         for crew in &cx.job.membership.hosts {
             match cx.fleet.get(crew.host.id) {
-                None if cx.since(self.took_office) > ARRIVAL => {
+                None if cx.since(self.took_office) > ARRIVAL + cx.fleet.slack() => {
                     proposal.leave.extend(crew.workers());
                     proposal.because(format!("{} is gone", crew.host.name));
                 }
@@ -313,7 +314,7 @@ impl FailureDetector {
     ) -> bool {
         let usual = self.patience.usual(cx);
         let fast = self.patience.fast(cx).filter(|fast| *fast < usual);
-        let usual = fast.unwrap_or(usual);
+        let usual = fast.unwrap_or(usual) + cx.fleet.slack();
         let crews = &cx.job.membership.hosts;
         let peers = || crews.iter().filter_map(|crew| Some((crew, cx.fleet.get(crew.host.id)?)));
         let quiet = peers().filter(|(_, peer)| cx.since(peer.heard) > usual * 2 / 3).count();
@@ -404,7 +405,8 @@ impl FailureDetector {
             let said = cx.fleet.get(crew.host.id).map_or(self.opened, |peer| peer.beaten).saturating_sub(self.opened);
             let at_work = members::busy(cx, crew).filter(|worker| !self.held_by_flush.contains_key(worker));
             for worker in at_work {
-                self.stragglers.handle_at_work(worker, said.saturating_sub(Self::hashing_time(cx, worker)));
+                self.stragglers
+                    .handle_at_work(worker, said.saturating_sub(Self::hashing_time(cx, worker) + cx.fleet.slack()));
             }
         }
         let limit = lateness(cx);
@@ -616,7 +618,7 @@ mod tests {
             leader.handle_message(&mut cx, host.id, Duration::ZERO, message);
         }
         let crews = vec![HostMembers { host: host.clone(), members: vec![member(1), member(2)] }];
-        cx.job.membership = Arc::new(Membership { hosts: crews, ..Membership::default() });
+        cx.job.membership = Arc::new(Membership { hosts: crews.into(), ..Membership::default() });
         let (census, mut proposal) = (Census { waiting: 1, ..Census::default() }, Proposal::default());
         FailureDetector::default().add_silent(&cx, census, &mut proposal, &mut Vec::new());
         assert_eq!(Vec::from_iter(proposal.leave), [WorkerId { host: host.id, serial: 2 }]);

@@ -5,5 +5,7 @@ pub mod broken_links;
 pub mod failure_detector;
 pub mod failure_timeout;
 pub mod first_step;
+mod gathering;
+pub mod link_reports;
 pub mod removal_log;
 pub mod stragglers;

@@ -211,7 +211,7 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<String> {
         return Some(format!("a sign of life from {hosts}"));
     }
     // After the silence, since a host that falls silent in mid-round also breaks its peers' links.
-    if let Some(why) = leader.retry_policy.why_broken() {
+    if let Some(why) = leader.retry_policy.why_broken(cx) {
         return Some(format!("another attempt, since {why}"));
     }
     let busy: BTreeSet<WorkerId> = job.membership.hosts.iter().flat_map(|crew| members::busy(cx, crew)).collect();

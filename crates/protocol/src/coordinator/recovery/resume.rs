@@ -93,7 +93,7 @@ pub fn resume(
 pub fn disband(state: &mut JobState) {
     let last = state.last_agreed;
     state.farewells.extend(state.membership.hosts.iter().map(|crew| (crew.host.id, last)));
-    state.membership = Arc::new(Membership { epoch: state.epoch(), hosts: Vec::new() });
+    state.membership = Arc::new(Membership { epoch: state.epoch(), ..Membership::default() });
     state.newcomers.clear();
     state.assignment.by_rank.clear();
     // A job that was stopped and is started again goes on.

@@ -32,7 +32,7 @@ fn recovery(is_trusted: bool) -> (Context, Recovery) {
         commit: Arc::new(commit),
         agreed: Step(1),
         pending: [Arc::new(step)].into(),
-        membership: Arc::new(Membership { hosts: crews, ..Membership::default() }),
+        membership: Arc::new(Membership { hosts: crews.into(), ..Membership::default() }),
         ..JobState::default()
     };
     cx.fleet.connect(cx.now, Hello { host: host(2), job: None, has_unknown_data: false });
@@ -94,7 +94,9 @@ fn a_state_that_is_ahead_of_a_later_fence_still_gives_the_steps_that_the_fence_k
 #[test]
 fn it_waits_for_a_witness_although_the_members_are_back() {
     let (mut cx, mut recovery) = recovery(false);
-    Arc::make_mut(&mut cx.job.membership).hosts[0].host = host(2);
+    let mut hosts = cx.job.membership.hosts.to_vec();
+    hosts[0].host = host(2);
+    Arc::make_mut(&mut cx.job.membership).hosts = hosts.into();
     let mut commit = (*cx.job.commit).clone();
     commit.quorums.witnesses = [1, 2].into();
     cx.now = ms(3_000);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::failed_copies::FailedCopies;
+use super::overload::Overload;
 use crate::clock::ms;
 use crate::commit::RecordId;
 use crate::coordinator::Action;
@@ -132,6 +133,7 @@ pub struct Fleet {
     departed: BTreeSet<DiskId>,
     /// See [`Self::expect_only_pings`].
     expects_only_pings: bool,
+    pub overload: Overload,
 }
 
 impl Fleet {
@@ -211,8 +213,9 @@ impl Fleet {
     }
 
     pub fn drop_silent(&mut self, now: Time, job: &JobState, out: &mut VecDeque<Action>) {
+        let limit = VANISHED + self.slack();
         self.peers.retain(|host, peer| {
-            let keep = now.saturating_sub(peer.heard) < VANISHED || job.membership.host(*host).is_some();
+            let keep = now.saturating_sub(peer.heard) < limit || job.membership.host(*host).is_some();
             if !keep {
                 out.push_back(Action::Disconnect(*host));
             }
@@ -253,11 +256,20 @@ impl Fleet {
         self.peers.values_mut()
     }
 
+    pub fn len(&self) -> usize {
+        self.peers.len()
+    }
+
+    /// What to add to any limit on a silence or a wait. See [`super::overload`].
+    pub fn slack(&self) -> Duration {
+        self.overload.slack()
+    }
+
     fn moment(&self) -> Duration {
         if self.expects_only_pings {
-            return TWO_PINGS;
+            return TWO_PINGS + self.slack();
         }
-        ms(150) + 2 * crate::message::Cadence::of(self.peers.len()).heartbeat
+        ms(150) + 2 * crate::message::Cadence::of(self.peers.len()).heartbeat + self.slack()
     }
 
     pub fn is_heard(&self, now: Time, host: HostId) -> bool {

@@ -17,7 +17,7 @@ pub fn lateness(cx: &Context) -> Duration {
 
 /// The same without `--patience`.
 pub fn usual_lateness(cx: &Context) -> Duration {
-    (ms(cx.job.typical_ms.into()) * LATE.0).max(LATE.1)
+    (ms(cx.job.typical_ms.into()) * LATE.0).max(LATE.1) + cx.fleet.slack()
 }
 
 /// How long members whose loops have ended wait for the others to end theirs.

@@ -1,23 +1,17 @@
 //! Attempts that can't finish although every member is alive: broken links between hosts, and workers that abort.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
 use super::aborts::Aborts;
 use super::failing_samples::{Crashes, FailingSamples};
-use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Protection;
 use crate::coordinator::membership::broken_links::BrokenLinks;
 use crate::coordinator::membership::failure_detector::FailureDetector;
+use crate::coordinator::membership::link_reports::{Complaint, GATHERING, LinkReports, Verdict};
 use crate::cursor::Samples;
 use crate::job_state::{Body, Cause};
 use crate::membership::Proposal;
-use crate::message::{ToHost, Trouble};
+use crate::message::{LinkReport, ToHost, Trouble};
 use crate::{HostId, Time, WorkerId};
-
-/// Complaints are gathered for this long. If their cause is a death, the loss is known by then and explains them.
-const GATHERING: Duration = ms(100);
 
 #[derive(Clone, Debug, Default)]
 pub struct RetryPolicy {
@@ -27,16 +21,20 @@ pub struct RetryPolicy {
     aborted: bool,
     aborts: Aborts,
     failing_samples: FailingSamples,
-    /// A host has complained of a link in the open attempt.
+    /// A link is the reason, or one of the reasons, why it must be run again.
     has_link_failed: bool,
+    link_reports: LinkReports,
+    /// When a member's host was last found silent while the attempt was in trouble.
+    last_silence: Option<Time>,
     pub links: BrokenLinks,
 }
 
 impl RetryPolicy {
-    pub fn next_attempt(&mut self, cx: &Context, detector: &mut FailureDetector) {
+    pub fn next_attempt(&mut self, cx: &Context, detector: &mut FailureDetector, is_new_step: bool) {
         self.broken = None;
         self.aborted = false;
         self.has_link_failed = false;
+        self.link_reports.next_attempt(cx.now, is_new_step, &cx.job.membership);
         self.links.next_attempt(cx, detector);
     }
 
@@ -58,14 +56,18 @@ impl RetryPolicy {
             }
             Trouble::Peer(about) => {
                 // A host that the leader can't hear either is not behind a bad link.
-                if cx.fleet.awake(cx.now).any(|(peer, _)| peer.info().id == about) {
+                if is_awake(cx, about) {
                     self.links.handle_failure(host, about);
                 }
                 self.has_link_failed = true;
-                format!("{name} lost its link to {}", cx.fleet.name(about))
+                describe(cx, Complaint { by: host, about })
             }
         };
         self.break_attempt(cx.now, why);
+    }
+
+    pub fn handle_links(&mut self, cx: &Context, host: HostId, report: LinkReport) {
+        self.link_reports.handle_report(cx.now, host, report, |about| is_awake(cx, about));
     }
 
     fn handle_abort(&mut self, cx: &mut Context, worker: WorkerId) {
@@ -95,16 +97,38 @@ impl RetryPolicy {
         }
     }
 
-    pub fn why_broken(&self) -> Option<&str> {
-        self.broken.as_ref().map(|(why, _)| why.as_str())
+    /// Whether the open attempt must be run again, unless the links that have failed in it answer after all.
+    pub fn is_broken(&self) -> bool {
+        self.broken.is_some() || self.link_reports.any_complaint().is_some()
+    }
+
+    pub fn why_broken(&self, cx: &Context) -> Option<String> {
+        let certain = self.broken.as_ref().map(|(why, _)| why.clone());
+        certain.or_else(|| Some(describe(cx, self.link_reports.any_complaint()?)))
+    }
+
+    fn judge_links(&mut self, cx: &Context) -> Option<Verdict> {
+        // A host that has just woken needs a moment to answer its peers.
+        if self.last_silence.is_some_and(|at| cx.since(at) < GATHERING) {
+            return None;
+        }
+        let verdict = self.link_reports.judge(cx.now, cx.fleet.slack(), &cx.job.membership)?;
+        self.has_link_failed = true;
+        if verdict != Verdict::Redial {
+            self.link_reports.failed_links().for_each(|link| self.links.handle_failure(link.by, link.about));
+        }
+        Some(verdict)
     }
 
     pub fn decide(&mut self, cx: &mut Context, detector: &mut FailureDetector) -> Option<Body> {
-        let (why, _) = self.broken.clone().filter(|(_, since)| cx.since(*since) >= GATHERING)?;
+        let why = self.why_broken(cx)?;
         // Another attempt would fare no better while a host is silent.
-        let members = || cx.job.membership.hosts.iter().map(|crew| cx.fleet.get(crew.host.id));
-        let awake: BTreeSet<HostId> = cx.fleet.awake(cx.now).map(|(peer, _)| peer.info().id).collect();
-        if !members().all(|peer| peer.is_some_and(|peer| awake.contains(&peer.info().id))) {
+        if !cx.job.membership.hosts.iter().all(|member| is_awake(cx, member.host.id)) {
+            self.last_silence = Some(cx.now);
+            return None;
+        }
+        let verdict = self.judge_links(cx);
+        if verdict.is_none() && self.broken.as_ref().is_none_or(|(_, since)| cx.since(*since) < GATHERING) {
             return None;
         }
         let cause = if self.aborted {
@@ -114,8 +138,13 @@ impl RetryPolicy {
         } else {
             Cause::Trouble(why)
         };
-        let mut proposal = match cause {
-            Cause::BrokenLink(_) => self.links.separate(cx, detector),
+        let mut proposal = match (&cause, verdict) {
+            (Cause::BrokenLink(_), Some(Verdict::Split(outside))) if outside.is_empty() => {
+                self.links.handle_relapse(cx.now);
+                self.links.separate(cx, detector)
+            }
+            (Cause::BrokenLink(_), Some(Verdict::Split(outside))) => self.links.cut_off(cx, detector, &outside),
+            (Cause::BrokenLink(_), _) => self.links.separate(cx, detector),
             _ => Proposal { changes: cx.job.epoch(), ..Proposal::default() },
         };
         for worker in self.aborts.take_failed(&cx.job, detector.ready_learners(cx).count()) {
@@ -125,6 +154,14 @@ impl RetryPolicy {
         }
         Some(Body::Retry { cause, proposal: (!proposal.is_empty()).then_some(proposal) })
     }
+}
+
+fn is_awake(cx: &Context, host: HostId) -> bool {
+    cx.fleet.is_heard(cx.now, host) && cx.fleet.get(host).is_some_and(|peer| peer.roster.is_some())
+}
+
+fn describe(cx: &Context, Complaint { by, about }: Complaint) -> String {
+    format!("{} lost its link to {}", cx.fleet.name(by), cx.fleet.name(about))
 }
 
 fn blame_samples(cx: &mut Context, samples: Samples) {

@@ -286,7 +286,7 @@ mod tests {
         let snapshot = Some(Arc::new(Manifest { bytes: state_bytes, ..Manifest::default() }));
         JobState {
             commit: Arc::new(CommitRecord { snapshot, ..CommitRecord::default() }),
-            membership: Arc::new(Membership { hosts: crews, ..Membership::default() }),
+            membership: Arc::new(Membership { hosts: crews.into(), ..Membership::default() }),
             typical_ms: 100,
             ..JobState::default()
         }

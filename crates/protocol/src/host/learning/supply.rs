@@ -492,7 +492,7 @@ mod tests {
         (step.attempt.index, step.finishes.advance) = (1, true);
         let (step, member) = (Arc::new(step), HostId { disk: 7, boot: 0 });
         let crews = vec![HostMembers { host: HostInfo { id: member, ..HostInfo::default() }, members: Vec::new() }];
-        cx.job.membership = Arc::new(Membership { hosts: crews, ..Membership::default() });
+        cx.job.membership = Arc::new(Membership { hosts: crews.into(), ..Membership::default() });
         (cx.job.agreed, cx.job.last_agreed, cx.job.pending) = (Step(1), step.attempt, [step.clone()].into());
         let mut supply = Supply::default();
         supply.follow_record(&cx);

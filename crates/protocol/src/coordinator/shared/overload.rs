@@ -1,0 +1,113 @@
+//! Overload: how much longer everything may take now, although nobody has failed.
+//!
+//! A false removal or takeover costs handshakes and downloads, which make the next one likelier. So a coordinator adds a
+//! *slack* to its limits while it is behind with its own events, or while many hosts are late with their messages. Only
+//! silences that have ended count, so hosts that are gone never buy each other time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::{HostId, Time};
+
+/// A message of a busy but healthy machine may be this late.
+const USUAL_DELAY: Duration = ms(60);
+/// The slack is this many times the worst recent delay.
+const MARGIN: u32 = 3;
+/// A delay counts only up to this many times what many hosts have had. The rest is that host's own trouble.
+const WORST_TO_COMMON: u32 = 5;
+/// Many hosts are at least so many, and at least one in so many.
+const MANY_HOSTS: usize = 8;
+/// A delay that exceeds the slack by this much is a pause or a cut.
+const LONGEST_SUDDEN_DELAY: Duration = ms(2_000);
+const MOST_SLACK: Duration = ms(10_000);
+
+/// The longest recent delay of one source. A longer one is remembered for longer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PeakDelay {
+    delay: Duration,
+    until: Time,
+}
+
+impl PeakDelay {
+    const MEMORY: Duration = ms(3_000);
+
+    pub fn add(&mut self, now: Time, delay: Duration) {
+        let until = now + Self::MEMORY + 3 * delay;
+        if !delay.is_zero() && (delay >= self.delay || until >= self.until + Self::MEMORY / 2) {
+            *self = Self { delay, until };
+        }
+    }
+
+    pub fn at(&self, now: Time) -> Duration {
+        if now < self.until { self.delay } else { Duration::ZERO }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Overload {
+    late_hosts: BTreeMap<HostId, PeakDelay>,
+    backlog: Duration,
+    slack: Duration,
+}
+
+impl Overload {
+    /// A host's message has come this much later than it was due.
+    pub fn handle_delay(&mut self, now: Time, host: HostId, delay: Duration) {
+        if delay > USUAL_DELAY && delay < self.slack + LONGEST_SUDDEN_DELAY {
+            self.late_hosts.entry(host).or_default().add(now, delay - USUAL_DELAY);
+        }
+    }
+
+    pub fn handle_backlog(&mut self, backlog: Duration) {
+        self.backlog = backlog;
+    }
+
+    pub fn handle_tick(&mut self, now: Time, hosts: usize) {
+        self.late_hosts.retain(|_, peak| !peak.at(now).is_zero());
+        let mut delays: Vec<Duration> = self.late_hosts.values().map(|peak| peak.at(now)).collect();
+        let many = (hosts / MANY_HOSTS).max(MANY_HOSTS);
+        let common = delays.len().checked_sub(many).map(|index| *delays.select_nth_unstable(index).1);
+        let worst = delays.into_iter().max().min(common.map(|common| common * WORST_TO_COMMON));
+        self.slack = (worst.unwrap_or_default() * MARGIN).min(MOST_SLACK) + self.backlog;
+    }
+
+    pub fn slack(&self) -> Duration {
+        self.slack
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn slack_in_ms(hosts: usize, late_hosts: u32, delay: u64, after: u64) -> u128 {
+        let mut overload = Overload::default();
+        for disk in 0..late_hosts {
+            overload.handle_delay(Time::ZERO, HostId { disk, boot: 0 }, ms(delay));
+        }
+        overload.handle_tick(ms(after), hosts);
+        overload.slack().as_millis()
+    }
+
+    #[test]
+    fn only_recent_delays_of_many_hosts_give_slack() {
+        assert_eq!(slack_in_ms(256, 32, 260, 1_000), 600);
+        assert_eq!(slack_in_ms(256, 31, 260, 1_000), 0, "too few of a wide fleet");
+        assert_eq!(slack_in_ms(7, 7, 260, 1_000), 0, "too few to tell");
+        assert_eq!(slack_in_ms(256, 256, 60, 1_000), 0, "only busy");
+        assert_eq!(slack_in_ms(256, 256, 30_000, 1_000), 0, "a pause");
+        assert_eq!(slack_in_ms(256, 256, 260, 4_000), 0, "over");
+    }
+
+    #[test]
+    fn it_follows_a_growing_overload_but_only_so_far_that_a_loss_is_still_found() {
+        let mut overload = Overload::default();
+        let slacks = [1_060, 3_060, 9_060].map(|delay| {
+            (0..8).for_each(|disk| overload.handle_delay(Time::ZERO, HostId { disk, boot: 0 }, ms(delay)));
+            overload.handle_tick(Time::ZERO, 8);
+            overload.slack().as_secs()
+        });
+        assert_eq!(slacks, [3, 9, 10]);
+    }
+}

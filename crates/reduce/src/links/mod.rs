@@ -1,0 +1,384 @@
+//! One host's links to the others, as a pure state machine: what to dial, which way a chunk goes, and what has failed.
+//!
+//! A link is two one-way connections. Each remedy is tried only on the link that needs it, since handshakes and copies
+//! are load, and an overloaded fleet looks just like one with bad links.
+//!
+//! | what happens | remedy |
+//! | --- | --- |
+//! | a chunk is overdue | It is asked for through a relay host. The sender answers the same way, and keeps to that route until its own connection has carried a ping |
+//! | a connection closes with chunks on it | It is dialled again, and they are sent again. A second failure is reported |
+//! | an awaited peer is silent beyond its [deadline](silence) | That is reported, and withdrawn if the peer is heard after all |
+//! | it is still silent when the next attempt begins | Both connections of that link are replaced, and of each that has not answered the [`survey`] |
+
+mod message;
+mod sent;
+mod silence;
+mod survey;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_protocol::host::Team;
+use instep_protocol::membership::Membership;
+use instep_protocol::message::LinkReport;
+use instep_protocol::{HostId, Step, Time};
+
+pub use self::message::{ConnectionEvent, ConnectionId, Errand, Inflow, LinkAction, LinkMessage};
+use self::sent::{Route, SentChunks};
+use self::silence::{Awaited, Silences};
+use self::survey::Survey;
+use crate::exchange::Overdue;
+use crate::{ChunkHead, Exchange, Place};
+
+const TICK: Duration = Duration::from_millis(100);
+/// One request in this many goes straight to the peer, in case it is the relay hosts that can't be reached.
+const STRAIGHT_EVERY: u32 = 4;
+/// If the connections from this many relay hosts are all busy, it is this host's own network that is slow.
+const RELAYS_CONSIDERED: usize = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Dialling,
+    Handshaking,
+    Established,
+}
+
+struct Connection {
+    id: ConnectionId,
+    stage: Stage,
+    /// For how long it has been in that stage, counted in ticks.
+    age: Duration,
+}
+
+/// What lasts for one attempt in which this host has members.
+struct Attempt {
+    step: Step,
+    membership: Arc<Membership>,
+    sent: SentChunks,
+    /// The peers whose connections have closed with chunks on them.
+    redialled: BTreeSet<HostId>,
+    /// Those to which no new connection has carried the chunks.
+    undelivered: BTreeSet<HostId>,
+    /// The peers from which a payload was part of the way in at the last tick.
+    arriving: BTreeSet<HostId>,
+    survey: Survey,
+    reported: LinkReport,
+}
+
+impl Attempt {
+    fn host(&self, index: usize) -> HostId {
+        self.membership.hosts[index].host.id
+    }
+}
+
+/// Events go in by `handle_*`. After each, call [`poll`](Self::poll) until it gives `None`.
+#[derive(Default)]
+pub struct Links {
+    attempt: Option<Attempt>,
+    connections: BTreeMap<HostId, Connection>,
+    last_id: ConnectionId,
+    /// The relay host for each peer whose connection has stalled.
+    relays: BTreeMap<HostId, HostId>,
+    silences: Silences,
+    overdue: Overdue,
+    actions: VecDeque<LinkAction>,
+}
+
+impl Links {
+    /// How often [`Self::handle_tick`] is to be called. Missed ticks must not be made up for.
+    pub const TICK: Duration = TICK;
+
+    pub fn poll(&mut self) -> Option<LinkAction> {
+        self.actions.pop_front()
+    }
+
+    /// An attempt has begun, with this team and exchange if this host has a part in it. Connections between survivors
+    /// are kept, and new ones are made while the workers compute.
+    pub fn handle_attempt(&mut self, part: Option<(&Team, &Exchange)>) {
+        let last = self.attempt.take();
+        let mut dead: BTreeSet<HostId> = self.silences.failed().collect();
+        self.silences.next_attempt();
+        self.overdue.next_attempt();
+        let Some((team, exchange)) = part else { return };
+
+        let is_member = |peer: &HostId| team.membership.host(*peer).is_some();
+        let is_needed = |peer: &HostId| is_member(peer) || team.listeners.iter().any(|host| host.id == *peer);
+        // A host that was out may have been cut off, and its old connections would then sit out TCP's backoff.
+        let dropped = self.connections.extract_if(.., |peer, _| last.is_none() || !is_needed(peer));
+        self.actions.extend(dropped.map(|(peer, _)| LinkAction::HangUp(peer)));
+        dead.retain(is_member);
+        if !dead.is_empty() {
+            let unanswered = last.iter().flat_map(|last| last.survey.unanswered());
+            dead.extend(unanswered.filter(|peer| is_member(peer) && !is_handshaking(&self.connections, *peer)));
+        }
+        self.relays.retain(|peer, via| is_member(peer) && is_member(via));
+        self.attempt = Some(Attempt {
+            step: team.step,
+            membership: team.membership.clone(),
+            sent: SentChunks::default(),
+            redialled: BTreeSet::new(),
+            undelivered: BTreeSet::new(),
+            arriving: BTreeSet::new(),
+            survey: Survey::new(last.is_some_and(|last| last.step == team.step)),
+            reported: LinkReport::default(),
+        });
+        for peer in dead {
+            self.dial(peer);
+            self.send(peer, LinkMessage::Redial);
+        }
+        for peer in exchange.peers().into_iter().map(|index| team.membership.hosts[index].host.id) {
+            self.connect(peer);
+            if self.relays.contains_key(&peer) {
+                self.send(peer, LinkMessage::Ping);
+            }
+        }
+    }
+
+    /// Dials this member or listener, unless there is a connection to it.
+    pub fn connect(&mut self, peer: HostId) {
+        if !self.connections.contains_key(&peer) {
+            self.dial(peer);
+        }
+    }
+
+    /// A new connection first carries all that the last one may have lost.
+    fn dial(&mut self, peer: HostId) {
+        self.last_id.0 += 1;
+        self.connections.insert(peer, Connection { id: self.last_id, stage: Stage::Dialling, age: Duration::ZERO });
+        self.actions.push_back(LinkAction::Dial(peer, self.last_id));
+        for (head, payload) in self.attempt.iter().flat_map(|attempt| attempt.sent.sent_directly_to(peer)) {
+            let message = LinkMessage::Direct(Errand::Chunk(head));
+            self.actions.push_back(LinkAction::Send { to: vec![peer], message, payload });
+        }
+    }
+
+    pub fn handle_connection(&mut self, peer: HostId, id: ConnectionId, event: ConnectionEvent) {
+        let Some(connection) = self.connections.get_mut(&peer).filter(|connection| connection.id == id) else { return };
+        let took = std::mem::take(&mut connection.age);
+        match event {
+            ConnectionEvent::Accepted => connection.stage = Stage::Handshaking,
+            ConnectionEvent::Established => {
+                connection.stage = Stage::Established;
+                self.silences.handle_answer(peer, took);
+                if self.attempt.as_mut().is_some_and(|attempt| attempt.undelivered.remove(&peer)) {
+                    self.report();
+                }
+            }
+            ConnectionEvent::Closed => {
+                let had_worked = connection.stage == Stage::Established;
+                self.handle_closed(peer, had_worked);
+            }
+        }
+    }
+
+    fn handle_closed(&mut self, peer: HostId, had_worked: bool) {
+        self.connections.remove(&peer);
+        self.actions.push_back(LinkAction::HangUp(peer));
+        let Some(attempt) = &mut self.attempt else { return };
+        if attempt.sent.sent_directly_to(peer).is_empty() {
+            return;
+        }
+        if had_worked && attempt.redialled.insert(peer) {
+            self.dial(peer);
+        } else {
+            attempt.undelivered.insert(peer);
+            self.report();
+        }
+    }
+
+    fn send(&mut self, peer: HostId, message: LinkMessage) {
+        self.connect(peer);
+        self.actions.push_back(LinkAction::Send { to: vec![peer], message, payload: Bytes::new() });
+    }
+
+    /// Carries out an [`Action::Send`](crate::Action::Send).
+    pub fn send_chunk(&mut self, now: Time, to: &[usize], head: ChunkHead, payload: Bytes) {
+        let Some(attempt) = &self.attempt else { return };
+        let route = |peer| (peer, self.relays.get(&peer).map_or(Route::Direct, |via| Route::Relay(*via)));
+        let routes: Vec<(HostId, Route)> = to.iter().map(|index| route(attempt.host(*index))).collect();
+        let mut direct = Vec::new();
+        for &(peer, route) in &routes {
+            let (next_hop, message) = address(peer, route, Errand::Chunk(head));
+            self.connect(next_hop);
+            match route {
+                Route::Direct => direct.push(peer),
+                Route::Relay(via) => {
+                    self.actions.push_back(LinkAction::Send { to: vec![via], message, payload: payload.clone() })
+                }
+            }
+        }
+        let message = LinkMessage::Direct(Errand::Chunk(head));
+        self.actions.push_back(LinkAction::Send { to: direct, message, payload: payload.clone() });
+        if let Some(attempt) = &mut self.attempt {
+            attempt.sent.push(now, head, payload, &routes);
+        }
+    }
+
+    /// A shard that is not empty has finished. An empty one finishes without the other hosts, and so proves nothing.
+    pub fn handle_finished(&mut self, shard: Place, exchange: &Exchange) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.sent.handle_finished(shard, exchange.window());
+            attempt.survey.handle_finished_shard();
+        }
+    }
+
+    /// If the payload is a chunk for this host, returns its sender and its head. It may be of any attempt.
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        from: HostId,
+        message: LinkMessage,
+        payload: &Bytes,
+    ) -> Option<(HostId, ChunkHead)> {
+        self.handle_heard(from);
+        let is_member = |host| self.attempt.as_ref().is_some_and(|attempt| attempt.membership.host(host).is_some());
+        match message {
+            LinkMessage::Direct(Errand::Chunk(head)) => return Some((from, head)),
+            LinkMessage::Forwarded { from: sender, errand: Errand::Chunk(head) } => {
+                self.handle_heard(sender);
+                return Some((sender, head));
+            }
+            _ if !is_member(from) => {}
+            LinkMessage::Direct(Errand::Missing(heads)) => self.resend(now, from, Route::Direct, &heads),
+            LinkMessage::Forwarded { from: asker, errand: Errand::Missing(heads) } if is_member(asker) => {
+                self.resend(now, asker, Route::Relay(from), &heads);
+            }
+            LinkMessage::Forward { to, errand } if is_member(to) => {
+                self.connect(to);
+                let message = LinkMessage::Forwarded { from, errand };
+                self.actions.push_back(LinkAction::Offer { to, message, payload: payload.clone() });
+            }
+            LinkMessage::Ping => self.send(from, LinkMessage::Pong),
+            LinkMessage::Pong => {
+                self.relays.remove(&from);
+                self.attempt.iter_mut().for_each(|attempt| attempt.survey.handle_pong(from));
+            }
+            LinkMessage::Redial => {
+                // If both ends have noticed, this connection has only just been replaced.
+                let is_new = |it: &Connection| it.stage == Stage::Handshaking || it.age < self.silences.deadline() / 2;
+                if !self.connections.get(&from).is_some_and(is_new) {
+                    self.dial(from);
+                }
+            }
+            LinkMessage::Alive | LinkMessage::Forward { .. } | LinkMessage::Forwarded { .. } => {}
+        }
+        None
+    }
+
+    fn handle_heard(&mut self, peer: HostId) {
+        self.silences.handle_heard(peer);
+        // The leader may be about to run the attempt again, so the last withdrawal doesn't wait for a tick.
+        let has_complained = self.attempt.as_ref().is_some_and(|attempt| !attempt.reported.failed.is_empty());
+        if has_complained && self.silences.failed().next().is_none() {
+            self.report();
+        }
+    }
+
+    /// Sends chunks again, the way that the request came.
+    fn resend(&mut self, now: Time, peer: HostId, route: Route, wanted: &[ChunkHead]) {
+        self.connect(peer);
+        let Some(attempt) = &mut self.attempt else { return };
+        let copies = attempt.sent.take_copies(now, peer, route, wanted, self.overdue.usual());
+        if let Route::Relay(via) = route
+            && !copies.is_empty()
+            && self.relays.insert(peer, via).is_none()
+        {
+            self.send(peer, LinkMessage::Ping);
+        }
+        for (head, payload) in copies {
+            let (to, message) = address(peer, route, Errand::Chunk(head));
+            self.connect(to);
+            self.actions.push_back(LinkAction::Offer { to, message, payload });
+        }
+    }
+
+    /// When [`Self::handle_alarm`] is due. Ask after every event, since this also times the oldest shard.
+    pub fn next_alarm(&mut self, now: Time, exchange: &Exchange) -> Option<Time> {
+        self.overdue.observe(now, exchange.oldest());
+        self.overdue.next_alarm()
+    }
+
+    /// Asks for the chunks that are overdue. Hand in all that has arrived first.
+    pub fn handle_alarm(&mut self, now: Time, exchange: &Exchange, inflow: &impl Inflow) {
+        let asked_before = self.overdue.sound(now);
+        for (index, heads) in exchange.missing() {
+            let Some(attempt) = &self.attempt else { return };
+            let peer = attempt.host(index);
+            if inflow.is_flowing(peer, self.overdue.usual()) {
+                continue;
+            }
+            let route = if (asked_before + 1).is_multiple_of(STRAIGHT_EVERY) {
+                Some(Route::Direct)
+            } else {
+                // A copy would wait behind a payload that is on its way in, which may be the last copy of the same chunk.
+                let turns = (asked_before as usize..).take(RELAYS_CONSIDERED);
+                let mut relays = turns.filter_map(|turn| Some(attempt.host(exchange.relay_host(index, turn)?)));
+                relays.find(|via| !inflow.is_in_payload(*via)).map(Route::Relay)
+            };
+            if let Some(route) = route {
+                let (next_hop, message) = address(peer, route, Errand::Missing(heads));
+                // Requests would pile up behind a handshake, and be stale by its end.
+                if !is_handshaking(&self.connections, next_hop) {
+                    self.send(next_hop, message);
+                }
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, exchange: &Exchange, inflow: &impl Inflow) {
+        let Some(attempt) = &mut self.attempt else { return };
+        self.connections.values_mut().for_each(|connection| connection.age += TICK);
+        let awaited = exchange.awaited().into_iter().map(|index| attempt.host(index)).map(|peer| Awaited {
+            peer,
+            has_sent_bytes: inflow.is_flowing(peer, TICK),
+            is_handshaking: is_handshaking(&self.connections, peer),
+        });
+        let mut pings = self.silences.handle_tick(awaited, exchange.largest_shard());
+        self.overdue.set_least_wait(self.silences.slow_answer());
+
+        let peers: Vec<HostId> = exchange.peers().into_iter().map(|index| attempt.host(index)).collect();
+        let arriving: BTreeSet<HostId> = peers.iter().copied().filter(|peer| inflow.is_in_payload(*peer)).collect();
+        let slow_senders = &arriving & &attempt.arriving;
+        attempt.arriving = arriving;
+        if exchange.oldest().is_some()
+            && attempt.survey.handle_stalled_tick(&peers, self.silences.deadline(), self.silences.is_any_suspected())
+        {
+            pings = peers;
+        }
+        for peer in pings {
+            self.send(peer, LinkMessage::Ping);
+        }
+        for peer in slow_senders.into_iter().filter(|peer| inflow.is_flowing(*peer, TICK)) {
+            self.send(peer, LinkMessage::Alive);
+        }
+        self.report();
+    }
+
+    /// Tells the leader if anything has changed.
+    fn report(&mut self) {
+        let Some(attempt) = &mut self.attempt else { return };
+        let undelivered = attempt.undelivered.iter().copied().filter(|peer| !self.relays.contains_key(peer));
+        let failed: BTreeSet<HostId> = self.silences.failed().chain(undelivered).collect();
+        let report = LinkReport { survey: attempt.survey.for_leader(!failed.is_empty()), failed };
+        if report != attempt.reported {
+            attempt.reported = report.clone();
+            self.actions.push_back(LinkAction::Report(report));
+        }
+    }
+}
+
+fn is_handshaking(connections: &BTreeMap<HostId, Connection>, peer: HostId) -> bool {
+    connections.get(&peer).is_some_and(|connection| connection.stage == Stage::Handshaking)
+}
+
+/// The host to which an errand for `peer` goes first, and the message that carries it there.
+fn address(peer: HostId, route: Route, errand: Errand) -> (HostId, LinkMessage) {
+    match route {
+        Route::Direct => (peer, LinkMessage::Direct(errand)),
+        Route::Relay(via) => (via, LinkMessage::Forward { to: peer, errand }),
+    }
+}
