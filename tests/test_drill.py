@@ -363,6 +363,23 @@ def test_a_drill_that_is_interrupted_while_its_job_stands_still_does_not_pass(tm
     assert not drill.report["passed"]
 
 
+@pytest.mark.own_cores
+def test_a_wide_job_on_too_few_cores_gets_slower_removes_nobody_and_keeps_its_leader(tmp_path):
+    # So many hosts sum in groups, and a loss gives most of them new peers. They get one core on any machine.
+    hosts, allowed = 56, os.sched_getaffinity(0)
+    faults = [fault("kill", "host", 1, 2), fault("vanish", "host", 6)]
+    drill = Drill(tmp_path, 10, faults, hosts=hosts, workers_per_host=1, coordinators=3, store=True)
+    os.sched_setaffinity(0, {max(allowed)})
+    try:
+        report = drill.passes().report
+    finally:
+        os.sched_setaffinity(0, allowed)
+    assert (report["healthy_removed"], report["leader_changes"]) == (0, 0), report["epoch_changes"]
+    assert drill.members()[-1] == hosts - 1
+    assert report["step_ms"]["p50"] > 1.5 * 60, "the job was not starved"
+    assert report["per_step"]["leader_messages"] > hosts
+
+
 def test_a_final_resume_that_is_interrupted_breaks_no_promise(tmp_path):
     drill = Drill(tmp_path, 1, hosts=1, workers_per_host=2, store=True, store_ms=[100, 100])
     process = drill.start()
