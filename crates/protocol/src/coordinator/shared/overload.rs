@@ -20,6 +20,10 @@ const WORST_TO_COMMON: u32 = 5;
 const MANY_HOSTS: usize = 8;
 /// A delay that exceeds the slack by this much is a pause or a cut.
 const LONGEST_SUDDEN_DELAY: Duration = ms(2_000);
+/// Up to this many hosts all have links to each other, so a false removal among them costs few handshakes, and less than
+/// waiting for a lost host does. They go without the first part of the slack: it begins where delays near the failure timeout.
+const NARROW_FLEET: usize = 48;
+const NARROW_FLEETS_DISCOUNT: Duration = ms(500);
 const MOST_SLACK: Duration = ms(10_000);
 
 /// The longest recent delay of one source. A longer one is remembered for longer.
@@ -69,7 +73,8 @@ impl Overload {
         let many = (hosts / MANY_HOSTS).max(MANY_HOSTS);
         let common = delays.len().checked_sub(many).map(|index| *delays.select_nth_unstable(index).1);
         let worst = delays.into_iter().max().min(common.map(|common| common * WORST_TO_COMMON));
-        self.slack = (worst.unwrap_or_default() * MARGIN).min(MOST_SLACK) + self.backlog;
+        let discount = if hosts <= NARROW_FLEET { NARROW_FLEETS_DISCOUNT } else { Duration::ZERO };
+        self.slack = (worst.unwrap_or_default() * MARGIN).saturating_sub(discount).min(MOST_SLACK) + self.backlog;
     }
 
     pub fn slack(&self) -> Duration {
@@ -94,6 +99,7 @@ mod tests {
     fn only_recent_delays_of_many_hosts_give_slack() {
         assert_eq!(slack_in_ms(256, 32, 260, 1_000), 600);
         assert_eq!(slack_in_ms(256, 31, 260, 1_000), 0, "too few of a wide fleet");
+        assert_eq!(slack_in_ms(32, 32, 260, 1_000), 100, "a narrow fleet");
         assert_eq!(slack_in_ms(7, 7, 260, 1_000), 0, "too few to tell");
         assert_eq!(slack_in_ms(256, 256, 60, 1_000), 0, "only busy");
         assert_eq!(slack_in_ms(256, 256, 30_000, 1_000), 0, "a pause");
