@@ -1,6 +1,8 @@
 # Three wrong PyTorch loops look like sound ones
 
-**Status:** open. No complete fix is possible, and the partial ones for attributes and for statistics have failed.
+**Status:** fixed. All three are refused (`tests/test_torch_unseen.py`): a read of an attribute that an earlier step has left, statistics that move between two steps, and one `backward` that
+reaches several optimizers without `shared_losses=`. The pair of programs at the end still can't be told apart, if every worker restarts between just those two steps.
+The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** By reading, and then in `tests/test_torch_unseen.py`, where each has a case that is expected to fail.
 Who found it was not recorded.
@@ -25,7 +27,7 @@ two kinds of program wrong, in silence, that resume rightly here and in plain Py
   A call of `train()` on a new model changes nothing, so the adapter can't see it.
 - The other puts a value back after the last `advance` before a restart. The job kept the changed value.
 
-The documents allow the first of those, and tell users not to set such values only once. So the new bug was the worse one, and the fix was undone. In `tests/test_torch_settings.py` both programs now pass, and the loops
+The documents allow the first of those, and tell users not to set such values only once. So the new bug was the worse one, and the fix was undone. In `tests/test_torch_leftovers.py` both programs now pass, and the loops
 that set a value once are expected to fail.
 
 **Two more attempts.** Both built on 15644d5, and both failed on `train_and_validate` in that file. It calls `eval()` on a layer in each of steps 1 to 3, validates after step 3, ends that with `train()`, and is then killed.
