@@ -47,7 +47,7 @@ use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{
-    CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, LastStep, LinkReport, Reachable, Report, Roster, Sink,
+    Awaited, CopyId, Heartbeat, Hello, Inquiry, Inventory, LastStep, LinkReport, Reachable, Report, Roster, Sink,
     ToHost, ToLeader, Trouble,
 };
 use crate::mismatch::Tenure;
@@ -709,6 +709,11 @@ impl Host {
         self.tend_workers();
     }
 
+    /// Whether the pieces of this copy are still awaited. A second fetch of them may end after the first has succeeded.
+    pub fn is_fetching_copy(&self, id: CopyId) -> bool {
+        self.copying.is_fetching(id)
+    }
+
     /// Answers [`Action::FetchCopy`]. `outcome` names the piece that could not be had.
     pub fn handle_copy_fetched(&mut self, id: CopyId, outcome: Result<(), String>) {
         self.copying.handle_fetched(&mut self.cx, id, outcome);
@@ -753,8 +758,8 @@ impl Host {
         }
         let alone = self.cx.since(self.last_heard.max(self.last_holdup));
         if alone > LINGER_ALONE / 2 {
-            let reason = "a leader, since no coordinator answers this host as one".into();
-            self.pass_on(&ToWorker::Holdup(Holdup { reason, data_lost: false }), |_| true);
+            let reason = "a leader, since no coordinator answers this host as one";
+            self.pass_on(&ToWorker::Holdup(Awaited::Leader.said_as(reason)), |_| true);
         }
         if self.write_failures.advancing(&self.cx).downloads {
             let released = self.cx.released();

@@ -18,12 +18,14 @@
 //!
 //! A failed test prints its story. With `INSTEP_SIM_MESSAGES=1`, the story has every message.
 //! `INSTEP_SIM_TIMINGS=40` plays each script with so many sets of delays, which shows whether it holds only by luck.
+//! `INSTEP_SIM_PERTURB=1`, or any later number, also changes the usual delays and adds messages.
 
 mod commands;
 mod data;
 mod earlier_release;
 mod faults;
 mod overload;
+mod perturbation;
 mod requests;
 mod setup;
 mod users;
@@ -31,6 +33,7 @@ mod users;
 use std::time::Duration;
 
 use instep_protocol::job_state::JobState;
+pub use instep_protocol::message::Awaited;
 use instep_protocol::status::Status;
 use instep_protocol::{Step, Time};
 
@@ -62,6 +65,7 @@ pub struct Script {
     faults: faults::Faults,
     holds: Vec<requests::Held>,
     may_fork: bool,
+    perturbation: perturbation::Perturbation,
 }
 
 /// Letting time pass.
@@ -89,7 +93,7 @@ impl Script {
         }
     }
 
-    /// Runs for this long.
+    /// Runs for this long. It is for the length of a fault or a timeout. A wait for something to happen says what.
     #[track_caller]
     pub fn run_for(&mut self, time: Duration) {
         self.run_at_most(time, |_| false);
@@ -107,7 +111,34 @@ impl Script {
         self.run_until_committed(self.committed() + steps);
     }
 
-    /// Runs until `status` says that the job waits for something with these words in it.
+    /// Runs until the members that are awake have all begun the step after the newest agreed one, and one of them has had a
+    /// third of the usual time for it. The quickest step takes half.
+    #[track_caller]
+    pub fn run_into_next_step(&mut self) {
+        self.run_until("the next step is under way", |job| {
+            let (world, ledger) = (&job.cluster.world, job.ledger());
+            let workers = job.cluster.workers.iter().zip(&world.arenas);
+            let awake = workers.filter(|(_, arena)| arena.paused_until < world.now).flat_map(|(worker, _)| worker);
+            let mut attempts = awake.filter(|worker| ledger.membership.contains(worker.id)).map(|it| it.attempt());
+            attempts.clone().all(|(attempt, _)| attempt == ledger.attempt)
+                && attempts.any(|(_, since)| world.now >= since + world.scenario.compute / 3)
+        });
+    }
+
+    /// Runs until the ledger and the store have taken what was on its way to them, as after a blackout.
+    #[track_caller]
+    pub fn run_until_requests_land(&mut self) {
+        self.run_until("all requests have landed", |job| !job.cluster.world.has_requests_before(faults::NEVER));
+    }
+
+    /// Runs until the job waits for this.
+    #[track_caller]
+    pub fn run_until_it_awaits(&mut self, awaited: Awaited) {
+        self.run_until(&format!("the job awaits {awaited:?}"), |job| job.awaits(awaited));
+    }
+
+    /// Runs until `status` has these words in what the job waits for. It is for a script about the words themselves, such
+    /// as a command that the operator must be told. Any other uses [`Self::run_until_it_awaits`].
     #[track_caller]
     pub fn run_until_waiting_for(&mut self, words: &str) {
         self.run_until(&format!("the job waits for {words:?}"), |job| job.waiting_for().contains(words));
@@ -135,6 +166,7 @@ impl Script {
                 return false;
             }
             let event = self.cluster.world.next_event().expect("inspections never end");
+            self.perturbation.handle_event(&mut self.cluster.world, &event);
             self.deliver(event);
         }
         self.fail(&format!("it takes more than {MOST_EVENTS} events"))
@@ -219,6 +251,11 @@ impl Script {
     pub fn status_of(&self, coordinator: usize) -> Option<Status> {
         let pid = self.cluster.world.seats[coordinator].process?;
         Some(self.cluster.controls[pid].as_ref()?.machine.status())
+    }
+
+    /// Whether the job waits for this.
+    pub fn awaits(&self, awaited: Awaited) -> bool {
+        self.status().awaited == Some(awaited)
     }
 
     /// What `status` says that the job waits for, or an empty string.

@@ -114,9 +114,7 @@ fn hosts_whose_disks_have_lost_it_too_leave_all_the_same() {
     });
 }
 
-/// Known issue: journal/bugs/last-snapshot-lost-by-the-store.md. The loss comes after the leader's last listing.
 #[test]
-#[should_panic(expected = "the hosts have left a store without the snapshot")]
 fn a_loss_just_before_the_hosts_leave_is_repaired() {
     setup().play(|job| {
         job.run_until("the job has finished", |job| job.ledger().finished);
@@ -184,17 +182,18 @@ fn hold_reads(job: &mut Script) -> Hold {
 }
 
 #[test]
-fn a_second_run_ends_although_the_store_answers_no_read() {
+fn a_second_run_ends_with_an_error_if_the_store_answers_no_read() {
     setup().play(|job| {
-        hold_reads(job);
         damage_and_run_again(job, true);
-        run_until_the_hosts_have_left(job);
+        hold_reads(job);
+        // 20 s, and the time of 40 MiB at 1 MB/s.
+        job.expect_within(secs(65), "the hosts leave", |job| {
+            (0..3).all(|host| job.has_logged(&format!("m{host} exits with 1; keep its disk")))
+        });
     });
 }
 
-/// Known issue: journal/bugs/last-snapshot-lost-by-the-store.md. The workers don't wait for a store that is silent.
 #[test]
-#[should_panic(expected = "a slice is still damaged")]
 fn a_second_run_replaces_a_damaged_slice_although_a_read_takes_long() {
     setup().play(|job| {
         let reads = hold_reads(job);

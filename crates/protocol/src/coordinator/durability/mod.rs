@@ -28,10 +28,9 @@ use self::retention::Deleter;
 pub use self::snapshots::{ReportedHashes, Snapshots};
 use self::store::change::PendingChange;
 use self::store::checks;
-pub use self::store::recheck::Recheck;
 use self::store::scrub::Scrub;
-pub use self::store::scrub::StoreHealth;
 pub use self::store::scrub_reads::handle_failed_download;
+use self::store::verification::Verification;
 use super::shared::fleet::REDIAL;
 use super::shared::members;
 use super::shared::names::some_of;
@@ -43,7 +42,7 @@ use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
 use crate::departure::Verdict;
 use crate::job_state::Body;
-use crate::message::{Answer, Sink, ToHost, ToLeader};
+use crate::message::{Answer, Awaited, Holdup, Sink, ToHost, ToLeader};
 use crate::piece::PieceKind;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, HostId, Step, Time};
@@ -162,6 +161,15 @@ impl Durability {
         self.records.is_snapshot_named_once
     }
 
+    pub fn verification(&self) -> &Verification {
+        &self.scrub.verification
+    }
+
+    /// Whether the hosts' disks may have all that the store has lost.
+    pub fn can_restore(&self) -> bool {
+        self.scrub.restoring.has_all_sources()
+    }
+
     pub fn lacks_witnesses(&self) -> bool {
         self.records.missing.is_some()
     }
@@ -196,7 +204,7 @@ impl Durability {
         if let ToLeader::Copied { id, error } = &message
             && self.scrub.restoring.has_ordered(*id)
         {
-            return self.scrub.restoring.handle_copied(cx.now, host, *id, error.is_none());
+            return self.scrub.restoring.handle_copied(cx.now, host, *id, error.as_ref());
         }
         // The answer to an order that nobody waits for any more counts too.
         if let (ToLeader::Copied { id, error }, Some(peer)) = (&message, cx.fleet.get_mut(host)) {
@@ -261,8 +269,7 @@ impl Durability {
             _ => {
                 self.deleter.handle_store(cx, &answered, &self.ids_being_saved(snapshots));
                 self.scrub.handle_store(cx, answered);
-                // The store may have lost the records that name the snapshot, too.
-                self.records.is_snapshot_named_once |= std::mem::take(&mut self.scrub.has_restored);
+                self.records.is_snapshot_named_once |= self.scrub.take_wish_for_record();
             }
         }
     }
@@ -297,7 +304,7 @@ impl Durability {
         self.window.handle_committed(cx.committed.step);
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
-            self.scrub.handle_snapshot(cx);
+            cx.store_health.forget_unneeded(&cx.committed);
         }
         if let Some((id, report)) = self.outcome.take() {
             cx.note(format!("an operator's decision is carried out: {}", report.replace('\n', " ")));
@@ -397,8 +404,11 @@ impl Durability {
         }
     }
 
-    /// The entry of the next commit record, if one is due.
+    /// The entry of the next commit record, or of damage in the store, if one is due.
     pub fn decide(&mut self, cx: &mut Context, snapshots: &Snapshots) -> Option<Body> {
+        if let Some(body) = store::scrub::record_faults(cx) {
+            return Some(body);
+        }
         if !self.records.has_read_back(cx) || cx.now < cx.earliest_record {
             return None;
         }
@@ -455,6 +465,7 @@ impl Durability {
             self.handover.add_to(cx, &mut update);
             update.result_hash = self.new_result_hash(cx, update.last_step(&cx.job.commit));
             update.changed_after = unsaved_change(cx);
+            update.damaged = (cx.job.damaged != cx.job.commit.damaged).then(|| cx.job.damaged.clone());
             update.ended_after = cx.job.unsaved_end(&cx.job.commit);
         }
         update
@@ -487,43 +498,46 @@ impl Durability {
     }
 
     /// What saving is waiting for, if anything.
-    pub fn holdup(&self, cx: &Context) -> Option<String> {
+    pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
         let named = |hosts: &mut dyn Iterator<Item = HostId>| {
             some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
         };
-        let reason = if let Some(room) = self.room_holdup(cx) {
-            room
+        let (awaited, reason) = if let Some(room) = self.room_holdup(cx) {
+            (Awaited::Room, room)
         } else if let Some(reason) = moving::own_store_holdup(cx) {
-            reason
+            (Awaited::Store, reason)
         } else if let Some(set) = &self.records.missing {
-            format!(
+            let reason = format!(
                 "one of the last {} hosts that committed a step, with a disk that works. If they are gone for good, run \
                  `instep recover`",
                 set.len()
-            )
+            );
+            (Awaited::Witness, reason)
         } else if let Some(wait) = lone_disk::Wait::of(cx).filter(|_| self.has_work(cx)) {
-            wait.describe(cx)
+            return Some(wait.holdup(cx));
         } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
-            cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx))
+            (Awaited::StoreChange, cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx)))
         } else if let Some(reason) = self.snapshot_copies.holdup(cx) {
-            reason
+            (Awaited::SnapshotCopy, reason)
         } else if self.is_held_back {
-            format!("{}{}", why_unprotected(cx), moving::writes(cx))
+            (Awaited::Snapshot, format!("{}{}", why_unprotected(cx), moving::writes(cx)))
         } else if let Some(step) = self.segments.first_unsaved() {
             let error = self.segments.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
-            match (named(&mut self.segments.awaited().into_iter()), cx.sink()) {
+            let reason = match (named(&mut self.segments.awaited().into_iter()), cx.sink()) {
                 (Some(hosts), Sink::Store) => format!("the store, from {hosts}{error}{}", moving::writes(cx)),
                 (Some(hosts), Sink::Disk) => format!("the disk of {hosts}{error}{}", moving::writes(cx)),
                 (None, Sink::Store) if let Some(trouble) = cx.store_access_trouble() => trouble,
                 (None, Sink::Store) => format!("a host that has step {step} and can write to the store{error}"),
                 (None, Sink::Disk) => format!("a host that has step {step} and a disk that works{error}"),
-            }
+            };
+            (if cx.sink() == Sink::Store { Awaited::Store } else { Awaited::Disk }, reason)
         } else {
             let awaited = self.records.blamed(cx)?;
             let hosts = named(&mut cx.fleet.ids().filter(|host| awaited.contains(&host.disk)));
-            format!("the disk of {}, to sync the commit record", hosts.as_deref().unwrap_or("a host"))
+            let hosts = hosts.as_deref().unwrap_or("a host");
+            (Awaited::Disk, format!("the disk of {hosts}, to sync the commit record"))
         };
-        Some(reason)
+        Some(awaited.said_as(reason))
     }
 
     /// Forgets the results of steps that the new attempt does not follow.

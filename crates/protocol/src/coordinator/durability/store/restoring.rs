@@ -5,7 +5,7 @@
 //! commit record has its checksum. So it is written again under its own name, and counts once the scrub has listed it.
 //! A part of the log is put back in the same way, for a job that has ended without a snapshot of its last step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::clock::ms;
@@ -13,7 +13,7 @@ use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::members;
 use crate::membership::HostInfo;
-use crate::message::{CopiedPiece, CopyId, CopyOrder, Sink, StoredAt, ToHost};
+use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, StoredAt, ToHost};
 use crate::piece::{Location, ObjectName};
 use crate::{HostId, Time};
 
@@ -40,6 +40,8 @@ struct Upload {
 #[derive(Clone, Debug, Default)]
 pub struct Restoring {
     uploads: BTreeMap<ObjectName, Upload>,
+    /// The objects that no disk could give at the last try.
+    without_source: BTreeSet<ObjectName>,
     /// Names this term's orders.
     id: Option<u64>,
 }
@@ -50,9 +52,10 @@ impl Restoring {
         self.uploads.retain(|object, upload| {
             let has_lost_writer =
                 matches!(upload.stage, Stage::Ordered(_)) && !cx.fleet.is_heard(cx.now, upload.writer);
-            cx.store_health.damaged.contains(object) && !has_lost_writer
+            cx.store_health.fault_of(*object).is_some() && !has_lost_writer
         });
-        if cx.store_health.damaged.is_empty() || is_replacing || !have_loops_ended(cx) {
+        self.without_source.retain(|object| cx.store_health.fault_of(*object).is_some());
+        if !cx.store_health.has_faults() || is_replacing || !have_loops_ended(cx) {
             return;
         }
         for (object, pieces) in damaged_objects(cx) {
@@ -75,6 +78,9 @@ impl Restoring {
         let heard = || cx.fleet.heard(cx.now);
         let sources: Vec<HostInfo> = heard().map(Peer::info).filter(|host| has_slice(host.id)).cloned().collect();
         let writers: Vec<HostId> = heard().filter(|peer| peer.can_write(Sink::Store)).map(|it| it.info().id).collect();
+        if sources.is_empty() {
+            self.without_source.insert(object);
+        }
         if sources.is_empty() || writers.is_empty() {
             return;
         }
@@ -103,9 +109,21 @@ impl Restoring {
         self.id == Some(id.of)
     }
 
-    pub fn handle_copied(&mut self, now: Time, host: HostId, id: CopyId, is_written: bool) {
-        for upload in self.uploads.values_mut().filter(|it| it.writer == host && it.stage == Stage::Ordered(id)) {
-            upload.stage = if is_written { Stage::Written } else { Stage::Failed(now) };
+    pub fn has_all_sources(&self) -> bool {
+        self.without_source.is_empty()
+    }
+
+    pub fn handle_copied(&mut self, now: Time, host: HostId, id: CopyId, error: Option<&CopyError>) {
+        for (object, upload) in &mut self.uploads {
+            if upload.writer != host || upload.stage != Stage::Ordered(id) {
+                continue;
+            }
+            upload.stage = if error.is_none() { Stage::Written } else { Stage::Failed(now) };
+            if let Some(CopyError::Fetch(_)) = error {
+                self.without_source.insert(*object);
+            } else {
+                self.without_source.remove(object);
+            }
         }
     }
 
@@ -137,7 +155,7 @@ impl Restoring {
                 upload.stage = Stage::Failed(cx.now);
                 return true;
             }
-            cx.store_health.damaged.remove(object);
+            cx.store_health.handle_restored(*object);
             restored += 1;
             false
         });
@@ -158,14 +176,14 @@ fn damaged_objects(cx: &Context) -> BTreeMap<ObjectName, Vec<Location>> {
     let slices = cx.committed.snapshot.iter().flat_map(|snapshot| snapshot.locations());
     let log = cx.committed.log_since_snapshot().flat_map(|segment| segment.locations());
     let mut objects = BTreeMap::<_, Vec<_>>::new();
-    for piece in slices.chain(log).filter(|piece| cx.store_health.damaged.contains(&piece.object)) {
+    for piece in slices.chain(log).filter(|piece| cx.store_health.fault_of(piece.object).is_some()) {
         objects.entry(piece.object).or_default().push(piece);
     }
     objects
 }
 
 /// Whether programs have left their loops, and no member is there to save a new snapshot.
-fn have_loops_ended(cx: &Context) -> bool {
+pub fn have_loops_ended(cx: &Context) -> bool {
     let has_ended = |peer: &Peer| {
         let is_resting = peer.roster.as_ref().is_some_and(|it| !it.resting.is_empty() && it.flushing.is_empty());
         is_resting || peer.goodbye.is_some()
