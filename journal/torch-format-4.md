@@ -11,5 +11,11 @@
 
 The first new step carries an [amendment](torch-closed-state.md), at which every worker changes the layout.
 
-**What is left.** The old version hashed a formula in place of each time, which only the marked clocks can work out. The writer repeats the placeholders that the snapshot has. So the log of an optimizer that keeps
-times replays only if the snapshot already has each of them. Otherwise the worker gets an error which says to stop the job cleanly on the old version, and the job is as it was.
+**The evidence.** 759261fb saved three jobs for each of 288 programs: the hand-written optimizers of the tests, and the survey's libraries. One was stopped cleanly, one was killed after a snapshot, and one was killed with only
+its first snapshot. For 287 programs all three went on, through another kill, to the bits of an unbroken run. The last reads a global through a `functools.partial`, which 759261fb never saved.
+
+**Times.** The old version hashed a formula in place of each time. The first writer only repeated the placeholders that the snapshot had, and so could not replay a step that stores a time for the first time.
+The clocks are therefore still marked while such a step is replayed, and at no other time.
+
+**What is left.** The old version decided from the source which variables steer an optimizer, and which names hold times. If the upgraded program declares them otherwise, the hashes differ. The worker then gets
+an error which says so, and that a clean stop on the old version leaves nothing to replay.

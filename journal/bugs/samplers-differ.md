@@ -14,7 +14,10 @@ and the job exited with 0. A resume with another seed did the same to the pass t
 - **With the job.** A second tensor carries the numbers into `apply`, which keeps them in the state. A joiner or a resumed program that has
   made no sampler with those arguments gets `StateMismatch` before it ends its first step. The state has no entry until a step has used a sampler, so older logs replay to their old hashes.
 
-A step that `sampler.steps` yields counts for that sampler. In a loop over `job.steps` that calls `sampler.index`, the newest sampler counts.
+A worker that either error ends is not restarted. At first it was, and the job took about 40 s on a busy machine to fail four times in the same way.
+
+A step counts for the sampler that yields it, and for all that were made together with the newest one. At first only one counted, and an independent test mixed in a second data set that was seeded by rank.
+Counting the samplers whose `index` a step has called would refuse sound programs, since that can depend on a worker's samples.
 
 | option | why not |
 | --- | --- |
