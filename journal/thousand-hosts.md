@@ -1,0 +1,81 @@
+# A thousand hosts
+
+## The problem
+Cheap capacity comes as machines with one GPU, so 256 to 1,000 workers are as many hosts. `workloads/wide.toml` was run with
+759261fb on 64 four-core machines, once for each size. Every result was right.
+
+| hosts | goodput | median step, ms | last host late; last round, ms | bare TCP for that round, ms | leader, cores |
+| --- | --- | --- | --- | --- | --- |
+| 256 | 0.63 | 388 | 26; 56 | 32 | 0.33 |
+| 512 | 0.51 | 524 | 53; 159 | 37 | 0.45 |
+| 1,000 | 0.18 | 622 | 96; 219 | 141 | 0.98 |
+
+With 1,000 hosts the second preemption stopped the job for 41 s and removed 85 healthy hosts. The leader changed 15 times with no
+fault aimed at it. With default flags, 256 hosts needed 54 s and 25 epochs to gather, and used 20,000 descriptors at the store.
+
+- One reset among 64 hosts caused 905 dials, since every host hung up all of its links. In a prototype without that, 256 starved hosts went from 0.49 and 0.12 to 0.83.
+- The grid seats hosts by rank, so one join took up to 11,606 handshakes.
+- Unasked pongs were 40% of a host's messages.
+- The leader handled 13 messages for each host in each step, and scanned all hosts every 5 ms.
+
+Every remedy for a fault costs handshakes, and handshakes make hosts look faulty. So overload fed itself.
+
+## What was built
+| change | where |
+| --- | --- |
+| Only a link that has stayed silent is dialled again. A reset is mended by one dial and the kept chunks, with no new attempt | `reduce/links/mod.rs` |
+| A link's deadline starts after its handshake, and is five times what three of the host's links have lately taken, from 1 to 10 s | `reduce/links/silence.rs` |
+| A host withdraws its complaint when the peer answers. Four unrelated failures blame no link. A split keeps its largest part after 10 s | `coordinator/membership/link_reports.rs` |
+| Limits on silence and lateness get a slack while many hosts are late, or the leader is behind | `coordinator/shared/overload.rs` |
+| Any event renews the leader's office, etcd has a thread of its own, and a standby waits longer after late pulses | `coordinator/election/reading.rs`, `ledger_calls.rs` |
+| A sender is told unasked that its bytes arrive only while one payload takes more than a tick | `reduce/links/mod.rs` |
+| A membership indexes its hosts, and the leader's tick grows from 5 ms to 40 ms at 1,000 hosts | `membership.rs`, `coordinator/mod.rs` |
+| A starting job waits for a large fleet while more of it comes, for 30 s at most | `coordinator/membership/gathering.rs` |
+| X25519 and P-256 in the handshake. Both libraries had chosen P-384, which took about half of all CPU time while 256 hosts dialled | `net/tls.rs` |
+
+## All together
+A quiet 32-core machine, three runs each, in turn. The wide job is wide.toml with 256 hosts for 30 s, confined to 8 cores. The main
+job is lumenfold-s3.toml for 40 s. The hypervisor took much CPU time from the third pair of runs.
+
+| | 759261fb | now |
+| --- | --- | --- |
+| wide: goodput | 0.44, 0.41, 0.45 | 0.56, 0.46, 0.46 |
+| wide: terms, with the start | 7, 10, 7 | 1, 1, 1 |
+| wide: worst stall for a vanished host, s | 4.9, 6.3, 2.4 | 1.3, 2.5, 2.1 |
+| main: goodput | 0.884, 0.862, 0.623 | 0.877, 0.877, 0.764 |
+| main: a joiner's admission, s | 2.0, 1.9, 1.9 | 1.2, 1.2, 1.4 |
+
+On 8 cores that compilers were using too, the old code committed nothing for 64 s and had 15 terms. The new code got 0.31, in one
+term and with nobody removed. That is one run each.
+
+## Each change by itself
+The branch `overload-ablations` turns each change off by a variable. The simulator's `overload` scripts give each message and handshake a cost.
+
+| turned off | what happens in the simulator |
+| --- | --- |
+| redialling only the failed link | one host's dead connections make the whole fleet dial, and not only its 22 connections |
+| the rule for unrelated failures | a split of 8 s removes hosts, and a lasting one removes more than the smaller part |
+| the slack | 64 starved hosts lose a healthy one |
+| the renewal by any event, and the standby's longer wait | a leader that is behind is deposed |
+| the longer gathering | the job does not begin with all of 64 hosts that keep arriving |
+| the link's deadline; the fewer pongs | no script fails, since a complaint can now be withdrawn. Unit tests cover both |
+
+The same on real processes, with 128 hosts on 4 cores, gave no usable figures: other work left the job between 1 and 2.8 cores, and that decided
+each result. So the gains in goodput of the single changes are not known, and those of the index and the tick were not measured at all.
+
+## What failed
+- **Redialling only what was complained of.** A small round uses only its owner's links, and the next attempt has another owner. A split of 20
+  hosts then showed as one faulty host after another, and hosts of both sides were removed. So a host that suspects one peer now pings them all.
+- **A slack of eight times the common delay.** The delays of a starved machine are nearly alike, so a vanished host was waited for 3 to 7 s. Yet it was too
+  little for the one overloaded host of a script. It is now three times the worst delay, which counts up to five times the common one.
+- **The same slack for every fleet.** The main job on one machine earned about 400 ms. The median stall for a loss went from 270 to 665 ms, and goodput from
+  0.862 to 0.834. Up to 48 hosts a false removal is cheap, so those fleets go without the first 500 ms.
+- Not built: a renewal by a timer on another thread, since a hung leader would keep its office.
+
+## What is left
+- **There is still a limit.** When 128 hosts, etcd and the coordinators together got only 1 to 1.5 cores, the job stood still for 20 to 60 s and began one or two
+  more terms, though it removed nobody. Each of those three runs had one change turned off, which is unlikely to be the cause. They were not traced.
+- A loss takes longer to find under overload: by the slack, so 10 s more at worst.
+- A loss or a join still gives most hosts new peers, and a host dials them all at once. Stable slots, delegates and zones are not built.
+- A herd still reads the store once for each host, and neither the store's nor a donor's requests have a bound across the fleet.
+- Nothing here has been run on many machines, or with more than 256 hosts.
