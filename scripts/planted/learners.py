@@ -67,7 +67,7 @@ LEARNERS = [
     ),
     scripted(
         "gathering-in-vain",
-        [Edit(ADMISSION, "&& !is_data_lost", "&& (true || !is_data_lost)")],
+        [Edit("protocol/src/coordinator/membership/gathering.rs", "if is_data_lost", "if false && is_data_lost")],
         "the_only_worker_with_the_state_is_admitted_without_waiting_for_others_that_can_get_none",
     ),
     scripted(
