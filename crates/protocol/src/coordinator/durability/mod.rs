@@ -4,6 +4,8 @@
 //! record. Only then is anybody told.
 
 mod log;
+mod old_answers;
+pub mod piece_map;
 mod records;
 pub mod replication;
 pub mod retention;
@@ -338,6 +340,9 @@ impl Durability {
         self.deleter.handle_tick(cx, &self.ids_being_saved(snapshots));
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
+        if cfg!(debug_assertions) {
+            self.assert_old_answers(cx, snapshots);
+        }
         self.snapshot_copies.advance(cx, snapshots);
         // A host copies one snapshot at a time, and a member with the state can save one that the job goes on from.
         let is_copying_another = !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some();

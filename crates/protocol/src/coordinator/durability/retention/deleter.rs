@@ -320,6 +320,39 @@ impl Deleter {
         }
     }
 
+    pub fn assert_old_answers(&self, cx: &Context, saving: &[u64], taking: Option<u64>, snapshot: Option<u64>) {
+        use super::wanted::{InStore, Wanted};
+        let wanted = Wanted {
+            saving,
+            proposed: &self.proposed,
+            fallback: self.fallback.record(),
+            ..Wanted::by_record(cx, &cx.committed)
+        };
+        if cx.config.store.is_some() && cx.committed.id.term == cx.job.term {
+            let old = self.retained(cx, saving);
+            let sets = [
+                (old.held, InStore::UntilReleased),
+                (old.exported, InStore::WhileThereIsRoom),
+                (old.needed, InStore::Always),
+            ];
+            let old =
+                BTreeMap::from_iter(sets.into_iter().flat_map(|(ids, kept)| ids.into_iter().map(move |id| (id, kept))));
+            let mut new = wanted.in_store();
+            new.retain(|_, kept| *kept != InStore::Never);
+            assert_eq!(new, old, "wanted in the store");
+        }
+        if cx.committed.id.term == cx.job.term && cx.committed.releases_before().is_some() {
+            let proposed = Vec::from_iter(self.proposed.iter().copied().chain(snapshot));
+            let wanted = Wanted { proposed: &proposed, ..wanted };
+            for peer in cx.fleet.iter() {
+                let old =
+                    super::abandoned_snapshots(cx, peer.info().id, &Vec::from_iter(taking.into_iter().chain(snapshot)));
+                let new = peer.beat.unrecorded_snapshots.iter().copied().filter(|id| !wanted.is_on_disks(*id));
+                assert_eq!(Vec::from_iter(new), old, "wanted on the disks");
+            }
+        }
+    }
+
     fn retained<'a>(&self, cx: &'a Context, saving: &[u64]) -> Retained<'a> {
         let committed = &cx.committed;
         let mut needed: BTreeSet<u64> = saving.iter().chain(&self.proposed).copied().collect();

@@ -19,6 +19,7 @@ mod fallback;
 mod objects;
 mod old_records;
 mod reserve;
+mod wanted;
 
 use std::collections::BTreeSet;
 

@@ -1,0 +1,195 @@
+//! Where the pieces are on the hosts' disks. What the store has is in `shared/store_health.rs`.
+//!
+//! A record names the hosts that wrote each part of a snapshot or segment. Which of those copies count depends on the question.
+//!
+//! | [`Counting`] | its host | after a restart of the host | on a failing disk | on a host that leaves |
+//! | --- | --- | --- | --- | --- |
+//! | `Recent` | was heard in the last 3 s | counts | counts | counts |
+//! | `Heard` | is heard | counts | counts | counts |
+//! | `HeardAndStaying` | is heard | counts | counts | not after its goodbye |
+//! | `Working` | is heard | counts | doesn't | counts |
+//! | `WorkingAndStaying` | is heard | counts | doesn't | not after its goodbye |
+//! | `Writers` | is heard | doesn't | doesn't | counts |
+//! | `Protecting` | is heard, or is a member | once it has found its copies | doesn't | not after its goodbye |
+//! | `Lasting` | is heard | once it has found its copies | doesn't | not after its notice or goodbye |
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::replication::copies::keeps_its_copies;
+use crate::commit::CommitRecord;
+use crate::coordinator::Context;
+use crate::coordinator::shared::fleet::{GONE, Peer};
+use crate::piece::Replicas;
+use crate::saved::Manifest;
+use crate::{DiskId, HostId};
+
+/// Which copies count. See the table above.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Counting {
+    /// Those that `instep recover` would search.
+    Recent,
+    /// Those that may be fetched now.
+    Heard,
+    /// Those that may be fetched once the departing hosts have gone.
+    HeardAndStaying,
+    /// Those that a job which ends now leaves behind.
+    Working,
+    /// Those that a repair can copy from.
+    WorkingAndStaying,
+    /// Those that are certain to exist, so that a worker's state need not be saved.
+    Writers,
+    /// Those on top of which a step may be committed.
+    Protecting,
+    /// Those for whose sake a departing host is not needed.
+    Lasting,
+}
+
+impl Counting {
+    fn counts_host(self, cx: &Context, peer: &Peer) -> bool {
+        let host = peer.info().id;
+        let (is_heard, stays) = (cx.fleet.is_heard(cx.now, host), peer.goodbye.is_none());
+        let works = || keeps_its_copies(cx, peer);
+        match self {
+            Self::Recent => cx.since(peer.heard) < GONE,
+            Self::Heard => is_heard,
+            Self::HeardAndStaying => is_heard && stays,
+            Self::Working | Self::Writers => is_heard && works(),
+            Self::WorkingAndStaying => is_heard && stays && works(),
+            Self::Protecting => (is_heard || cx.job.membership.host(host).is_some()) && stays && works(),
+            Self::Lasting => is_heard && !peer.is_departing() && works(),
+        }
+    }
+
+    fn counts_earlier_copies(self, cx: &Context, peer: &Peer) -> bool {
+        match self {
+            Self::Recent | Self::Heard | Self::HeardAndStaying | Self::Working | Self::WorkingAndStaying => true,
+            Self::Writers => false,
+            Self::Protecting | Self::Lasting => peer.beat.has_earlier_copies == Some(cx.job.commit.owner()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Holder {
+    host: HostId,
+    /// What earlier processes wrote to its disk counts too.
+    has_earlier_copies: bool,
+}
+
+/// The hosts whose copies count, by disk. Making one takes a look at every host.
+#[derive(Debug)]
+pub struct PieceMap(FxHashMap<DiskId, SmallVec<[Holder; 1]>>);
+
+impl PieceMap {
+    pub fn of(cx: &Context, counting: Counting) -> Self {
+        let mut disks = FxHashMap::<_, SmallVec<_>>::default();
+        for peer in cx.fleet.iter().filter(|peer| counting.counts_host(cx, peer)) {
+            let holder = Holder { host: peer.info().id, has_earlier_copies: counting.counts_earlier_copies(cx, peer) };
+            disks.entry(holder.host.disk).or_default().push(holder);
+        }
+        Self(disks)
+    }
+
+    /// The writer itself, or else a later process on its disk.
+    fn holder(&self, writer: HostId) -> Option<HostId> {
+        let on_disk = self.0.get(&writer.disk)?;
+        let itself = on_disk.iter().find(|holder| holder.host == writer);
+        itself.or_else(|| on_disk.iter().find(|holder| holder.has_earlier_copies)).map(|holder| holder.host)
+    }
+
+    /// The hosts that now have the part which these hosts wrote.
+    pub fn holders(&self, writers: &Replicas) -> Replicas {
+        let mut hosts: Replicas = writers.iter().filter_map(|writer| self.holder(*writer)).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+
+    pub fn has_part(&self, writers: &Replicas) -> bool {
+        writers.iter().any(|writer| self.holder(*writer).is_some())
+    }
+
+    pub fn has_snapshot(&self, snapshot: &Manifest) -> bool {
+        snapshot.replicas.iter().all(|writers| self.has_part(writers))
+    }
+
+    /// Whether the disks have the record's snapshot and all of the log after it.
+    pub fn can_rebuild(&self, record: &CommitRecord) -> bool {
+        record.needed_replicas().all(|writers| self.has_part(writers))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::clock::ms;
+    use crate::membership::{HostInfo, HostMembers};
+    use crate::message::{Hello, Roster};
+
+    const WRITER: HostId = HostId { disk: 1, boot: 1 };
+
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Host {
+        Sound,
+        Silent,
+        SilentMember,
+        Restarted,
+        RestartedWithCopies,
+        Failing,
+        Noticed,
+        SaidGoodbye,
+    }
+
+    fn fleet_of(state: Host) -> Context {
+        let has_restarted = matches!(state, Host::Restarted | Host::RestartedWithCopies);
+        let host = HostInfo { id: HostId { boot: 1 + u32::from(has_restarted), ..WRITER }, ..HostInfo::default() };
+        let mut cx = Context::default();
+        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        let peer = cx.fleet.get_mut(host.id).unwrap();
+        match state {
+            Host::Sound | Host::Restarted => {}
+            Host::Silent | Host::SilentMember => cx.now += ms(1_000),
+            Host::RestartedWithCopies => peer.beat.has_earlier_copies = Some(cx.job.commit.owner()),
+            Host::Failing => peer.beat.disk_failing = true,
+            Host::Noticed => peer.roster = Some(Roster { has_notice: true, ..Roster::default() }),
+            Host::SaidGoodbye => peer.goodbye = Some(cx.now),
+        }
+        if state == Host::SilentMember {
+            Arc::make_mut(&mut cx.job.membership).hosts.push(HostMembers { host, members: Vec::new() });
+        }
+        // A failing disk counts while no other could take its copies.
+        let other = HostInfo { id: HostId { disk: 2, boot: 1 }, ..HostInfo::default() };
+        cx.fleet.connect(cx.now, Hello { host: other.clone(), job: None, has_unknown_data: false });
+        cx.fleet.get_mut(other.id).unwrap().roster = Some(Roster { alive: [1].into(), ..Roster::default() });
+        cx
+    }
+
+    #[test]
+    fn each_row_of_the_table() {
+        use Host::*;
+        let states = [Sound, Silent, SilentMember, Restarted, RestartedWithCopies, Failing, Noticed, SaidGoodbye];
+        let rows: [(Counting, &[Host]); 8] = [
+            (Counting::Recent, &[]),
+            (Counting::Heard, &[Silent, SilentMember]),
+            (Counting::HeardAndStaying, &[Silent, SilentMember, SaidGoodbye]),
+            (Counting::Working, &[Silent, SilentMember, Failing]),
+            (Counting::WorkingAndStaying, &[Silent, SilentMember, Failing, SaidGoodbye]),
+            (Counting::Writers, &[Silent, SilentMember, Restarted, RestartedWithCopies, Failing]),
+            (Counting::Protecting, &[Silent, Restarted, Failing, SaidGoodbye]),
+            (Counting::Lasting, &[Silent, SilentMember, Restarted, Failing, Noticed, SaidGoodbye]),
+        ];
+        for (counting, expected) in rows {
+            let is_left_out = |state: &Host| !PieceMap::of(&fleet_of(*state), counting).has_part(&vec![WRITER].into());
+            assert_eq!(Vec::from_iter(states.into_iter().filter(is_left_out)), expected, "{counting:?}");
+        }
+    }
+
+    #[test]
+    fn a_disk_that_two_earlier_processes_wrote_to_is_one_copy() {
+        let pieces = PieceMap::of(&fleet_of(Host::RestartedWithCopies), Counting::Protecting);
+        assert_eq!(pieces.holders(&vec![WRITER, HostId { boot: 0, ..WRITER }].into()).len(), 1);
+    }
+}
