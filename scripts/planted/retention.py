@@ -5,6 +5,7 @@ from .edits import Bug, Edit, scripted
 HOLDS = "protocol/src/coordinator/shared/holds.rs"
 OBJECTS = "protocol/src/coordinator/durability/retention/objects.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
+WANTED = "protocol/src/coordinator/durability/retention/wanted.rs"
 FALLBACK = "protocol/src/coordinator/durability/retention/fallback.rs"
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
 WITNESS = "protocol/src/host/persist/witness.rs"
@@ -31,7 +32,7 @@ RETENTION = [
     ),
     Bug(
         "unfinished-segment-deleted",
-        [Edit(DELETER, "saving.iter().chain(&self.proposed)", "saving.iter().take(0).chain(&self.proposed)")],
+        [Edit(WANTED, "(Reason::Saving, InStore::Always,", "(Reason::Saving, InStore::Never,")],
         caught_by=("simulator",),
     ),
     scripted(
@@ -68,7 +69,7 @@ RETENTION = [
     ),
     scripted(
         "no-room-for-fence",
-        [Edit(DELETER, "fence.log.iter().take(held)", "fence.log.iter().take(held.min(0))")],
+        [Edit(DELETER, "held.flat_map(parts)", "held.take(0).flat_map(parts)")],
         "a_starting_leader_makes_room_for_its_fence_although_the_fillers_are_used_up",
     ),
     scripted(

@@ -11,6 +11,7 @@ QUORUM = "protocol/src/coordinator/shared/quorum.rs"
 HISTORY = "protocol/src/coordinator/recovery/history.rs"
 SEARCH = "protocol/src/coordinator/recovery/search.rs"
 DURABILITY = "protocol/src/coordinator/durability/mod.rs"
+STRANDED = "protocol/src/coordinator/durability/log/stranded.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 ADMISSION = "protocol/src/coordinator/membership/admission.rs"
@@ -200,7 +201,7 @@ SCRIPTED = [
     ),
     scripted(
         "stranded-before-redial",
-        [Edit(DURABILITY, "&& cx.now >= REDIAL", "")],
+        [Edit(STRANDED, "&& cx.now >= REDIAL", "")],
         "unsaved_steps_are_kept_for_a_host_that_has_yet_to_dial_the_new_leader",
     ),
     scripted(

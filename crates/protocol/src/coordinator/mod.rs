@@ -31,6 +31,7 @@ pub use self::shared::action::{Action, Config, FILLERS, Page, StoreAnswer, Store
 use self::shared::context::{Context, Restart};
 use self::shared::fleet::PING_EVERY;
 use self::shared::fleet::Peer;
+use self::shared::lone_disk::LoneDisk;
 use self::shared::start::Start;
 use self::shared::store_health::StoreHealth;
 use crate::clock::{AwakeClock, ms};
@@ -348,8 +349,7 @@ impl Coordinator {
         cx.fleet.begin_term(cx.now);
         (cx.has_seen_job_led, cx.has_lost_track) = (true, false);
         cx.earliest_record = new_job::earliest_record(cx, start, began);
-        cx.lone_disk = Default::default();
-        cx.lone_disk.is_accepted = start.outcome.is_some();
+        cx.lone_disk = LoneDisk::new(start.outcome.is_some());
         cx.config.store.clone_from(&start.store);
         cx.store_health = StoreHealth::inherited(&cx.job);
         self.remembered = None;

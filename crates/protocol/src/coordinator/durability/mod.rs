@@ -3,8 +3,8 @@
 //! Hosts write a step's results in a segment, a commit record names the segment, and the job's authority takes the
 //! record. Only then is anybody told.
 
+mod holdup;
 mod log;
-mod old_answers;
 pub mod piece_map;
 mod records;
 pub mod replication;
@@ -17,15 +17,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::log::segments::SegmentWriter;
+use self::log::stranded::StrandedSteps;
 use self::log::window::Window;
+use self::piece_map::{Counting, PieceMap};
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
 pub use self::replication::copies::{Protection, do_all_disks_fail, why_unprotected};
 use self::replication::handover::Handover;
 use self::replication::last_copies::LastCopies;
+use self::replication::lone_disk;
 pub use self::replication::reserve_copies::ReserveCopies;
 use self::replication::snapshot_copies::SnapshotCopies;
-use self::replication::{copies, lone_disk};
 use self::retention::Deleter;
 pub use self::snapshots::{ReportedHashes, Snapshots};
 use self::store::change::PendingChange;
@@ -33,33 +35,29 @@ use self::store::checks;
 use self::store::scrub::Scrub;
 pub use self::store::scrub_reads::handle_failed_download;
 use self::store::verification::Verification;
-use super::shared::fleet::REDIAL;
+use super::shared::failed_copies;
 use super::shared::members;
-use super::shared::names::some_of;
 use super::shared::start::Start;
 use super::shared::store_calls::Answered;
-use super::shared::{failed_copies, moving};
 use super::{Context, Restart, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
 use crate::departure::Verdict;
 use crate::job_state::Body;
-use crate::message::{Answer, Sink, ToHost, ToLeader};
+use crate::message::{Answer, ToLeader};
 use crate::piece::PieceKind;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, HostId, Step, Time};
 
 /// How often things are looked at that no message announces.
 const CHORES_EVERY: Duration = ms(50);
-/// How long an agreed step may have no holder before it is given up, if other hosts could go on.
-const STRANDED: Duration = ms(1_000);
 /// A member's host counts as a holder until it has been silent for this long. By then it would have dialled again.
 /// A longer `--patience` takes its place.
 const MEMBER_SILENT: Duration = ms(3_000);
 
 #[derive(Clone, Debug)]
 pub struct Durability {
-    pub segments: SegmentWriter,
+    segments: SegmentWriter,
     pub window: Window,
     snapshot_copies: SnapshotCopies,
     handover: Handover,
@@ -71,13 +69,9 @@ pub struct Durability {
     store_change: Option<PendingChange>,
     /// The operator's decision that this term's fence carries out, and its report.
     outcome: Option<(u64, String)>,
-    /// The id of the last new snapshot that was put in a record or named as the reserve, which the ledger may not have yet.
-    proposed_snapshot: Option<u64>,
     /// The newest that the members have reported.
     result_hash: Option<ResultHash>,
-    /// Since when other hosts have been waiting for a step whose holders are all silent, members or not.
-    unreachable_since: Option<Time>,
-    stranded_since: Option<Time>,
+    stranded: StrandedSteps,
     last_chores: Time,
     /// Something may have changed that makes a record due.
     is_stale: bool,
@@ -88,7 +82,7 @@ pub struct Durability {
 impl Durability {
     pub fn new(cx: &Context, start: &Start) -> Self {
         let (mut segments, mut window) = (SegmentWriter::default(), Window::default());
-        segments.awaited_step = cx.job.agreed;
+        segments.await_step(cx.job.agreed);
         for (step, holders) in cx.job.pending.iter().zip(&start.holders) {
             segments.push(step, holders.iter().copied());
             window.push(cx.now, step);
@@ -105,10 +99,8 @@ impl Durability {
             deleter: Deleter::new(cx, start.adopted),
             store_change: None,
             outcome: start.outcome.clone(),
-            proposed_snapshot: None,
             result_hash: None,
-            unreachable_since: None,
-            stranded_since: None,
+            stranded: StrandedSteps::default(),
             last_chores: Time::ZERO,
             is_stale: true,
             is_held_back: false,
@@ -122,7 +114,7 @@ impl Durability {
         }
         let is_new = self.segments.push(step, cx.job.membership.hosts.iter().map(|crew| crew.host.id));
         if step.finishes.commit {
-            self.segments.awaited_step = step.step;
+            self.segments.await_step(step.step);
         }
         if is_new && step.finishes.commit {
             self.segments.advance(cx);
@@ -160,7 +152,7 @@ impl Durability {
 
     /// Whether the store has yet to get a second record that names the newest snapshot.
     pub fn is_snapshot_named_once(&self) -> bool {
-        self.records.is_snapshot_named_once
+        self.records.is_snapshot_named_once()
     }
 
     pub fn verification(&self) -> &Verification {
@@ -237,7 +229,7 @@ impl Durability {
             }
             ToLeader::LacksResults(attempt) => self.segments.remove_holder(host, attempt),
             ToLeader::Flush => {
-                self.segments.awaited_step = self.segments.awaited_step.max(cx.job.agreed);
+                self.segments.await_step(cx.job.agreed);
                 self.segments.advance(cx);
             }
             ToLeader::Witnessed(id) => {
@@ -271,17 +263,17 @@ impl Durability {
             _ => {
                 self.deleter.handle_store(cx, &answered, &self.ids_being_saved(snapshots));
                 self.scrub.handle_store(cx, answered);
-                self.records.is_snapshot_named_once |= self.scrub.take_wish_for_record();
+                if self.scrub.take_wish_for_record() {
+                    self.records.name_snapshot_again();
+                }
             }
         }
     }
 
     /// Has the host delete the snapshots in its last heartbeat that were given up.
     pub fn discard_abandoned(&self, cx: &mut Context, host: HostId, snapshots: &Snapshots) {
-        let wanted: Vec<u64> = snapshots.taking_id().into_iter().chain(self.proposed_snapshot).collect();
-        let abandoned = retention::abandoned_snapshots(cx, host, &wanted);
-        if !abandoned.is_empty() && self.is_sure() {
-            cx.send(host, ToHost::DiscardSnapshots(abandoned));
+        if self.is_sure() {
+            self.deleter.discard_abandoned(cx, host, snapshots.taking_id().as_slice());
         }
     }
 
@@ -302,7 +294,7 @@ impl Durability {
         let snapshot_before = before.snapshot.as_ref().map(|snapshot| snapshot.id);
         self.deleter.handle_committed(cx, before);
         self.is_stale = true;
-        cx.lone_disk.is_accepted = false;
+        cx.lone_disk.handle_committed();
         self.window.handle_committed(cx.committed.step);
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
@@ -340,9 +332,6 @@ impl Durability {
         self.deleter.handle_tick(cx, &self.ids_being_saved(snapshots));
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
-        if cfg!(debug_assertions) {
-            self.assert_old_answers(cx, snapshots);
-        }
         self.snapshot_copies.advance(cx, snapshots);
         // A host copies one snapshot at a time, and a member with the state can save one that the job goes on from.
         let is_copying_another = !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some();
@@ -365,10 +354,9 @@ impl Durability {
     /// Whether a snapshot of the newest step would wait for a host that can't copy it, although the disks that are here
     /// have every committed step without it.
     pub fn is_snapshot_dispensable(&self, cx: &Context) -> bool {
-        let is_here = |host: &HostId| cx.fleet.on_disk_of(*host).any(|peer| copies::counts(cx, peer.info().id));
         (lone_disk::Wait::of(cx).is_some() || self.snapshot_copies.holdup(cx).is_some())
             && cx.committed.releases_before().is_some()
-            && copies::needed_replicas(&cx.committed).all(|replicas| replicas.iter().any(is_here))
+            && PieceMap::of(cx, Counting::Working).can_rebuild(&cx.committed)
     }
 
     /// The hosts whose writes are waited for.
@@ -379,33 +367,12 @@ impl Durability {
 
     /// How long workers have been kept from catching up, because every host that has an unsaved step is silent.
     pub fn unreachable_for(&self, cx: &Context) -> Duration {
-        self.unreachable_since.map_or(Duration::ZERO, |since| cx.since(since))
+        self.stranded.unreachable_for(cx)
     }
 
-    /// Only a new term gives steps up, since its fence records that for ever.
     fn give_up_if_stranded(&mut self, cx: &mut Context) {
-        // A silent member is removed only once somebody could take its place, and no learner can without its steps.
-        let longest_silence = MEMBER_SILENT.max(cx.config.patience.unwrap_or_default());
-        let is_there = |host: &HostId| {
-            let is_member = cx.job.membership.host(*host).is_some();
-            let may_return = cx.fleet.get(*host).is_none_or(|peer| cx.since(peer.heard) < longest_silence);
-            cx.fleet.is_heard(cx.now, *host) || (is_member && may_return)
-        };
-        // Steps that are held back wait for a snapshot, which takes a worker that has been given them.
-        let stranded = self.segments.first_stranded(self.is_held_back, is_there);
-        let has_others = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.alive.is_empty());
-        let unreachable = self.segments.first_stranded(self.is_held_back, |host| cx.fleet.is_heard(cx.now, *host));
-        self.unreachable_since =
-            (has_others && unreachable.is_some()).then(|| self.unreachable_since.unwrap_or(cx.now));
-        self.stranded_since = stranded.map(|_| self.stranded_since.unwrap_or(cx.now));
-        if let Some((step, since)) = stranded.zip(self.stranded_since)
-            && has_others
-            && !may_be_last_copy(cx)
-            && cx.since(since) >= STRANDED
-            && cx.now >= REDIAL
-        {
-            let why = format!("step {step} is not saved, and every host that had it is gone");
-            cx.restart = Some(Restart { why, is_trusted: true });
+        if let Some(restart) = self.stranded.handle_tick(cx, &self.segments, self.is_held_back) {
+            cx.restart = Some(restart);
         }
     }
 
@@ -433,7 +400,6 @@ impl Durability {
             let is_due = update != CommitUpdate::default() || self.records.is_due(cx);
             if is_due && self.records.begin(cx, update.clone()) {
                 self.deleter.handle_proposed(&update);
-                self.proposed_snapshot = update.snapshot.as_ref().map(|new| new.manifest.id).or(self.proposed_snapshot);
                 self.store_change.iter_mut().filter(|_| is_closing).for_each(PendingChange::handle_closing);
             }
         }
@@ -447,7 +413,7 @@ impl Durability {
             return Some(body);
         }
         let is_in_doubt = snapshots.is_contested || snapshots.is_withheld || snapshots.is_unconfirmed();
-        lone_disk::due_reserve(cx, saved, is_in_doubt).inspect(|_| self.proposed_snapshot = Some(saved.id))
+        lone_disk::due_reserve(cx, saved, is_in_doubt).inspect(|_| self.deleter.handle_proposed_snapshot(saved.id))
     }
 
     /// Everything that is ready to be committed.
@@ -488,79 +454,17 @@ impl Durability {
         hash.filter(|hash| Some(*hash) != cx.job.commit.result_hash)
     }
 
-    /// Whether anything is on its way to a commit.
-    fn has_work(&self, cx: &Context) -> bool {
-        !self.records.is_idle()
-            || !cx.job.pending.is_empty()
-            || self.segments.first_unsaved().is_some()
-            || self.snapshot_copies.is_under_way()
-            || self.store_change.is_some()
-    }
-
-    /// How much room the store lacks and why, if it does.
-    pub fn room_holdup(&self, cx: &Context) -> Option<String> {
-        retention::holdup(cx).map(|room| room + self.deleter.explain_shortage(cx))
-    }
-
-    /// What saving is waiting for, if anything.
-    pub fn holdup(&self, cx: &Context) -> Option<String> {
-        let named = |hosts: &mut dyn Iterator<Item = HostId>| {
-            some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
-        };
-        let reason = if let Some(room) = self.room_holdup(cx) {
-            room
-        } else if let Some(reason) = moving::own_store_holdup(cx) {
-            reason
-        } else if let Some(set) = &self.records.missing {
-            format!(
-                "one of the last {} hosts that committed a step, with a disk that works. If they are gone for good, run \
-                 `instep recover`",
-                set.len()
-            )
-        } else if let Some(wait) = lone_disk::Wait::of(cx).filter(|_| self.has_work(cx)) {
-            wait.describe(cx)
-        } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
-            cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx))
-        } else if let Some(reason) = self.snapshot_copies.holdup(cx) {
-            reason
-        } else if self.is_held_back {
-            format!("{}{}", why_unprotected(cx), moving::writes(cx))
-        } else if let Some(step) = self.segments.first_unsaved() {
-            let error = self.segments.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
-            match (named(&mut self.segments.awaited().into_iter()), cx.sink()) {
-                (Some(hosts), Sink::Store) => format!("the store, from {hosts}{error}{}", moving::writes(cx)),
-                (Some(hosts), Sink::Disk) => format!("the disk of {hosts}{error}{}", moving::writes(cx)),
-                (None, Sink::Store) if let Some(trouble) = cx.store_access_trouble() => trouble,
-                (None, Sink::Store) => format!("a host that has step {step} and can write to the store{error}"),
-                (None, Sink::Disk) => format!("a host that has step {step} and a disk that works{error}"),
-            }
-        } else {
-            let awaited = self.records.blamed(cx)?;
-            let hosts = named(&mut cx.fleet.ids().filter(|host| awaited.contains(&host.disk)));
-            format!("the disk of {}, to sync the commit record", hosts.as_deref().unwrap_or("a host"))
-        };
-        Some(reason)
-    }
-
     /// Forgets the results of steps that the new attempt does not follow.
     pub fn next_attempt(&mut self, cx: &Context) {
         self.segments.forget_after(cx.job.agreed);
     }
 }
 
-/// Whether absent workers that have applied agreed steps may have the only copy of the committed ones. They would drop it if
-/// those steps were given up. Only a worker that is here and has the committed state shows that what is saved can be read, and
-/// nothing is gained by giving steps up before there is one.
-fn may_be_last_copy(cx: &Context) -> bool {
-    cx.job.pending.iter().any(|step| step.finishes.advance)
-        && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(cx.job.commit.step))
-}
-
-#[cfg(test)]
-mod tests;
-
 /// The attempt after which a loop has changed the state, if the ledger has that and no commit record does.
 fn unsaved_change(cx: &Context) -> Option<AttemptId> {
     let job = &cx.job;
     job.changed_after.filter(|it| *it == job.last_agreed && Some(*it) != job.commit.changed_after)
 }
+
+#[cfg(test)]
+mod tests;

@@ -120,6 +120,11 @@ impl PieceMap {
     }
 }
 
+/// Whether the ledger's newest commit record needs a piece of which no copy counts.
+pub fn lacks_a_piece(cx: &Context, counting: Counting) -> bool {
+    !PieceMap::of(cx, counting).can_rebuild(&cx.job.commit)
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;

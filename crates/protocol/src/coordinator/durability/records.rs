@@ -26,7 +26,6 @@ use crate::{Epoch, HostId, Step, Time};
 const EPOCH_BLOCK: u64 = 100;
 /// A witness whose disk is this far behind the first to answer is left out for a while, if the job can spare it.
 const LATE: Duration = ms(2_000);
-const SHUNNED: Duration = ms(30_000);
 /// After this long without another record, one more tells the hosts' disks that the last is committed.
 const IDLE: Duration = ms(500);
 
@@ -75,7 +74,7 @@ pub struct RecordWriter {
     is_proving: bool,
     /// Only the store's newest record names the snapshot, which is of the newest step. No further step may come to give
     /// it a second, and a lost record must not cost a finished job its result.
-    pub is_snapshot_named_once: bool,
+    is_snapshot_named_once: bool,
     /// With a store, the check that it has not been replaced.
     pub read_back: ReadBack,
     /// The set whose hosts must come back before anything is committed.
@@ -100,6 +99,15 @@ impl RecordWriter {
 
     pub fn is_idle(&self) -> bool {
         matches!(self.flight, Flight::None)
+    }
+
+    pub fn is_snapshot_named_once(&self) -> bool {
+        self.is_snapshot_named_once
+    }
+
+    /// The store may have lost the records that name the snapshot.
+    pub fn name_snapshot_again(&mut self) {
+        self.is_snapshot_named_once = true;
     }
 
     pub fn is_sure(&self) -> bool {
@@ -148,11 +156,8 @@ impl RecordWriter {
         }
         let Flight::Witnessing { awaited, first_answer, .. } = &self.flight else { return self.is_idle() };
         if first_answer.is_some_and(|at| cx.since(at) >= LATE) {
-            let until = cx.now + SHUNNED;
-            cx.fleet
-                .iter_mut()
-                .filter(|it| awaited.contains(&it.info().id.disk))
-                .for_each(|it| it.shunned_until = until);
+            let now = cx.now;
+            cx.fleet.iter_mut().filter(|it| awaited.contains(&it.info().id.disk)).for_each(|it| it.shun(now));
         }
         // With none awaited, it is a fence that can't be committed, since it lacks the overlap.
         awaited.is_empty() || !awaited.is_subset(&self.witnesses(cx))

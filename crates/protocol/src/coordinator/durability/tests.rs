@@ -1,5 +1,6 @@
 //! Saving steps that workers have applied already, when their hosts or their members fail.
 
+use super::log::stranded::STRANDED;
 use super::*;
 use crate::coordinator::leader::Leader;
 use crate::coordinator::shared::fleet::StoreAccess;

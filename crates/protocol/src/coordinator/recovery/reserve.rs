@@ -12,12 +12,12 @@ use std::sync::Arc;
 use super::{ASK_EVERY, Recovery};
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::shared::fleet::GONE;
 use crate::coordinator::shared::fleet::REDIAL;
 use crate::hash_archive::Descent;
 use crate::job_state::JobState;
 use crate::message::{CopyError, CopyId, Inventory, ReserveStatus, ToHost};
-use crate::piece::Replicas;
 use crate::reserve::Reserve;
 use crate::saved::Manifest;
 use crate::{HostId, Step};
@@ -29,15 +29,10 @@ impl Recovery {
         self.answers.iter().filter(move |(host, _)| is_alive(host)).map(|(host, answer)| (*host, &answer.reserve))
     }
 
-    fn has_a_copy(&self, cx: &Context, replicas: &Replicas) -> bool {
-        let is_here = |host: &HostId| cx.fleet.on_disk_of(*host).any(|peer| cx.since(peer.heard) < GONE);
-        replicas.iter().any(is_here)
-    }
-
     /// The step of the ledger's reserve, if its disk is here.
     fn reserved_step(&self, cx: &Context) -> Option<Step> {
         let snapshot = &cx.job.reserve.as_ref()?.snapshot;
-        snapshot.replicas.iter().all(|replicas| self.has_a_copy(cx, replicas)).then_some(snapshot.step)
+        PieceMap::of(cx, Counting::Recent).has_snapshot(snapshot).then_some(snapshot.step)
     }
 
     /// Asks a host for a reserve, or how far it has got. Hosts that are only dialling again are given the time for that.
@@ -51,7 +46,7 @@ impl Recovery {
         if let Some((host, _)) = saving {
             return self.ask(cx, vec![host]);
         }
-        if commit.needed_replicas().all(|replicas| self.has_a_copy(cx, replicas)) {
+        if PieceMap::of(cx, Counting::Recent).can_rebuild(&commit) {
             return;
         }
         let able = self.reserve_statuses(cx).filter_map(|(host, status)| match status {

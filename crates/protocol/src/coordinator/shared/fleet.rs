@@ -22,6 +22,8 @@ pub const REDIAL: Duration = ms(3_500);
 pub const GONE: Duration = ms(3_000);
 /// A host that is no member and has been silent for this long has vanished, and its link is closed.
 pub const VANISHED: Duration = ms(10_000);
+/// How long a host that has held the job up is given only what no other host can take.
+const SHUNNED: Duration = ms(30_000);
 /// A host that sends no heartbeats still pings twice in this time.
 const TWO_PINGS: Duration = ms(1_000);
 
@@ -99,6 +101,11 @@ impl Peer {
     /// Whether it has said goodbye, or is about to.
     pub fn is_departing(&self) -> bool {
         self.goodbye.is_some() || self.has_notice()
+    }
+
+    /// Its disk or its way to the store has held the job up.
+    pub fn shun(&mut self, now: Time) {
+        self.shunned_until = now + SHUNNED;
     }
 
     pub fn can_write(&self, sink: Sink) -> bool {

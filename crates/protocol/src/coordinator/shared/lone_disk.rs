@@ -6,9 +6,41 @@ use crate::{DiskId, Step, Time};
 #[derive(Clone, Debug, Default)]
 pub struct LoneDisk {
     /// The only disk that can keep a copy, and since when it has lacked a piece while a member has had the state.
-    pub incomplete: Option<(DiskId, Time)>,
+    incomplete: Option<(DiskId, Time)>,
     /// The term began with `instep recover`, and has not committed its first record.
-    pub is_accepted: bool,
+    is_accepted: bool,
     /// The step of the last snapshot that was given up.
-    pub failed_snapshot: Option<Step>,
+    failed_snapshot: Option<Step>,
+}
+
+impl LoneDisk {
+    pub fn new(is_accepted: bool) -> Self {
+        Self { is_accepted, ..Self::default() }
+    }
+
+    pub fn incomplete(&self) -> Option<(DiskId, Time)> {
+        self.incomplete
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.is_accepted
+    }
+
+    pub fn failed_snapshot(&self) -> Option<Step> {
+        self.failed_snapshot
+    }
+
+    /// `disk` is the one that is alone and lacks a piece now, if any is.
+    pub fn note_incomplete(&mut self, now: Time, disk: Option<DiskId>) {
+        let earlier = self.incomplete.filter(|(earlier, _)| Some(*earlier) == disk);
+        self.incomplete = earlier.or(disk.map(|disk| (disk, now)));
+    }
+
+    pub fn handle_committed(&mut self) {
+        self.is_accepted = false;
+    }
+
+    pub fn handle_failed_snapshot(&mut self, step: Step) {
+        self.failed_snapshot = Some(step);
+    }
 }

@@ -26,7 +26,7 @@ pub struct Room {
     /// The size of the members' state. It may have outgrown the last snapshot, as when an optimizer has made its buffers.
     state_bytes: u64,
     /// An operator has accepted a loss while room was short, so nothing is kept for the sake of absent witnesses.
-    pub are_witnesses_given_up: bool,
+    are_witnesses_given_up: bool,
 }
 
 /// The bytes that the job is about to write.
@@ -86,6 +86,14 @@ impl Shortage {
 }
 
 impl Room {
+    pub fn give_up_witnesses(&mut self) {
+        self.are_witnesses_given_up = true;
+    }
+
+    pub fn are_witnesses_given_up(&self) -> bool {
+        self.are_witnesses_given_up
+    }
+
     /// The store has refused a write for lack of room.
     pub fn handle_refused(&mut self, now: Time) {
         self.refused_at = Some(now);

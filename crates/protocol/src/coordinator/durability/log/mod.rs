@@ -2,4 +2,5 @@
 
 pub mod segment_lookup;
 pub mod segments;
+pub mod stranded;
 pub mod window;

@@ -26,9 +26,8 @@ const PART_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(64 << 20);
 const LATE: (Duration, u64) = (ms(1_500), 20_000);
 /// Unless somebody waits, segments begin at least this far apart, so that quick steps share their requests.
 const GROUPING: Duration = ms(100);
-/// How long a host whose write failed is left out of this segment, and one that was late out of all.
+/// How long a host whose write failed is left out of this segment.
 const AFTER_FAILURE: Duration = ms(500);
-const SHUNNED: Duration = ms(30_000);
 
 /// A step that is in no commit record yet.
 #[derive(Clone, Debug)]
@@ -68,12 +67,17 @@ pub struct SegmentWriter {
     lookup: SegmentLookup,
     last_began: Time,
     /// A worker waits for the commit of the steps up to this one.
-    pub awaited_step: Step,
+    awaited_step: Step,
     pub last_error: Option<String>,
     put_watch: PutWatch,
 }
 
 impl SegmentWriter {
+    /// Workers wait for the commit of the steps up to this one.
+    pub fn await_step(&mut self, step: Step) {
+        self.awaited_step = self.awaited_step.max(step);
+    }
+
     /// Takes a step that these hosts have the results of, and returns whether it is new.
     pub fn push(&mut self, step: &Arc<AgreedStep>, holders: impl Iterator<Item = HostId>) -> bool {
         let is_new = self.steps.back().is_none_or(|last| last.step.step < step.step);
@@ -428,6 +432,6 @@ impl Writing {
 
 fn shun(cx: &mut Context, host: HostId) {
     if let Some(peer) = cx.fleet.get_mut(host) {
-        peer.shunned_until = cx.now + SHUNNED;
+        peer.shun(cx.now);
     }
 }

@@ -24,17 +24,15 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
-
 use super::lone_disk;
 use crate::clock::ms;
-use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::durability::MEMBER_SILENT;
+use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
 use crate::piece::Replicas;
-use crate::{DiskId, HostId, Step, encoded_len};
+use crate::{HostId, Step, encoded_len};
 
 /// If snapshots keep failing, steps wait once the log's description has grown to this. No message's limit is near.
 const MOST_LOG_DESCRIPTION: usize = 4 << 20;
@@ -124,7 +122,7 @@ pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Opti
     let stays = |peer: &Peer| peer.goodbye.is_none() || is_cut_off(cx, peer) || is_excused(cx, peer);
     let is_there = |peer: &&Peer| cx.since(peer.heard) < MEMBER_SILENT && !peer.beat.disk_failing && stays(peer);
     let is_among = |hosts: &[HostId], host: HostId| hosts.iter().any(|other| other.disk == host.disk);
-    let older = || needed_replicas(&cx.job.commit);
+    let older = || cx.job.commit.needed_replicas();
     let hosts = cx.fleet.iter().filter(is_there).map(|peer| peer.info().id);
     let holder = hosts.filter(|host| !is_among(synced, *host)).find(|host| older().any(|it| is_among(it, *host)))?;
     let is_connected = |host: &&HostId| cx.fleet.on_disk_of(**host).next().is_some();
@@ -135,9 +133,12 @@ pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Opti
     (waited < LONGEST_WAIT || !(is_as_safe() || do_steps_wait())).then_some(holder)
 }
 
-/// The hosts of each part of the snapshot and of the log after it.
-pub fn needed_replicas(commit: &CommitRecord) -> impl Iterator<Item = &Replicas> {
-    commit.needed_replicas()
+/// Returns a test of whether a part lacks a copy on the replica hosts that stay, up to `--copies`. It needs one at least.
+pub fn lacks_staying_copies(cx: &Context) -> impl Fn(&Replicas) -> bool {
+    let hosts = replica_hosts(cx).filter(|peer| !peer.is_departing());
+    let hosts = Vec::from_iter(hosts.take(cx.config.copies as usize));
+    let pieces = PieceMap::of(cx, Counting::Lasting);
+    move |writers| !are_enough(cx.config.copies, &pieces.holders(writers), hosts.iter().copied())
 }
 
 /// How well the committed steps are protected.
@@ -166,24 +167,17 @@ impl Protection {
         if snapshot.owner.generation != commit.id.generation {
             return Self { copies: 0, lacks_copies: true, stored, log_description };
         }
-        // A silent member's copies count until it is removed, and those of a host that has said goodbye never do.
-        let members = cx.job.membership.hosts.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
+        let pieces = PieceMap::of(cx, Counting::Protecting);
         let stays = |peer: &&Peer| peer.goodbye.is_none();
-        let reachable = members.chain(cx.fleet.heard(cx.now)).filter(|it| stays(it) && keeps_its_copies(cx, it));
-        let reachable: Vec<&Peer> = reachable.collect();
-        let confirmed = reachable.iter().filter(|peer| peer.beat.has_earlier_copies == Some(commit.owner()));
-        let confirmed_disks: FxHashSet<DiskId> = confirmed.map(|peer| peer.info().id.disk).collect();
-        let reachable: FxHashSet<HostId> = reachable.iter().map(|peer| peer.info().id).collect();
         let staying: Vec<&Peer> = replica_hosts(cx).filter(stays).take(cx.config.copies as usize).collect();
 
         let (mut copies, mut lacks_copies) = (None::<u32>, false);
-        for replicas in needed_replicas(commit) {
-            let left: Replicas = replicas.iter().copied().filter(|host| reachable.contains(host)).collect();
-            let is_confirmed =
-                |host: &&HostId| confirmed_disks.contains(&host.disk) && left.iter().all(|it| it.disk != host.disk);
-            let count = left.len() + replicas.iter().filter(is_confirmed).count();
-            copies = Some(copies.unwrap_or(u32::MAX).min(count as u32));
-            lacks_copies |= !are_enough(cx.config.copies, &left, staying.iter().copied());
+        for writers in commit.needed_replicas() {
+            let mut holders = pieces.holders(writers);
+            copies = Some(copies.unwrap_or(u32::MAX).min(holders.len() as u32));
+            // The copies of a host that has restarted are replaced all the same.
+            holders.retain(|host| writers.contains(host));
+            lacks_copies |= !are_enough(cx.config.copies, &holders, staying.iter().copied());
         }
         Self { copies: copies.unwrap_or(0), lacks_copies, stored, log_description }
     }

@@ -18,8 +18,6 @@ use crate::{HostId, Time};
 
 /// How long a host whose copy failed is given no other.
 const AFTER_FAILURE: Duration = ms(500);
-/// How long a host that was late, or could not write a slice, is given copies only where no other host can take them.
-pub const SHUNNED: Duration = ms(30_000);
 /// A copy counts as moving for this long after its last byte. That is longer than the time between two reports of a host.
 const MOVING: Duration = ms(2_000);
 /// A host that fetches a part is told of at least this many sources, if there are as many.
@@ -119,7 +117,7 @@ impl DiskCopies {
             self.forget_orders(host);
             self.failed.insert(host, cx.now);
             if let Some(peer) = cx.fleet.get_mut(host) {
-                peer.shunned_until = cx.now + SHUNNED;
+                peer.shun(cx.now);
             }
         }
     }
@@ -184,7 +182,7 @@ impl DiskCopies {
             let behind = cx.since(first.max(copy.ordered));
             let Some(peer) = cx.fleet.get_mut(copy.host) else { continue };
             if self.times.is_late(copy.source, behind, cx.now.saturating_sub(last_copied(peer))) {
-                peer.shunned_until = cx.now + SHUNNED;
+                peer.shun(cx.now);
                 late += 1;
             }
         }

@@ -7,13 +7,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::copies::lacks_staying_copies;
 use super::log_handover::LogHandover;
-use super::reserve_copies::lacks_a_piece;
 use super::snapshot_copies::SnapshotCopies;
-use super::staying::{lacks_staying_copies, staying_copies};
 use crate::clock::ms;
 use crate::commit::{CommitUpdate, NewSnapshot};
 use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::{Counting, lacks_a_piece};
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::members;
 use crate::message::Sink;
@@ -30,7 +30,10 @@ pub fn is_possible(cx: &Context) -> bool {
     // After their loops, the members' programs may have changed the state.
     let can_members_save = || members::has_state(cx) && (!cx.job.finished || members::has_member_in_a_loop(cx));
     // What was saved before an operator's decision may have been only a cache, or found by luck.
-    cx.sink() == Sink::Disk && cx.job.commit.releases_before().is_some() && !can_members_save() && !lacks_a_piece(cx)
+    cx.sink() == Sink::Disk
+        && cx.job.commit.releases_before().is_some()
+        && !can_members_save()
+        && !lacks_a_piece(cx, Counting::Heard)
 }
 
 fn has_ended(cx: &Context) -> bool {
@@ -54,7 +57,7 @@ pub fn relieved_hosts(cx: &Context) -> BTreeSet<HostId> {
         && !has_ended(cx)
         && cx.fleet.iter().any(is_preempted)
         && is_possible(cx)
-        && cx.job.commit.needed_replicas().all(|part| !staying_copies(cx, part).is_empty());
+        && !lacks_a_piece(cx, Counting::Lasting);
     let relieved =
         cx.fleet.iter().filter(|peer| cx.is_leaving_for_good(peer) || (is_handed_over && is_preempted(peer)));
     relieved.map(|peer| peer.info().id).collect()

@@ -15,11 +15,10 @@
 use std::collections::BTreeMap;
 
 use super::disk_copies::is_copying;
-use super::reserve_copies::{lacks_a_piece, will_lack_a_piece};
-use super::staying::{lacks_staying_copies, staying_copies};
 use super::{copies, handover};
 use crate::coordinator::Context;
 use crate::coordinator::durability::Snapshots;
+use crate::coordinator::durability::piece_map::{Counting, PieceMap, lacks_a_piece};
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
 use crate::departure::{COPY_STANDSTILL, KeepReason, Verdict};
@@ -71,11 +70,17 @@ impl LastCopies {
             return BTreeMap::new();
         }
         let needed = || cx.job.commit.needed_replicas().chain(cx.committed.needed_replicas());
-        let reserve = cx.job.reserve.iter().filter(|_| will_lack_a_piece(cx)).flat_map(|it| &it.snapshot.replicas);
-        let last = Vec::from_iter(needed().chain(reserve).filter(|part| staying_copies(cx, part).is_empty()));
+        let reserve = cx
+            .job
+            .reserve
+            .iter()
+            .filter(|_| lacks_a_piece(cx, Counting::HeardAndStaying))
+            .flat_map(|it| &it.snapshot.replicas);
+        let lasting = PieceMap::of(cx, Counting::Lasting);
+        let last = Vec::from_iter(needed().chain(reserve).filter(|part| !lasting.has_part(part)));
         let mut spreading = Vec::from_iter(being_copied.into_iter().flat_map(|snapshot| &snapshot.replicas));
         if handover::is_possible(cx) {
-            let lacks_copies = lacks_staying_copies(cx);
+            let lacks_copies = copies::lacks_staying_copies(cx);
             spreading.extend(needed().filter(|part| lacks_copies(part)));
         }
         let is_moving = cx
@@ -83,7 +88,7 @@ impl LastCopies {
             .heard(cx.now)
             .any(|peer| !peer.is_departing() && (peer.beat.lease.is_some() || is_copying(cx, peer)));
         let hold = Verdict::Hold { why: KeepReason::LastCopy, is_moving };
-        let (is_whole, is_reserved) = (!lacks_a_piece(cx), does_newest_state_stay(cx));
+        let (is_whole, is_reserved) = (!lacks_a_piece(cx, Counting::Heard), does_newest_state_stay(cx));
 
         let verdict = |peer: &Peer| {
             let disk = peer.info().id.disk;
@@ -120,7 +125,7 @@ impl LastCopies {
 /// Whether the hosts that stay have a reserve with every committed step, and with the members' hash.
 fn does_newest_state_stay(cx: &Context) -> bool {
     let reserve = cx.job.reserve.as_ref().filter(|it| it.is_compared && it.snapshot.step >= cx.job.commit.step);
-    reserve.is_some_and(|reserve| reserve.snapshot.replicas.iter().all(|part| !staying_copies(cx, part).is_empty()))
+    reserve.is_some_and(|reserve| PieceMap::of(cx, Counting::Lasting).has_snapshot(&reserve.snapshot))
 }
 
 fn is_on(disk: DiskId, part: &Replicas) -> bool {

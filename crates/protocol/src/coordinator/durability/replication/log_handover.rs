@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::copies::lacks_staying_copies;
 use super::disk_copies::{DiskCopies, with_absent};
-use super::staying::lacks_staying_copies;
 use crate::HostId;
 use crate::coordinator::Context;
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, StoredAt, ToHost};

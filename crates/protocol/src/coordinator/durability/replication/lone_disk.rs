@@ -19,12 +19,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::copies::{counts, needed_replicas, replica_hosts};
-use super::reserve_copies;
+use super::copies::replica_hosts;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::coordinator::Context;
-use crate::coordinator::shared::fleet::{GONE, Peer};
+use crate::coordinator::durability::piece_map::{Counting, PieceMap, lacks_a_piece};
+use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::names::some_of;
 use crate::job_state::Body;
@@ -42,15 +42,14 @@ pub fn handle_tick(cx: &mut Context, has_saved: bool) {
     // A spare that is left alone stays a newcomer, since it can't complete a step. Its snapshot shows that it has the state.
     let has_state = || members::has_state(cx) || (has_saved && has_live_member(cx));
     let disk = only_replica_host(cx).map(|peer| peer.info().id.disk);
-    let disk = disk.filter(|disk| cx.config.store.is_none() && lacks_a_piece(cx, *disk) && has_state());
-    let earlier = cx.lone_disk.incomplete.filter(|(earlier, _)| Some(*earlier) == disk);
-    cx.lone_disk.incomplete = earlier.or(disk.map(|disk| (disk, cx.now)));
+    let disk = disk.filter(|disk| cx.config.store.is_none() && !was_given_every_piece(cx, *disk) && has_state());
+    cx.lone_disk.note_incomplete(cx.now, disk);
     let commit = &cx.job.commit;
     cx.fleet.retain_departed(|disk| commit.quorums.all().chain(cx.committed.quorums.all()).any(|it| it.contains(disk)));
 }
 
-fn lacks_a_piece(cx: &Context, disk: DiskId) -> bool {
-    needed_replicas(&cx.job.commit).any(|replicas| replicas.iter().all(|host| host.disk != disk))
+fn was_given_every_piece(cx: &Context, disk: DiskId) -> bool {
+    cx.job.commit.needed_replicas().all(|writers| writers.iter().any(|host| host.disk == disk))
 }
 
 fn has_live_member(cx: &Context) -> bool {
@@ -62,8 +61,7 @@ fn has_live_member(cx: &Context) -> bool {
 
 /// Whether every slice is on the disk of a host that is here.
 fn is_here(cx: &Context, snapshot: &Manifest) -> bool {
-    let is_heard = |host: &HostId| cx.fleet.on_disk_of(*host).any(|peer| cx.since(peer.heard) < GONE);
-    snapshot.replicas.iter().all(|hosts| hosts.iter().any(is_heard))
+    PieceMap::of(cx, Counting::Recent).has_snapshot(snapshot)
 }
 
 /// The step of the ledger's reserve, unless its disk is away.
@@ -84,8 +82,8 @@ pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>, is_contested: bool) -> O
     let is_due = if cx.job.commit.has_snapshot_after(saved.step) {
         !is_named && may_replace && step_of_reserve_here(cx) < Some(saved.step)
     } else {
-        let waits_on_disks = cx.job.commit.store.is_none() && (is_contested || reserve_copies::lacks_a_piece(cx));
-        !is_named && may_replace && (waits_on_disks || lone().is_some_and(|disk| lacks_a_piece(cx, disk)))
+        let waits_on_disks = cx.job.commit.store.is_none() && (is_contested || lacks_a_piece(cx, Counting::Heard));
+        !is_named && may_replace && (waits_on_disks || lone().is_some_and(|disk| !was_given_every_piece(cx, disk)))
     };
     is_due.then(|| {
         let mut reserve = Reserve::new(&cx.job, saved.clone());
@@ -103,7 +101,7 @@ pub fn step_of_waiting_members(cx: &Context) -> Option<Step> {
     let before = Step(cx.job.agreed.0.checked_sub(1)?);
     let is_uncommitted = cx.committed.state().is_some_and(|step| step <= before);
     let is_unsaved = cx.job.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step <= before);
-    let may_wait = !finishes.advance || (finishes.commit && cx.lone_disk.failed_snapshot != Some(before));
+    let may_wait = !finishes.advance || (finishes.commit && cx.lone_disk.failed_snapshot() != Some(before));
     (may_wait && is_uncommitted && is_unsaved && Wait::of(cx).is_some()).then_some(before)
 }
 
@@ -111,10 +109,9 @@ pub fn step_of_waiting_members(cx: &Context) -> Option<Step> {
 pub fn send_last_committed(cx: &mut Context) {
     let is_in_flight = ![RecordId::default(), cx.job.commit.id].contains(&cx.committed.id);
     // New hosts don't end that wait if a piece is lost. A spare that returns must learn that it is behind, to save its state.
-    let is_lost = |replicas: &Replicas| !replicas.iter().any(|host| counts(cx, *host));
     let has_lost_state = || {
         let commit = &cx.job.commit;
-        commit.store.is_none() && cx.job.membership.is_empty() && needed_replicas(commit).any(is_lost)
+        commit.store.is_none() && cx.job.membership.is_empty() && lacks_a_piece(cx, Counting::Writers)
     };
     if is_in_flight && (Wait::of(cx).is_some() || has_lost_state()) {
         let id = Some(cx.committed.id);
@@ -130,13 +127,13 @@ pub fn send_last_committed(cx: &mut Context) {
 
 /// Whether this disk may have the only copy of a new piece, and be the only witness of a record. See the table above.
 pub fn is_enough(cx: &Context, disk: DiskId) -> bool {
-    if cx.config.store.is_some() || cx.config.copies < 2 || cx.lone_disk.is_accepted {
+    if cx.config.store.is_some() || cx.config.copies < 2 || cx.lone_disk.is_accepted() {
         return true;
     }
     let has_waited = |(lone, since): (DiskId, Time)| lone == disk && cx.since(since) >= LONGEST_IN_MEMORY;
     awaited_witnesses(cx, disk).next().is_none()
         || !has_two_copies(last_committed(cx))
-        || cx.lone_disk.incomplete.is_some_and(has_waited)
+        || cx.lone_disk.incomplete().is_some_and(has_waited)
 }
 
 /// Whether the record names two disks for every piece that it needs.
@@ -144,7 +141,7 @@ pub fn has_two_copies(commit: &CommitRecord) -> bool {
     // What was saved before an operator's decision may have been only a cache, or found by luck.
     let is_current = commit.snapshot.as_ref().is_some_and(|it| it.owner.generation == commit.id.generation);
     let has_two_disks = |replicas: &Replicas| replicas.iter().any(|host| host.disk != replicas[0].disk);
-    is_current && needed_replicas(commit).all(has_two_disks)
+    is_current && commit.needed_replicas().all(has_two_disks)
 }
 
 /// Until the term's fence is committed, the ledger's record stands in for it.

@@ -10,4 +10,3 @@ pub mod lone_disk;
 pub mod placement;
 pub mod reserve_copies;
 pub mod snapshot_copies;
-pub mod staying;

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::copies;
 use super::disk_copies::is_copying;
 use super::snapshot_copies::SnapshotCopies;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::{Counting, PieceMap, lacks_a_piece};
 use crate::departure::KeepReason;
 use crate::job_state::Body;
 use crate::message::{CopyError, CopyId, Sink};
@@ -101,25 +101,7 @@ impl ReserveCopies {
 
 /// Whether the job depends on this reserve, and every slice of it can be fetched.
 fn is_needed(cx: &Context, reserve: &Manifest) -> bool {
-    cx.sink() == Sink::Disk && reserve.replicas.iter().all(|hosts| is_here(cx, hosts)) && will_lack_a_piece(cx)
-}
-
-/// Whether some part of the job's snapshot, or of the log after it, is on no host that is heard.
-pub fn lacks_a_piece(cx: &Context) -> bool {
-    !copies::needed_replicas(&cx.job.commit).all(|hosts| is_here(cx, hosts))
-}
-
-/// The same once the hosts that have said goodbye are gone.
-pub fn will_lack_a_piece(cx: &Context) -> bool {
-    !copies::needed_replicas(&cx.job.commit).all(|hosts| stays(cx, hosts))
-}
-
-fn is_here(cx: &Context, hosts: &Replicas) -> bool {
-    hosts.iter().flat_map(|host| cx.fleet.on_disk_of(*host)).any(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
-}
-
-/// Whether one of these disks has a host that is heard, and has not said goodbye.
-fn stays(cx: &Context, hosts: &Replicas) -> bool {
-    let mut peers = hosts.iter().flat_map(|host| cx.fleet.on_disk_of(*host));
-    peers.any(|peer| cx.fleet.is_heard(cx.now, peer.info().id) && peer.goodbye.is_none())
+    cx.sink() == Sink::Disk
+        && PieceMap::of(cx, Counting::Heard).has_snapshot(reserve)
+        && lacks_a_piece(cx, Counting::HeardAndStaying)
 }

@@ -4,12 +4,13 @@
 //! beside them. So each host lists the snapshots on its disk that none of its records names, and the leader answers with those
 //! that no record ever will. The host can't tell by itself, since a record may be on its way.
 
+use super::wanted::Wanted;
 use crate::coordinator::Context;
 use crate::saved::Manifest;
 use crate::{Generation, HostId};
 
-/// The ids of the snapshots that this host may delete. `wanted` has those that are being saved, or are in a record in flight.
-pub fn abandoned_snapshots(cx: &Context, host: HostId, wanted: &[u64]) -> Vec<u64> {
+/// The ids of the snapshots that this host may delete.
+pub fn abandoned_snapshots(cx: &Context, host: HostId, wanted: Wanted) -> Vec<u64> {
     let commit = &cx.job.commit;
     // Until this term's fence is committed, a successor may go on from a record that this leader hasn't seen.
     let is_fenced = cx.committed.id.term == commit.id.term && cx.committed.job == commit.job;
@@ -19,12 +20,7 @@ pub fn abandoned_snapshots(cx: &Context, host: HostId, wanted: &[u64]) -> Vec<u6
     // Until a loss or a change of store is followed by a snapshot, an operator's next decision may rest on any from before.
     let is_founding = commit.snapshot.is_none() && commit.id.generation == Generation(1);
     let keeps_older = !is_founding && cx.committed.releases_before().is_none();
-    let is_kept = |id: u64| {
-        let mut named = commit.snapshot.iter().chain(&cx.committed.snapshot).chain(cx.holds.replaced());
-        let is_reserve = cx.job.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == id);
-        let is_fallback = keeps_older && !Manifest::is_id_of(commit.id.generation, id);
-        wanted.contains(&id) || is_reserve || is_fallback || named.any(|snapshot| snapshot.id == id)
-    };
+    let is_kept = |id: u64| wanted.is_on_disks(id) || (keeps_older && !Manifest::is_id_of(commit.id.generation, id));
     let listed = cx.fleet.get(host).into_iter().flat_map(|peer| &peer.beat.unrecorded_snapshots);
     listed.copied().filter(|id| !is_kept(*id)).collect()
 }
@@ -57,7 +53,11 @@ mod tests {
         cx.fleet.get_mut(host.id).unwrap().beat.unrecorded_snapshots = vec![1, 2, 3, 4];
         cx.committed = committed;
         cx.job.commit = newest;
-        abandoned_snapshots(&cx, host.id, &[3])
+        abandoned_snapshots(
+            &cx,
+            host.id,
+            Wanted { proposed_snapshot: Some(3), ..Wanted::by_record(&cx, &cx.committed) },
+        )
     }
 
     #[test]

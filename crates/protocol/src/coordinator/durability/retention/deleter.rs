@@ -10,15 +10,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::abandoned::abandoned_snapshots;
 use super::fallback::{Fallback, is_snapshot_synced};
 use super::objects::Retained;
 use super::old_records::OldRecords;
 use super::reserve::Reserve;
+use super::wanted::{InStore, Wanted, probes};
 use super::{reserve, shortage};
-use crate::Time;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, Witnesses};
-use crate::coordinator::shared::fleet::StoreAccess;
 use crate::coordinator::shared::holds::Holds;
 use crate::coordinator::shared::moving::is_any_transfer_moving;
 use crate::coordinator::shared::room::Demand;
@@ -27,6 +27,7 @@ use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::message::ToHost;
 use crate::piece::{ExportHold, ObjectName};
 use crate::saved::{Manifest, Segment};
+use crate::{HostId, Time};
 
 /// The pause between two listings of the records, and of the holds while there are any.
 const LIST_EVERY: Duration = ms(2_000);
@@ -48,8 +49,10 @@ pub struct Deleter {
     fence_witnesses: Witnesses,
     /// The last listing had objects that only the absence of one of those keeps.
     keeps_unknown: bool,
-    /// The ids in the record that is on its way.
+    /// The segments in the record that is on its way.
     proposed: Vec<u64>,
+    /// The last new snapshot that was put in a record or named as the reserve, which the ledger may not have yet.
+    proposed_snapshot: Option<u64>,
     /// The ids that this leader has had objects written under, each with the number of listings since it was last in use.
     issued: BTreeMap<u64, u32>,
     /// Objects that an export may just have begun to read. They go after a listing of the holds that begins later.
@@ -81,6 +84,7 @@ impl Deleter {
             next_record_listing: cx.now,
             fence_witnesses: fence.quorums.all().flatten().copied().collect(),
             proposed: Vec::new(),
+            proposed_snapshot: None,
             issued: BTreeMap::new(),
             unchecked: BTreeSet::new(),
             checking: None,
@@ -96,7 +100,13 @@ impl Deleter {
     /// A record with this update is on its way.
     pub fn handle_proposed(&mut self, update: &CommitUpdate) {
         self.proposed.extend(update.segments.iter().map(|segment| segment.id));
-        self.proposed.extend(update.snapshot.iter().map(|new| new.manifest.id));
+        if let Some(new) = &update.snapshot {
+            self.handle_proposed_snapshot(new.manifest.id);
+        }
+    }
+
+    pub fn handle_proposed_snapshot(&mut self, id: u64) {
+        self.proposed_snapshot = Some(id);
     }
 
     /// The committed record has taken the place of `before`.
@@ -117,7 +127,8 @@ impl Deleter {
         let mut snapshots = cx.holds.handle_replaced(before.snapshot.clone(), &committed, &read);
         snapshots.extend_from_slice(cx.holds.replaced());
         // Disks are trimmed by step, which would keep these for as long as the hold lasts.
-        let skipped = Vec::from_iter(cx.holds.skipped());
+        let skipped =
+            Vec::from_iter(cx.holds.skipped().into_iter().filter(|id| !self.wanted(cx, &[]).is_on_disks(*id)));
         if !skipped.is_empty() {
             cx.send_to_all(ToHost::DiscardSnapshots(skipped));
         }
@@ -320,59 +331,34 @@ impl Deleter {
         }
     }
 
-    pub fn assert_old_answers(&self, cx: &Context, saving: &[u64], taking: Option<u64>, snapshot: Option<u64>) {
-        use super::wanted::{InStore, Wanted};
-        let wanted = Wanted {
+    fn wanted<'a>(&'a self, cx: &'a Context, saving: &'a [u64]) -> Wanted<'a> {
+        Wanted {
             saving,
             proposed: &self.proposed,
+            proposed_snapshot: self.proposed_snapshot,
             fallback: self.fallback.record(),
             ..Wanted::by_record(cx, &cx.committed)
-        };
-        if cx.config.store.is_some() && cx.committed.id.term == cx.job.term {
-            let old = self.retained(cx, saving);
-            let sets = [
-                (old.held, InStore::UntilReleased),
-                (old.exported, InStore::WhileThereIsRoom),
-                (old.needed, InStore::Always),
-            ];
-            let old =
-                BTreeMap::from_iter(sets.into_iter().flat_map(|(ids, kept)| ids.into_iter().map(move |id| (id, kept))));
-            let mut new = wanted.in_store();
-            new.retain(|_, kept| *kept != InStore::Never);
-            assert_eq!(new, old, "wanted in the store");
         }
-        if cx.committed.id.term == cx.job.term && cx.committed.releases_before().is_some() {
-            let proposed = Vec::from_iter(self.proposed.iter().copied().chain(snapshot));
-            let wanted = Wanted { proposed: &proposed, ..wanted };
-            for peer in cx.fleet.iter() {
-                let old =
-                    super::abandoned_snapshots(cx, peer.info().id, &Vec::from_iter(taking.into_iter().chain(snapshot)));
-                let new = peer.beat.unrecorded_snapshots.iter().copied().filter(|id| !wanted.is_on_disks(*id));
-                assert_eq!(Vec::from_iter(new), old, "wanted on the disks");
-            }
+    }
+
+    /// Has the host delete the snapshots in its last heartbeat that were given up.
+    pub fn discard_abandoned(&self, cx: &mut Context, host: HostId, saving: &[u64]) {
+        let abandoned = abandoned_snapshots(cx, host, self.wanted(cx, saving));
+        if !abandoned.is_empty() {
+            cx.send(host, ToHost::DiscardSnapshots(abandoned));
         }
     }
 
     fn retained<'a>(&self, cx: &'a Context, saving: &[u64]) -> Retained<'a> {
-        let committed = &cx.committed;
-        let mut needed: BTreeSet<u64> = saving.iter().chain(&self.proposed).copied().collect();
-        for record in self.fallback.record().into_iter().chain([&**committed]) {
-            needed.extend(record.snapshot_id());
-            needed.extend(record.log_since_snapshot().map(|segment| segment.id));
-        }
-        needed.extend(probes(cx));
-        let replaced = cx.holds.replaced().iter().map(|snapshot| snapshot.id);
         let following: Witnesses = cx.fleet.awake(cx.now).map(|(peer, _)| peer.info().id.disk).collect();
         Retained {
-            committed,
-            needed,
+            committed: &cx.committed,
+            wanted: self.wanted(cx, saving).in_store(),
             issued: self.issued.keys().copied().collect(),
-            held: committed.log.iter().map(|segment| segment.id).chain(replaced).collect(),
             skipped: cx.holds.skipped(),
-            exported: cx.holds.exported(cx.now, committed),
             is_short_of_room: shortage(cx).is_some() && !matches!(self.fallback, Fallback::Unknown),
             has_snapshot: self.has_snapshot,
-            has_all_witnesses: cx.room.are_witnesses_given_up || self.fence_witnesses.is_subset(&following),
+            has_all_witnesses: cx.room.are_witnesses_given_up() || self.fence_witnesses.is_subset(&following),
         }
     }
 }
@@ -400,19 +386,12 @@ pub fn handle_refused(cx: &mut Context, call: u64) {
     if !is_snapshot_synced(cx, fence) {
         return;
     }
-    let held = fence.log.len() - fence.log_since_snapshot().count();
-    let objects: Vec<_> = fence.log.iter().take(held).flat_map(parts).collect();
+    let wanted = Wanted::by_record(cx, fence).in_store();
+    let held = fence.log.iter().filter(|segment| wanted.get(&segment.id) != Some(&InStore::Always));
+    let objects: Vec<_> = held.flat_map(parts).collect();
     if !objects.is_empty() && !cx.store_calls.is_pending(|request| matches!(request, StoreRequest::Delete { .. })) {
         cx.call_store(url, StoreRequest::Delete { records: Vec::new(), objects });
     }
-}
-
-/// The ids of the probes with which hosts are being checked.
-fn probes(cx: &Context) -> impl Iterator<Item = u64> {
-    cx.fleet.iter().filter_map(|peer| match &peer.store {
-        StoreAccess::Checking { probe, .. } => Some(probe.id),
-        _ => None,
-    })
 }
 
 fn parts(segment: &Arc<Segment>) -> impl Iterator<Item = ObjectName> {

@@ -1,4 +1,4 @@
-//! Retention: only progress holds data, and every bound is in bytes.
+//! Retention: only progress holds data, and every bound is in bytes. `wanted.rs` lists what is kept, and why.
 //!
 //! | saved data | kept | decided in |
 //! | --- | --- | --- |
@@ -23,8 +23,8 @@ mod wanted;
 
 use std::collections::BTreeSet;
 
-pub use self::abandoned::abandoned_snapshots;
 pub use self::deleter::{Deleter, handle_refused};
+use self::wanted::{OnDisks, Wanted};
 use crate::Step;
 use crate::coordinator::Context;
 pub use crate::coordinator::shared::holds::Holds;
@@ -43,8 +43,8 @@ pub fn keep_from(cx: &Context, manifest: &Manifest) -> Step {
 pub fn handle_export(cx: &mut Context, hold: ExportHold) {
     cx.holds.handle_export(cx.now, hold);
     if cx.config.store.is_none() {
-        let snapshots = cx.holds.exported(cx.now, &cx.committed);
-        cx.send_to_all(ToHost::KeepSnapshots(snapshots.into_iter().collect()));
+        let snapshots = Wanted::by_record(cx, &cx.committed).on_disks(OnDisks::Always).collect();
+        cx.send_to_all(ToHost::KeepSnapshots(snapshots));
     }
 }
 
@@ -66,7 +66,9 @@ pub fn has_room_for_step(cx: &Context) -> bool {
 
 /// An operator has run `instep recover --accept-data-loss`.
 pub fn handle_loss_accepted(cx: &mut Context) {
-    cx.room.are_witnesses_given_up |= shortage(cx).is_some();
+    if shortage(cx).is_some() {
+        cx.room.give_up_witnesses();
+    }
 }
 
 /// What that command deletes although nothing is lost, as the end of its report.

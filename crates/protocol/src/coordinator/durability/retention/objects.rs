@@ -1,7 +1,8 @@
 //! Which objects are deleted from the store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::wanted::InStore;
 use crate::commit::CommitRecord;
 use crate::piece::ObjectName;
 
@@ -10,17 +11,13 @@ use crate::piece::ObjectName;
 #[derive(Debug)]
 pub struct Retained<'a> {
     pub committed: &'a CommitRecord,
-    /// Needed by the committed record or its fallback, or being saved for a later one.
-    pub needed: BTreeSet<u64>,
+    /// See `wanted.rs`.
+    pub wanted: BTreeMap<u64, InStore>,
     /// Given out by this leader. An owner doesn't show that, since leaders with different ledgers may have the same term.
     pub issued: BTreeSet<u64>,
-    /// Kept for learners, if their steps are not released.
-    pub held: BTreeSet<u64>,
     /// Replaced snapshots that no learner reads, although their steps are not released.
     pub skipped: BTreeSet<u64>,
-    /// Kept for exports, whatever their steps.
-    pub exported: BTreeSet<u64>,
-    /// Room is short, and `needed` is known to include the fallback.
+    /// Room is short, and `wanted` is known to include the fallback.
     pub is_short_of_room: bool,
     /// This term has committed a snapshot.
     pub has_snapshot: bool,
@@ -62,15 +59,16 @@ impl Retained<'_> {
     fn class(&self, object: &ObjectName) -> Class {
         let committed = self.committed;
         let is_before_snapshot = committed.snapshot.as_ref().is_some_and(|snapshot| object.step < snapshot.step);
+        let wanted = self.wanted.get(&object.id).copied().unwrap_or(InStore::Never);
         if object.owner.job != committed.job || object.owner > committed.owner() {
             Class::Foreign
-        } else if self.needed.contains(&object.id) {
+        } else if wanted == InStore::Always {
             Class::Needed
-        } else if self.exported.contains(&object.id) {
+        } else if wanted == InStore::WhileThereIsRoom {
             Class::Held
         } else if is_released(committed, object) || self.skipped.contains(&object.id) {
             Class::Released
-        } else if self.held.contains(&object.id) {
+        } else if wanted == InStore::UntilReleased {
             Class::Held
         } else if object.owner == committed.owner() {
             if self.issued.contains(&object.id) { Class::Abandoned } else { Class::Foreign }
@@ -147,11 +145,14 @@ mod tests {
             let goes = [0, 1, 2, 3].map(|column| {
                 let retained = Retained {
                     committed: &committed,
-                    needed: [NEEDED].into(),
+                    wanted: [
+                        (NEEDED, InStore::Always),
+                        (EXPORTED, InStore::WhileThereIsRoom),
+                        (HELD, InStore::UntilReleased),
+                    ]
+                    .into(),
                     issued: [NEEDED, HELD, ISSUED].into(),
-                    held: [HELD].into(),
                     skipped: BTreeSet::new(),
-                    exported: [EXPORTED].into(),
                     has_snapshot: column == 1,
                     is_short_of_room: column >= 2,
                     has_all_witnesses: column != 2,

@@ -9,7 +9,7 @@ use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::StoreAccess;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reason {
+enum Reason {
     /// It is being saved.
     Saving,
     /// A record or a ledger entry that is on its way names it.
@@ -66,20 +66,23 @@ pub struct Wanted<'a> {
     pub committed: &'a CommitRecord,
     pub saving: &'a [u64],
     pub proposed: &'a [u64],
+    pub proposed_snapshot: Option<u64>,
     pub fallback: Option<&'a CommitRecord>,
 }
 
 impl<'a> Wanted<'a> {
     /// The list while nothing is being saved, and there is no fallback.
     pub fn by_record(cx: &'a Context, committed: &'a CommitRecord) -> Self {
-        Self { cx, committed, saving: &[], proposed: &[], fallback: None }
+        Self { cx, committed, saving: &[], proposed: &[], proposed_snapshot: None, fallback: None }
     }
 
-    pub fn ids(self, reason: Reason) -> Vec<u64> {
+    fn ids(self, reason: Reason) -> Vec<u64> {
         let Self { cx, committed, .. } = self;
         match reason {
             Reason::Saving => self.saving.to_vec(),
-            Reason::Proposed => self.proposed.iter().copied().chain(cx.job.commit.snapshot_id()).collect(),
+            Reason::Proposed => {
+                self.proposed.iter().copied().chain(self.proposed_snapshot).chain(cx.job.commit.snapshot_id()).collect()
+            }
             Reason::Committed => needed_by(committed).collect(),
             Reason::Reserve => cx.job.reserve.iter().map(|reserve| reserve.snapshot.id).collect(),
             Reason::Fallback => self.fallback.into_iter().flat_map(needed_by).collect(),

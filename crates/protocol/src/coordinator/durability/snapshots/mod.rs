@@ -17,8 +17,9 @@ use self::proof::Comparison;
 pub use self::proof::ReportedHashes;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
+use super::piece_map::{Counting, lacks_a_piece};
 use super::replication::copies::Protection;
-use super::replication::{lone_disk, reserve_copies};
+use super::replication::lone_disk;
 use super::retention;
 use super::retention::disk_room;
 use crate::audit::{Finding, time_to_hash};
@@ -113,7 +114,7 @@ impl Snapshots {
 
     /// Whether no step can be committed without a new snapshot, and this host's disk has let the last try down.
     pub fn has_failed_on(cx: &Context, peer: &Peer) -> bool {
-        let has_failed = cx.lone_disk.failed_snapshot == Some(cx.job.agreed) && cx.now < peer.shunned_until;
+        let has_failed = cx.lone_disk.failed_snapshot() == Some(cx.job.agreed) && cx.now < peer.shunned_until;
         has_failed && cx.config.store.is_none() && Protection::of(cx).copies == 0
     }
 
@@ -171,7 +172,7 @@ impl Snapshots {
     pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
         (cx.job.commit.store.is_none() && protection.lacks_copies)
             // Silent members' copies count until they are removed, and nobody is removed while the rest wait for a commit.
-            || (lone_disk::Wait::of(cx).is_some() && reserve_copies::lacks_a_piece(cx))
+            || (lone_disk::Wait::of(cx).is_some() && lacks_a_piece(cx, Counting::Heard))
             || cx.store_health.has_faults()
             || protection.is_log_too_long()
             || retention::needs_snapshot(cx)
@@ -395,7 +396,7 @@ impl Snapshots {
     pub fn give_up(&mut self, cx: &mut Context, why: String) {
         if let Some(step) = self.step() {
             cx.note(format!("gave up the snapshot of step {step}: {why}"));
-            cx.lone_disk.failed_snapshot = Some(step);
+            cx.lone_disk.handle_failed_snapshot(step);
             (self.ended, self.failures, self.last_failure) = (cx.now, self.failures + 1, Some(why));
         }
         self.cancel(cx);

@@ -8,10 +8,8 @@
 use std::sync::Arc;
 
 use crate::coordinator::Context;
-use crate::coordinator::durability::replication::copies;
+use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::durability::replication::copies::Protection;
-use crate::coordinator::shared::fleet::Peer;
-use crate::piece::Replicas;
 use crate::saved::Manifest;
 
 /// The job's snapshot with the copies that are left, if giving it more is all the repair that the job needs.
@@ -23,10 +21,9 @@ pub fn remains(cx: &Context) -> Option<Arc<Manifest>> {
 fn with_copies_left(cx: &Context) -> Option<Arc<Manifest>> {
     let commit = &cx.job.commit;
     let snapshot = commit.snapshot.as_ref().filter(|it| it.step == cx.job.agreed && commit.store.is_none())?;
-    let stays = |peer: &Peer| peer.goodbye.is_none() && copies::counts(cx, peer.info().id);
-    let has_a_disk = |hosts: &Replicas| hosts.iter().any(|host| cx.fleet.on_disk_of(*host).any(stays));
+    let pieces = PieceMap::of(cx, Counting::WorkingAndStaying);
     // One from before an operator's decision may have been only a cache, or found by luck.
-    let is_usable = snapshot.owner.generation == commit.id.generation && snapshot.replicas.iter().all(has_a_disk);
+    let is_usable = snapshot.owner.generation == commit.id.generation && pieces.has_snapshot(snapshot);
     if !is_usable {
         return None;
     }

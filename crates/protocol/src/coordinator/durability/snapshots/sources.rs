@@ -9,11 +9,11 @@ use super::proof::Comparison;
 use crate::audit::Duty;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::durability::replication::{copies, lone_disk};
+use crate::coordinator::durability::piece_map::{Counting, PieceMap};
+use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::shared::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
 use crate::message::Sink;
-use crate::piece::Replicas;
 use crate::reserve::AppliedStep;
 use crate::{HostId, Serial, Step, WorkerId};
 
@@ -85,15 +85,15 @@ impl Sources {
     pub fn of_last_copies(cx: &Context) -> Option<Self> {
         let commit = &cx.job.commit;
         let snapshot = commit.snapshot.as_ref()?;
-        let is_lost = |replicas: &Replicas| !replicas.iter().any(|host| copies::counts(cx, *host));
-        let is_snapshot_lost = snapshot.replicas.iter().any(is_lost);
+        let pieces = PieceMap::of(cx, Counting::Writers);
+        let is_snapshot_lost = !pieces.has_snapshot(snapshot);
         let reserved = lone_disk::step_of_reserve_here(cx);
         let is_wanted = |step: &Step| match step.cmp(&snapshot.step) {
             Ordering::Greater => true,
             Ordering::Equal => is_snapshot_lost,
             Ordering::Less => is_snapshot_lost && Some(*step) > reserved && old_state(cx, *step).is_some(),
         };
-        commit.needed_replicas().any(is_lost).then(|| Self::of_newest_waiting(cx, is_wanted))?
+        (!pieces.can_rebuild(commit)).then(|| Self::of_newest_waiting(cx, is_wanted))?
     }
 
     fn of_newest_waiting(cx: &Context, is_wanted: impl Fn(&Step) -> bool) -> Option<Self> {

@@ -12,7 +12,6 @@ use super::slices::{Lost, Saved, Slices};
 use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
-use crate::coordinator::durability::replication::disk_copies::SHUNNED;
 use crate::coordinator::durability::replication::placement::Ring;
 use crate::coordinator::shared::fleet::StoreAccess;
 use crate::coordinator::shared::members::is_leaving;
@@ -227,7 +226,7 @@ impl Taking {
         let Some(peer) = cx.fleet.get_mut(host) else { return };
         if !has_store {
             // A disk that is nearly full passes its probes, and would be chosen for every further try.
-            peer.shunned_until = cx.now + SHUNNED;
+            peer.shun(cx.now);
         } else if peer.can_write(Sink::Store) {
             peer.store = StoreAccess::Unchecked;
         }

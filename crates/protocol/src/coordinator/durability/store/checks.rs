@@ -15,8 +15,6 @@ use crate::piece::ObjectName;
 use crate::saved::Segment;
 
 const NOT_SHARED: &str = "what it writes doesn't appear in the leader's store";
-/// A host whose object was missing may pass its check all the same. It is given puts only as a last resort for this long.
-const SHUNNED: Duration = ms(30_000);
 const RETRY_AFTER: Duration = ms(500);
 /// Longer than a host waits for one request to the store.
 const UNANSWERED: Duration = ms(15_000);
@@ -72,11 +70,11 @@ pub fn handle_read(cx: &mut Context, probe: ObjectName, answer: &StoreAnswer) ->
     true
 }
 
-/// The leader's store lacks an object that the host said it had put.
+/// The leader's store lacks an object that the host said it had put. It may pass its next check all the same.
 pub fn handle_missing_object(cx: &mut Context, host: HostId) {
     fail(cx, host, NOT_SHARED.into());
     if let Some(peer) = cx.fleet.get_mut(host) {
-        peer.shunned_until = cx.now + SHUNNED;
+        peer.shun(cx.now);
     }
 }
 

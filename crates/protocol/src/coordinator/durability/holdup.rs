@@ -1,0 +1,65 @@
+//! What saving waits for, as an operator is told.
+
+use super::replication::lone_disk;
+use super::{Durability, retention, why_unprotected};
+use crate::HostId;
+use crate::coordinator::Context;
+use crate::coordinator::shared::moving;
+use crate::coordinator::shared::names::some_of;
+use crate::message::Sink;
+
+impl Durability {
+    /// Whether anything is on its way to a commit.
+    fn has_work(&self, cx: &Context) -> bool {
+        !self.records.is_idle()
+            || !cx.job.pending.is_empty()
+            || self.segments.first_unsaved().is_some()
+            || self.snapshot_copies.is_under_way()
+            || self.store_change.is_some()
+    }
+
+    /// How much room the store lacks and why, if it does.
+    pub fn room_holdup(&self, cx: &Context) -> Option<String> {
+        retention::holdup(cx).map(|room| room + self.deleter.explain_shortage(cx))
+    }
+
+    /// What saving is waiting for, if anything.
+    pub fn holdup(&self, cx: &Context) -> Option<String> {
+        let named = |hosts: &mut dyn Iterator<Item = HostId>| {
+            some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
+        };
+        let reason = if let Some(room) = self.room_holdup(cx) {
+            room
+        } else if let Some(reason) = moving::own_store_holdup(cx) {
+            reason
+        } else if let Some(set) = &self.records.missing {
+            format!(
+                "one of the last {} hosts that committed a step, with a disk that works. If they are gone for good, run \
+                 `instep recover`",
+                set.len()
+            )
+        } else if let Some(wait) = lone_disk::Wait::of(cx).filter(|_| self.has_work(cx)) {
+            wait.describe(cx)
+        } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
+            cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx))
+        } else if let Some(reason) = self.snapshot_copies.holdup(cx) {
+            reason
+        } else if self.is_held_back {
+            format!("{}{}", why_unprotected(cx), moving::writes(cx))
+        } else if let Some(step) = self.segments.first_unsaved() {
+            let error = self.segments.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
+            match (named(&mut self.segments.awaited().into_iter()), cx.sink()) {
+                (Some(hosts), Sink::Store) => format!("the store, from {hosts}{error}{}", moving::writes(cx)),
+                (Some(hosts), Sink::Disk) => format!("the disk of {hosts}{error}{}", moving::writes(cx)),
+                (None, Sink::Store) if let Some(trouble) = cx.store_access_trouble() => trouble,
+                (None, Sink::Store) => format!("a host that has step {step} and can write to the store{error}"),
+                (None, Sink::Disk) => format!("a host that has step {step} and a disk that works{error}"),
+            }
+        } else {
+            let awaited = self.records.blamed(cx)?;
+            let hosts = named(&mut cx.fleet.ids().filter(|host| awaited.contains(&host.disk)));
+            format!("the disk of {}, to sync the commit record", hosts.as_deref().unwrap_or("a host"))
+        };
+        Some(reason)
+    }
+}
