@@ -86,9 +86,9 @@ HOSTS_OBEY_ANYONE = [
 # The leader takes the newest snapshot for the remains of one that was given up, and deletes it.
 NEEDED_DELETED = [
     Edit(
-        "protocol/src/coordinator/durability/retention/deleter.rs",
-        "needed.extend(record.snapshot_id());",
-        "",
+        "protocol/src/coordinator/durability/retention/wanted.rs",
+        "record.snapshot_id().into_iter()",
+        "record.snapshot_id().into_iter().take(0)",
     )
 ]
 
