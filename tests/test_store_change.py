@@ -254,13 +254,15 @@ def test_a_snapshot_that_is_damaged_just_before_the_program_exits_is_put_back(cl
 
 
 def test_a_run_fails_if_its_last_snapshot_is_lost_and_its_disk_cannot_put_it_back(cluster):
-    host = cluster.host(count_to_five_and_evaluate, store=cluster.store())
+    """Without `--dir`, the directory that it says to keep is a temporary one."""
+    host = cluster.host(count_to_five_and_evaluate, store=cluster.store(), dir=None, env={"TMPDIR": str(cluster.dir)})
     cluster.wait_events("evaluating")
     overwrite(cluster.dir.rglob("pieces/snapshot-*"))
     delete_objects(cluster)
     cluster.flag("leave")
     assert host.wait() == 1
     assert "keep this disk" in host.output() and "could not put it back" in host.output()
+    assert list(cluster.dir.glob("instep-*/pieces/snapshot-*"))
 
 
 def delete_objects(cluster) -> None:

@@ -19,4 +19,6 @@ After a first fix, a second review still got exit code 0 and no model if the los
 One that has loaded its best weights, or has exited, leaves those bytes nowhere. A program that has not touched the state could still save it when it closes the job, proved by the saved hash. That is not built, and
 `a_slice_that_the_disks_have_lost_too_is_replaced` is expected to fail.
 
+**Review.** An independent review tried twelve variations of this and of [the forgotten damage](damage-forgotten-at-a-takeover.md) on real processes. In one, a run without `--dir` said to keep its directory, and then deleted it. It now keeps it.
+
 **Limit.** A loss after the last read can't be seen by a host that has exited.

@@ -125,7 +125,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         source,
         mended_after: args.mended.map(instep_protocol::Step),
     });
-    if args.ephemeral {
+    if let Err(instep_agent::Error::KeepDisk(..)) = outcome {
+        if let Some(temporary) = temporary {
+            tracing::warn!(
+                "the temporary directory is kept. To use it again, give --dir {}",
+                temporary.keep().display()
+            );
+        }
+    } else if args.ephemeral {
         std::fs::remove_dir_all(&dir).ok();
     }
     Ok(match outcome? {

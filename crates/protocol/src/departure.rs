@@ -54,9 +54,9 @@ impl fmt::Display for KeepReason {
                  their disks. If those have lost it too, nothing can, and `instep recover` says what is left",
             ),
             Self::StoreUnchecked => f.write_str(
-                "the job's last state could not be read back from the store, since the store or the coordinator didn't \
-                 answer\nhint: once both work, run the job again on the same disks. That checks the store, and repairs it \
-                 if it must",
+                "the job's last state could not be read back from the store\nhint: see `instep status`. Once the store \
+                 and the coordinator work, run the job again on the same disks. That checks the store, and repairs it if \
+                 it must",
             ),
             Self::EndUnsaved(step) => write!(
                 f,
