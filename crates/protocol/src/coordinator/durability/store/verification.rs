@@ -101,8 +101,7 @@ impl Verification {
                 && self.record_sound_at >= Some(since)
                 && self.objects.values().all(|object| object.sound_at >= Some(since))
         };
-        let is_sound = cx.store_health.is_sound() && cx.store_health.suspect().is_none();
-        is_sound && is_listed_since(cx, since) && (depth == Depth::Listing || is_read())
+        cx.store_health.is_sound() && is_listed_since(cx, since) && (depth == Depth::Listing || is_read())
     }
 
     /// When an object was last found sound.
