@@ -2,7 +2,7 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::Command;
-use instep_sim::script::{Node, Script, Setup, ms, secs};
+use instep_sim::script::{Awaited, Node, Script, Setup, ms, secs};
 
 /// The machines that have members. A host is called after its machine and its process, as in `m2/a5`.
 fn member_hosts(job: &Script) -> Vec<String> {
@@ -23,7 +23,7 @@ fn nodes(hosts: &[usize]) -> Vec<Node> {
 #[test]
 fn the_host_that_is_cut_off_from_all_others_is_the_one_that_stays_out() {
     for faulty in 0..4 {
-        Setup { hosts: 4, store: true, ..Setup::default() }.play(|job| {
+        Setup { hosts: 4, store: true, steady: true, ..Setup::default() }.play(|job| {
             let healthy: Vec<_> = (0..4).filter(|host| *host != faulty).collect();
             let cut = job.cut(&nodes(&[faulty]), &nodes(&healthy));
             job.run_for(secs(15));
@@ -73,7 +73,7 @@ fn a_sole_host_that_no_newcomer_reaches_makes_way_for_them() {
 
 #[test]
 fn hosts_that_work_together_are_not_removed_for_any_number_of_newcomers_that_reach_nobody() {
-    Setup { hosts: 2, late_hosts: 4, store: true, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, late_hosts: 4, store: true, steady: true, ..Setup::default() }.play(|job| {
         for host in 2..6 {
             job.cut(&nodes(&[host]), &nodes(&Vec::from_iter(0..host)));
         }
@@ -248,7 +248,7 @@ fn without_a_store_a_sole_member_that_nobody_reaches_makes_way() {
 fn it_does_so_if_it_is_evicted() {
     Setup { hosts: 2, late_hosts: 1, finish: Finish::Commit, steady: true, ..Setup::default() }.play(|job| {
         cut_off_one_of_two_members_as_a_third_host_comes(job);
-        job.run_until_waiting_for("a second host");
+        job.run_until_it_awaits(Awaited::SecondHost);
         let member = job.ledger().membership.workers().next().unwrap();
         job.command(Command::Evict(member.to_string()));
         job.run_steps(3);
