@@ -16,7 +16,7 @@ Whether an object that nobody wants is this leader's to delete stays in `objects
 
 ## How it was checked
 One commit had both forms, and asserted every 50 ms of a leader's time that they agree: each rule for every needed part, the store's list, and each host's abandoned snapshots.
-They did in 1,000 seeds of all faults, 1,000 of everyday faults, and 65 scripts about retention, repairs and handovers. The next commit removed the old forms.
+They did in 1,000 seeds of all faults, 1,000 of everyday faults, and 65 scripts about retention, repairs and handovers. The next commit removed the old forms. Before and after it, 2,100 seeds gave the same count of every event that a sweep tallies.
 
 By reading, they differ in two cases that those runs did not reach. Both are safer now.
 - A disk to which two earlier processes had written one part counted as two copies of it. It is one.
