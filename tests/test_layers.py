@@ -6,7 +6,18 @@ from pathlib import Path
 import pytest
 
 COORDINATOR = Path(__file__).parents[1] / "crates/protocol/src/coordinator"
-LAYERS = ["shared", "durability", "recovery", "integrity", "ending", "membership", "step", "operator", "leader"]
+LAYERS = [
+    "shared",
+    "durability",
+    "recovery",
+    "election",
+    "integrity",
+    "ending",
+    "membership",
+    "step",
+    "operator",
+    "leader",
+]
 # Any layer reaches these through the coordinator's root, which has them from `shared`.
 FROM_SHARED = {"Action", "Config", "Context", "FILLERS", "Page", "Restart", "StoreAnswer", "StoreRequest", "Uptime"}
 

@@ -68,7 +68,7 @@ NO_DIRECT_WRITES = [Edit("storage/src/disk/writer.rs", "direct::enable(&file);",
 NO_FENCING = [
     never(COORDINATOR, "!landed"),
     Edit(
-        "protocol/src/coordinator/election/reading.rs",
+        "protocol/src/coordinator/reading.rs",
         "self.check_office(from, &page);",
         "self.cx.out.push_back(Action::Pulse);",
     ),

@@ -12,6 +12,7 @@ mod invariants;
 mod leader;
 mod membership;
 mod operator;
+mod reading;
 mod recovery;
 mod shared;
 mod step;
@@ -21,7 +22,8 @@ use std::time::Duration;
 use self::durability::replication::lone_disk;
 use self::durability::retention;
 use self::election::leader_change::Handover;
-use self::election::{new_job, reading};
+use self::election::new_job;
+use self::election::standby::{TAKEOVER, Watch};
 use self::ending::finish;
 use self::leader::Leader;
 use self::membership::removal_log::RemovalLog;
@@ -56,16 +58,6 @@ enum Role {
     Claiming,
     Recovering(Box<Recovery>),
     Leading(Box<Leader>),
-}
-
-/// A standby's view of the leader.
-#[derive(Clone, Debug, Default)]
-struct Watch {
-    pulse: Option<u64>,
-    moved: Time,
-    quiet_reads: u32,
-    /// How much later than usual the ledger has lately moved.
-    late_pulses: PeakDelay,
 }
 
 #[derive(Clone, Debug)]
@@ -235,7 +227,7 @@ impl Coordinator {
         self.cx.now = self.clock.advance(now);
         self.outside = now;
         let gap = self.last_contact.map_or(Duration::ZERO, |contact| now.saturating_sub(contact));
-        if gap >= reading::TAKEOVER.0 {
+        if gap >= TAKEOVER.0 {
             self.trusted = None;
             match &mut self.role {
                 Role::Leading(leader) => leader.durability.handle_out_of_touch(&self.cx, gap),
@@ -243,7 +235,14 @@ impl Coordinator {
                 Role::Standby(_) | Role::Claiming => {}
             }
         }
-        self.doubt_new_job(gap);
+        let is_creating = matches!(self.appending, Some((Item::Checkpoint(_), _)));
+        if self.uptime_check.handle_gap(&mut self.cx, now, gap, self.own_claim, is_creating) {
+            self.stale_pages = new_job::STALE_PAGES;
+            // A starting leader may be past its checks, with its fence on the way.
+            if self.is_leader() {
+                self.step_down("another coordinator may have given the job its first hosts".into());
+            }
+        }
         if !self.cx.config.shared_ledger {
             self.note_contact();
         }
@@ -268,7 +267,9 @@ impl Coordinator {
         let hosts = self.cx.fleet.len();
         self.cx.fleet.overload.handle_tick(self.cx.now, hosts);
         self.read_after(READ_EVERY);
-        self.ask_for_uptime();
+        if self.last_contact.is_some() {
+            self.uptime_check.ask(&mut self.cx);
+        }
         if self.cx.since(self.last_ping) >= PING_EVERY {
             self.last_ping = self.cx.now;
             self.cx.fleet.drop_silent(self.cx.now, &self.cx.job, &mut self.cx.out);
@@ -381,7 +382,7 @@ impl Coordinator {
         self.welcome(self.cx.fleet.ids().collect(), false);
         if let Role::Leading(leader) = &mut self.role {
             if was_out_of_touch {
-                leader.durability.handle_out_of_touch(&self.cx, reading::TAKEOVER.0);
+                leader.durability.handle_out_of_touch(&self.cx, TAKEOVER.0);
             }
             leader.durability.handle_recorded(&mut self.cx);
         }

@@ -12,10 +12,9 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::coordinator::durability::Protection;
-use crate::coordinator::leader::Leader;
 use crate::coordinator::shared::quorum;
 use crate::coordinator::shared::quorum::Heard;
-use crate::coordinator::{Context, Coordinator, Role, StoreRequest};
+use crate::coordinator::{Context, StoreRequest};
 use crate::format::Format;
 use crate::message::Reachable;
 use crate::{DiskId, Step, Time};
@@ -106,49 +105,55 @@ fn has_quorum(cx: &Context, hosts: &BTreeMap<DiskId, Reachable>) -> bool {
     cx.job.commit.quorums.sets().all(|set| quorum::shortfall(set, cx.config.copies, &heard) == 0)
 }
 
-impl Coordinator {
+/// What the holder of the office is doing.
+#[derive(Clone, Copy, Debug)]
+pub enum Office {
+    Recovering { is_hindered: bool },
+    Leading { last_agreed: Time },
+}
+
+impl Handover {
     /// Whether this leader has been hindered for its whole turn.
-    pub(in crate::coordinator) fn is_turn_over(&mut self) -> bool {
-        if !self.is_hindered() {
-            if matches!(self.role, Role::Leading(_)) && self.cx.fleet.heard(self.cx.now).next().is_some() {
-                self.handover = Handover { takeovers: self.handover.takeovers, ..Handover::default() };
+    pub fn poll_turn_over(&mut self, cx: &Context, office: Office) -> bool {
+        if !office.is_hindered(cx) {
+            if matches!(office, Office::Leading { .. }) && cx.fleet.heard(cx.now).next().is_some() {
+                *self = Handover { takeovers: self.takeovers, ..Handover::default() };
             }
             return false;
         }
-        let since = *self.handover.hindered_since.get_or_insert(self.cx.now);
-        let turn = FIRST_TURN * (1 << self.handover.turns);
-        let is_over = self.cx.decisions.current().is_none() && self.cx.since(since) >= turn;
+        let since = *self.hindered_since.get_or_insert(cx.now);
+        let turn = FIRST_TURN * (1 << self.turns);
+        let is_over = cx.decisions.current().is_none() && cx.since(since) >= turn;
         // Workers that use `advance` go on without the store, and each of their steps is an entry.
-        if is_over && self.cx.store_calls.trouble(self.cx.now).is_some() {
-            self.handover.making_way_since.get_or_insert(self.cx.now);
+        if is_over && cx.store_calls.trouble(cx.now).is_some() {
+            self.making_way_since.get_or_insert(cx.now);
         }
         is_over
     }
+}
 
-    fn is_hindered(&self) -> bool {
-        let cx = &self.cx;
+impl Office {
+    fn is_hindered(self, cx: &Context) -> bool {
         let has_no_hosts = cx.fleet.iter().next().is_none();
         let has_store_trouble = cx.store_calls.trouble(cx.now).is_some();
-        match &self.role {
-            Role::Recovering(recovery) => has_no_hosts || has_store_trouble || recovery.is_hindered(),
-            Role::Leading(leader) => {
+        match self {
+            Self::Recovering { is_hindered } => has_no_hosts || has_store_trouble || is_hindered,
+            Self::Leading { last_agreed } => {
                 // Without a store, a successor would need a quorum, where this leader needs only one host.
                 let needs_no_quorum = cx.config.store.is_some() || cx.job.commit.quorums.is_provisional();
                 let is_storing = cx
                     .store_calls
                     .is_pending(|it| matches!(it, StoreRequest::CreateRecord { .. } | StoreRequest::FindObjects(_)));
-                (has_no_hosts && needs_no_quorum) || (has_store_trouble && (is_storing || are_commits_held(cx, leader)))
+                (has_no_hosts && needs_no_quorum)
+                    || (has_store_trouble && (is_storing || are_commits_held(cx, last_agreed)))
             }
-            Role::Standby(_) | Role::Claiming => false,
         }
     }
 }
 
 /// Commits also wait for listings and reads, as after a takeover or when the leader has been out of touch.
-fn are_commits_held(cx: &Context, leader: &Leader) -> bool {
+fn are_commits_held(cx: &Context, last_agreed: Time) -> bool {
     let is_due = cx.committed.step < cx.job.agreed || !Protection::of(cx).allows_commit(cx);
     let is_own_store = |url: &str| Some(url) == cx.config.store.as_deref();
-    is_due
-        && cx.since(leader.timing.last_agreed) > SUSPICIOUS
-        && cx.store_calls.trouble_with(cx.now, is_own_store).is_some()
+    is_due && cx.since(last_agreed) > SUSPICIOUS && cx.store_calls.trouble_with(cx.now, is_own_store).is_some()
 }

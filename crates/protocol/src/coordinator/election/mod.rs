@@ -1,5 +1,5 @@
-//! Leader election: following the ledger, claiming a vacant office, and making way for a standby.
+//! Leader election: when a standby claims the office, and when a leader makes way.
 
 pub mod leader_change;
 pub mod new_job;
-pub mod reading;
+pub mod standby;

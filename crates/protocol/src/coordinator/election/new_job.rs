@@ -16,19 +16,18 @@
 
 use std::time::Duration;
 
-use super::reading::TAKEOVER;
+use super::standby::TAKEOVER;
 use crate::Time;
 use crate::clock::ms;
 use crate::coordinator::shared::start::Start;
-use crate::coordinator::{Action, Context, Coordinator, Uptime};
-use crate::job_state::Item;
+use crate::coordinator::{Action, Context, Uptime};
 
 /// It outlasts three rounds of an election with etcd's default timeouts.
 const LEASE: Duration = ms(6_000);
 const SUCCESSOR_WAIT: Duration = ms(7_000);
 const ASK_UPTIME_EVERY: Duration = ms(250);
 /// After a gap, the first page may have been read before it, and the second differs from that in any case.
-const STALE_PAGES: u32 = 2;
+pub const STALE_PAGES: u32 = 2;
 
 /// What etcd must show for a gap to be forgiven.
 #[derive(Clone, Debug, Default)]
@@ -85,51 +84,52 @@ pub fn earliest_record(cx: &Context, start: &Start, began: Time) -> Time {
     if is_successor && is_in_doubt(cx) { began + SUCCESSOR_WAIT } else { Time::ZERO }
 }
 
-impl Coordinator {
-    /// The ledger has not been read for so long.
-    pub(in crate::coordinator) fn doubt_new_job(&mut self, gap: Duration) {
-        let has_office = self.own_claim.is_some_and(|nonce| self.cx.job.claims.back() == Some(&nonce));
+impl UptimeCheck {
+    /// The ledger has not been read for so long, until `outside` on the caller's clock. Returns whether it is no longer believed.
+    /// `is_creating` says that a checkpoint, which may create the job, is on its way.
+    pub fn handle_gap(
+        &mut self,
+        cx: &mut Context,
+        outside: Time,
+        gap: Duration,
+        own_claim: Option<u64>,
+        is_creating: bool,
+    ) -> bool {
+        let has_office = own_claim.is_some_and(|nonce| cx.job.claims.back() == Some(&nonce));
         let harmless = if has_office { LEASE } else { TAKEOVER.0 };
-        let may_have_job = self.cx.job.job.is_some() || matches!(self.appending, Some((Item::Checkpoint(_), _)));
-        if gap < harmless || !is_in_doubt(&self.cx) || !may_have_job {
-            return;
+        let may_have_job = cx.job.job.is_some() || is_creating;
+        if gap < harmless || !is_in_doubt(cx) || !may_have_job {
+            return false;
         }
-        let check = &mut self.uptime_check;
-        if self.cx.has_seen_job_led || !self.cx.has_lost_track {
-            let harmless_until = self.outside - gap + harmless;
-            check.gap = Some(Gap { harmless_until, had_seen_job_led: self.cx.has_seen_job_led });
+        if cx.has_seen_job_led || !cx.has_lost_track {
+            let harmless_until = outside - gap + harmless;
+            self.gap = Some(Gap { harmless_until, had_seen_job_led: cx.has_seen_job_led });
         }
-        check.distrust_answer();
-        (self.cx.has_seen_job_led, self.cx.has_lost_track, self.stale_pages) = (false, true, STALE_PAGES);
-        // A starting leader may be past its checks, with its fence on the way.
-        if self.is_leader() {
-            self.step_down("another coordinator may have given the job its first hosts".into());
-        }
+        self.distrust_answer();
+        (cx.has_seen_job_led, cx.has_lost_track) = (false, true);
+        true
     }
 
     /// It asks before any gap too, since the uptime is counted from the first question.
-    pub(in crate::coordinator) fn ask_for_uptime(&mut self) {
-        let check = &mut self.uptime_check;
-        let is_due = check.question == Question::None && self.cx.since(check.asked) >= ASK_UPTIME_EVERY;
-        if is_due && self.last_contact.is_some() && is_in_doubt(&self.cx) {
-            check.question = if check.pages_due == 0 { Question::Open } else { Question::Stale };
-            check.asked = self.cx.now;
-            self.cx.out.push_back(Action::ReadUptime);
+    pub fn ask(&mut self, cx: &mut Context) {
+        let is_due = self.question == Question::None && cx.since(self.asked) >= ASK_UPTIME_EVERY;
+        if is_due && is_in_doubt(cx) {
+            self.question = if self.pages_due == 0 { Question::Open } else { Question::Stale };
+            self.asked = cx.now;
+            cx.out.push_back(Action::ReadUptime);
         }
     }
 
     /// Answers [`Action::ReadUptime`].
-    pub fn handle_uptime(&mut self, now: Time, uptime: Uptime) {
-        self.advance_clock(now);
-        let check = &mut self.uptime_check;
-        let is_fresh = std::mem::take(&mut check.question) == Question::Open;
-        if is_fresh && uptime.is_since_creation && self.cx.job.job.is_some() {
-            (self.cx.has_seen_job_led, self.cx.has_lost_track, check.gap) = (true, false, None);
+    pub fn handle_uptime(&mut self, cx: &mut Context, now: Time, uptime: Uptime) {
+        let is_fresh = std::mem::take(&mut self.question) == Question::Open;
+        if is_fresh && uptime.is_since_creation && cx.job.job.is_some() {
+            (cx.has_seen_job_led, cx.has_lost_track, self.gap) = (true, false, None);
         }
         let running_since = now.saturating_sub(uptime.at_least);
-        if let Some(gap) = check.gap.take_if(|gap| is_fresh && running_since <= gap.harmless_until) {
-            self.cx.has_seen_job_led |= gap.had_seen_job_led;
-            self.cx.has_lost_track = false;
+        if let Some(gap) = self.gap.take_if(|gap| is_fresh && running_since <= gap.harmless_until) {
+            cx.has_seen_job_led |= gap.had_seen_job_led;
+            cx.has_lost_track = false;
         }
     }
 }

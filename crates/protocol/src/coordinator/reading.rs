@@ -2,28 +2,15 @@
 
 use std::time::Duration;
 
+use super::Uptime;
+use super::election::leader_change::Office;
+use super::{Action, Context, Coordinator, Page, READ_EVERY, Role, Watch};
 use crate::Time;
-use crate::clock::ms;
-use crate::commit::store_name;
-use crate::coordinator::{Action, Context, Coordinator, Page, READ_EVERY, Role, Watch};
 use crate::job_state::{Body, Item};
-
-/// A standby takes over when the ledger has stood still for this long, and for this many reads.
-pub(in crate::coordinator) const TAKEOVER: (Duration, u32) = (ms(550), 3);
-/// A standby with another store than the job's can only say so, and leaves the office to any other.
-/// One that would lift an operator's stop does the same.
-const LAST_RESORT: Duration = ms(3_000);
-
-/// A healthy leader moves the ledger at least this often, as a standby sees it.
-const USUAL_PULSE_GAP: Duration = ms(250);
-/// A standby waits longer by this many times the recent delay of the pulse, up to a limit. A takeover is such a delay too,
-/// so a successor, which has to hear every host first, is given longer than the leader that it replaced.
-const PULSE_MARGIN: u32 = 4;
-const MOST_PULSE_DELAY: Duration = ms(1_000);
 
 impl Coordinator {
     /// Reads the ledger if the last read began at least this long ago.
-    pub(in crate::coordinator) fn read_after(&mut self, period: Duration) {
+    pub(super) fn read_after(&mut self, period: Duration) {
         let watching = self.cx.config.shared_ledger || matches!(self.role, Role::Standby(_));
         let idle = self.reading.is_none() && (self.is_leader() || self.appending.is_none());
         if watching && idle && self.cx.since(self.last_read) >= period {
@@ -35,14 +22,20 @@ impl Coordinator {
 
     /// A leader renews its office after each read. When it is busy its ticks wait behind the hosts' messages, so those
     /// begin reads too. It keeps the office for as long as it handles events, and loses it when it hangs.
-    pub(in crate::coordinator) fn read_if_overdue(&mut self) {
+    pub(super) fn read_if_overdue(&mut self) {
         self.read_after(READ_EVERY + READ_EVERY / 2);
     }
 
-    pub(in crate::coordinator) fn read(&mut self, from: u64) {
+    pub(super) fn read(&mut self, from: u64) {
         self.last_read = self.cx.now;
         self.reading = Some(from);
         self.cx.out.push_back(Action::Read { from });
+    }
+
+    /// Answers [`Action::ReadUptime`].
+    pub fn handle_uptime(&mut self, now: Time, uptime: Uptime) {
+        self.advance_clock(now);
+        self.uptime_check.handle_uptime(&mut self.cx, now, uptime);
     }
 
     pub fn handle_page(&mut self, now: Time, page: Page) {
@@ -78,12 +71,16 @@ impl Coordinator {
             self.step_down("the ledger has another leader, or has gone back".into());
             return;
         }
-        let yields = match &self.role {
-            Role::Leading(leader) => leader.detector.is_cut_off(&self.cx),
-            Role::Recovering(recovery) => recovery.is_misconfigured,
-            Role::Standby(_) | Role::Claiming => true,
+        let office = match &self.role {
+            Role::Leading(leader) if !leader.detector.is_cut_off(&self.cx) => {
+                Office::Leading { last_agreed: leader.timing.last_agreed }
+            }
+            Role::Recovering(recovery) if !recovery.is_misconfigured => {
+                Office::Recovering { is_hindered: recovery.is_hindered() }
+            }
+            _ => return,
         };
-        if !yields && !self.is_turn_over() {
+        if !self.handover.poll_turn_over(&self.cx, office) {
             self.cx.out.push_back(Action::Pulse);
         }
     }
@@ -120,35 +117,16 @@ impl Coordinator {
             return self.read(0);
         }
 
-        let seen = watch.pulse.replace(page.pulse);
-        let is_fresh = seen.is_some() && self.stale_pages == 0;
+        let is_fresh = watch.has_read() && self.stale_pages == 0;
         self.stale_pages = self.stale_pages.saturating_sub(1);
-        if seen != Some(page.pulse) || !page.items.is_empty() {
-            if seen.is_some() {
-                let delay = self.cx.since(watch.moved).saturating_sub(USUAL_PULSE_GAP);
-                watch.late_pulses.add(self.cx.now, delay.min(MOST_PULSE_DELAY));
-            }
-            (watch.moved, watch.quiet_reads) = (self.cx.now, 0);
+        if watch.handle_page(&self.cx, &page) {
             // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
             self.cx.has_seen_stop |= from > 0 && self.cx.job.stopped && !self.cx.job.recovering;
             self.cx.has_seen_job_led |= is_fresh && self.cx.job.job.is_some() && !self.cx.job.recovering;
-        } else {
-            watch.quiet_reads += 1;
         }
         let is_better_placed = self.handover.poll_better_placed(&self.cx);
         let Context { job, config, .. } = &self.cx;
-        // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
-        let jitter = ms(config.seed.rotate_left(job.term.0 as u32 % 64) % 100);
-        let is_misconfigured = job.job.is_some() && config.store.as_deref().map(store_name) != job.commit.store;
-        let would_lift_stop = job.stopped && !self.cx.has_seen_stop;
-        let patience =
-            TAKEOVER.0 + jitter + if is_misconfigured || would_lift_stop { LAST_RESORT } else { Duration::ZERO };
-        let patience = patience + self.cx.fleet.slack() + watch.late_pulses.at(self.cx.now) * PULSE_MARGIN;
-        // An address proves nothing: another coordinator may have the same one, and so did our own earlier run.
-        let is_ours = self.own_claim.is_some_and(|nonce| job.claims.back() == Some(&nonce));
-        let vacant = !config.shared_ledger || job.leader.is_empty() || is_ours;
-        let is_silent = self.cx.since(watch.moved) >= patience && watch.quiet_reads >= TAKEOVER.1;
-        if vacant || is_silent || (is_better_placed && !is_misconfigured) {
+        if watch.wants_office(&self.cx, self.own_claim, is_better_placed) {
             let (leader, limits) = (config.address.clone(), config.limits.unwrap_or(job.configured));
             let nonce = *self.own_claim.insert(self.cx.random());
             let claim = Body::Term { leader, nonce, limits };
@@ -159,7 +137,7 @@ impl Coordinator {
     }
 
     /// Our record may not be the ledger's, which is read anew. What we knew is a witness against a rollback.
-    pub(in crate::coordinator) fn start_over(&mut self) {
+    pub(super) fn start_over(&mut self) {
         self.cx.has_seen_job_led = false;
         self.uptime_check.give_up();
         let known = std::mem::take(&mut self.cx.job);

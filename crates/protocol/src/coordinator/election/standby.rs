@@ -1,0 +1,69 @@
+//! When a standby claims the office.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::clock::ms;
+use crate::commit::store_name;
+use crate::coordinator::shared::overload::PeakDelay;
+use crate::coordinator::{Context, Page};
+
+/// A standby takes over when the ledger has stood still for this long, and for this many reads.
+pub const TAKEOVER: (Duration, u32) = (ms(550), 3);
+/// A standby with another store than the job's can only say so, and leaves the office to any other.
+/// One that would lift an operator's stop does the same.
+const LAST_RESORT: Duration = ms(3_000);
+/// A healthy leader moves the ledger at least this often, as a standby sees it.
+const USUAL_PULSE_GAP: Duration = ms(250);
+/// A standby waits longer by this many times the recent delay of the pulse, up to a limit. A takeover is such a delay too,
+/// so a successor, which has to hear every host first, is given longer than the leader that it replaced.
+const PULSE_MARGIN: u32 = 4;
+const MOST_PULSE_DELAY: Duration = ms(1_000);
+
+/// A standby's view of the leader.
+#[derive(Clone, Debug, Default)]
+pub struct Watch {
+    pulse: Option<u64>,
+    moved: Time,
+    quiet_reads: u32,
+    /// How much later than usual the ledger has lately moved.
+    late_pulses: PeakDelay,
+}
+
+impl Watch {
+    pub fn has_read(&self) -> bool {
+        self.pulse.is_some()
+    }
+
+    /// Returns whether the ledger has moved since the last page.
+    pub fn handle_page(&mut self, cx: &Context, page: &Page) -> bool {
+        let seen = self.pulse.replace(page.pulse);
+        if seen != Some(page.pulse) || !page.items.is_empty() {
+            if seen.is_some() {
+                let delay = cx.since(self.moved).saturating_sub(USUAL_PULSE_GAP);
+                self.late_pulses.add(cx.now, delay.min(MOST_PULSE_DELAY));
+            }
+            (self.moved, self.quiet_reads) = (cx.now, 0);
+            return true;
+        }
+        self.quiet_reads += 1;
+        false
+    }
+
+    /// `own_claim` is the nonce of the last claim that this process made.
+    pub fn wants_office(&self, cx: &Context, own_claim: Option<u64>, is_better_placed: bool) -> bool {
+        let Context { job, config, .. } = cx;
+        // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
+        let jitter = ms(config.seed.rotate_left(job.term.0 as u32 % 64) % 100);
+        let is_misconfigured = job.job.is_some() && config.store.as_deref().map(store_name) != job.commit.store;
+        let would_lift_stop = job.stopped && !cx.has_seen_stop;
+        let patience =
+            TAKEOVER.0 + jitter + if is_misconfigured || would_lift_stop { LAST_RESORT } else { Duration::ZERO };
+        let patience = patience + cx.fleet.slack() + self.late_pulses.at(cx.now) * PULSE_MARGIN;
+        // An address proves nothing: another coordinator may have the same one, and so did our own earlier run.
+        let is_ours = own_claim.is_some_and(|nonce| job.claims.back() == Some(&nonce));
+        let vacant = !config.shared_ledger || job.leader.is_empty() || is_ours;
+        let is_silent = cx.since(self.moved) >= patience && self.quiet_reads >= TAKEOVER.1;
+        vacant || is_silent || (is_better_placed && !is_misconfigured)
+    }
+}
