@@ -571,7 +571,7 @@ impl JobState {
         match cause {
             Some(Cause::Dispute) => (self.dispute, self.contest) = (Dispute::Open, None),
             Some(Cause::Unconfirmed) => self.dispute = Dispute::Unconfirmed,
-            Some(Cause::Settlement) => self.dispute = Dispute::Settled,
+            Some(Cause::Settlement) => (self.dispute, self.contest) = (Dispute::Settled, None),
             _ => {}
         }
         self.cause = cause;
@@ -679,6 +679,10 @@ impl JobState {
         self.membership = Arc::new(next);
         // Members that return would otherwise all drop their states, before any host of theirs has read the saved data.
         if self.dispute == Dispute::Unconfirmed && had_veteran && self.veteran_count() == 0 {
+            self.dispute = Dispute::None;
+        }
+        // So would the last member of a dispute. The contest keeps it from being believed until its host has read that data.
+        if self.dispute == Dispute::Open && self.contest.is_some() && self.veteran_count() < 2 {
             self.dispute = Dispute::None;
         }
     }

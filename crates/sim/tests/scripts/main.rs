@@ -54,6 +54,7 @@ mod stragglers;
 mod stuck_disk;
 mod sweep_findings;
 mod takeovers;
+mod tied_members;
 mod transfers;
 mod unconfirmed_results;
 mod users_loop;

@@ -2,6 +2,7 @@
 
 use crate::WorkerId;
 use crate::coordinator::Context;
+use crate::job_state::{Body, Cause, JobState};
 use crate::membership::Proposal;
 use crate::message::ToHost;
 
@@ -16,6 +17,14 @@ pub fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Proposal {
         cx.send(worker.host, ToHost::Tied { serial: worker.serial, step, hash });
     }
     proposal
+}
+
+/// The entry that removes tied members. It keeps their dispute open, which a loss of members would turn into a contest.
+pub fn order_replay(removal: Proposal, job: &JobState) -> Body {
+    match job.contest {
+        Some(_) => Body::Retry { cause: Cause::Dispute, proposal: Some(removal) },
+        None => Body::Propose(removal),
+    }
 }
 
 /// These workers' loops have changed the state, so they get an error.

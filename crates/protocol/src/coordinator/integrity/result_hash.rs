@@ -5,7 +5,8 @@
 //! | --- | --- |
 //! | cover every block | the members are told, and let their loops have the state |
 //! | agree, two on each block | the hash is known |
-//! | of two members differ | a dispute goes into the ledger: see [`JobState::must_replay`] |
+//! | of two members differ | a dispute goes into the ledger, and then the hashes, in case those members are lost |
+//! | the same, and no majority decides | see [`super::tie`] and [`JobState::must_replay`] |
 //! | the same, with one veteran at most | a majority decides, or else they are a [`Contest`] until a trial read allows a dispute |
 //! | of the only veteran, of a step with several members | see [`super::unconfirmed_result`] |
 //! | of members that are gone, and a lone replay gives another | the same for the worker that replayed |
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use super::returning_members::ReturningMembers;
 use super::second_opinion;
+use super::tie::TieRead;
 use super::unconfirmed_result::{TrialRead, has_left_with_its_disk, is_beyond_rebuilding, lacks_saved_data};
 use crate::audit::{Audit, Coverage, Finding, Hashes};
 use crate::clock::ms;
@@ -59,6 +61,7 @@ pub struct ResultHashes {
     trial_read: Option<TrialRead>,
     /// It begins with the trial read.
     second_opinion: Option<second_opinion::Wait>,
+    tie_read: TieRead,
     /// The sole voter's hash of the whole state. Its report after `apply` may have been of a share only.
     sole_hash: Option<u64>,
     /// The saved data can't rebuild the result, so one member's hash has to do.
@@ -202,10 +205,12 @@ impl ResultHashes {
         self.is_contested && self.is_unchecked(job)
     }
 
-    /// The hashes of a contested result, if the ledger lacks some of them.
+    /// The hashes of a result that is contested, or would be if its members were lost, if the ledger lacks some of them.
     pub fn unrecorded_contest(&self, job: &JobState) -> Option<Contest> {
         let recorded = job.contest.as_deref().map_or(0, Contest::hash_count);
-        let is_due = self.is_contested(job) && self.audit.len() + self.later.len() + self.replays.len() > recorded;
+        let is_disputed = self.is_wanted(job) && job.dispute == Dispute::Open && !job.must_replay();
+        let is_due = (is_disputed && recorded == 0 && self.audit.is_contradictory())
+            || (self.is_contested(job) && self.audit.len() + self.later.len() + self.replays.len() > recorded);
         is_due.then(|| Contest {
             reports: self.audit.clone(),
             later: self.later.clone(),
@@ -217,6 +222,9 @@ impl ResultHashes {
     pub fn describe_question(&self, cx: &Context) -> Option<String> {
         let step = cx.job.agreed;
         if !self.is_contested(&cx.job) {
+            if let Some(wait) = self.tie_read.describe(cx).filter(|_| self.is_wanted(&cx.job)) {
+                return Some(wait);
+            }
             if self.is_unchecked(&cx.job) && self.awaits_disks(cx) {
                 return Some(format!(
                     "more hosts to come back with the saved data, for a few seconds, since only one member has hashed the result of step {step}"
@@ -268,7 +276,16 @@ impl ResultHashes {
         self.attempt == cx.job.last_agreed && self.poll_unconfirmed(cx, &self.audit.of_veterans(&cx.job))
     }
 
+    /// Whether these workers may drop their states. If not, a host of theirs begins to read the saved data.
+    pub fn poll_tie(&mut self, cx: &Context, tied: &[(WorkerId, u64)]) -> bool {
+        self.follow(&cx.job);
+        self.tie_read.poll(cx, tied)
+    }
+
     pub fn handle_trial_read_done(&mut self, host: HostId, attempt: AttemptId) {
+        if attempt == self.attempt {
+            self.tie_read.handle_done(host);
+        }
         if let Some(read) = self.trial_read.as_mut().filter(|read| read.worker.host == host && attempt == self.attempt)
         {
             read.has_succeeded = true;
@@ -312,7 +329,11 @@ impl ResultHashes {
             self.has_lacked_piece |= awaits_snapshot(cx);
         }
         if self.is_contested(&cx.job) {
+            self.tie_read = TieRead::default();
             return self.read_for_contest(cx);
+        }
+        if self.is_wanted(&cx.job) {
+            self.tie_read.handle_tick(cx);
         }
         let is_alone = self.trial_read.is_some() || (cx.job.veteran_count() == 1 && !self.audit.is_empty());
         if !is_alone || self.known(cx).is_some() || !self.needs_second_hash(&cx.job) {

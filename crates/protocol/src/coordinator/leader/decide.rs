@@ -8,7 +8,8 @@ use crate::coordinator::durability::{Protection, ReportedHashes};
 use crate::coordinator::ending::wind_down::WindDown;
 use crate::coordinator::ending::{early_leavers, finish};
 use crate::coordinator::integrity::changed_state;
-use crate::coordinator::integrity::healing::{heal, refuse_changes, reload_all};
+use crate::coordinator::integrity::healing::{heal, order_replay, refuse_changes, reload_all};
+use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::coordinator::membership::{admission, failure_detector};
 use crate::coordinator::operator::decisions;
 use crate::coordinator::shared::members;
@@ -109,7 +110,8 @@ impl Leader {
         if let Some(mismatch) = self.mismatch_check.take_mismatch() {
             return Some(self.pronounce(cx, mismatch));
         }
-        if let Some(body) = self.snapshots.take_finding().and_then(|finding| heal_after_snapshot(cx, &finding)) {
+        let finding = self.snapshots.take_finding();
+        if let Some(body) = finding.and_then(|finding| heal_after_snapshot(cx, &finding, &mut self.result_hashes)) {
             return Some(body);
         }
         let negotiation = self.negotiation.as_mut()?;
@@ -142,7 +144,8 @@ impl Leader {
                 return Some(Body::StateChanged);
             }
             Some(Finding::Changed(workers)) => return Some(Body::Propose(refuse_changes(cx, workers))),
-            Some(Finding::Tied(hashes)) => return Some(Body::Propose(reload_all(cx, hashes))),
+            Some(Finding::Tied(hashes)) if !self.result_hashes.poll_tie(cx, hashes) => return None,
+            Some(Finding::Tied(hashes)) => return Some(order_replay(reload_all(cx, hashes), &cx.job)),
             _ if !negotiation.is_voted() || self.result_hashes.awaits_spare(cx) => return None,
             _ if changed_state::is_blocking(cx) => return None,
             _ => {}
@@ -221,9 +224,11 @@ impl Leader {
 }
 
 /// A snapshot also compares workers outside the membership. They load the state again, and no epoch removes them.
-fn heal_after_snapshot(cx: &mut Context, finding: &Finding) -> Option<Body> {
+fn heal_after_snapshot(cx: &mut Context, finding: &Finding, result_hashes: &mut ResultHashes) -> Option<Body> {
     let mut proposal = match finding {
         Finding::Drifted(workers) | Finding::Changed(workers) => heal(cx, workers),
+        // The next snapshot finds the tie again.
+        Finding::Tied(hashes) if !result_hashes.poll_tie(cx, hashes) => return None,
         Finding::Tied(hashes) => reload_all(cx, hashes),
         Finding::Disputed => {
             return cx.job.can_step().then_some(Body::Retry { cause: Cause::Audit, proposal: None });
@@ -232,5 +237,9 @@ fn heal_after_snapshot(cx: &mut Context, finding: &Finding) -> Option<Body> {
     };
     proposal.leave.retain(|worker| cx.job.membership.contains(*worker));
     early_leavers::keep_offer(cx, &proposal);
-    (!proposal.is_empty()).then_some(Body::Propose(proposal))
+    match finding {
+        _ if proposal.is_empty() => None,
+        Finding::Tied(_) => Some(order_replay(proposal, &cx.job)),
+        _ => Some(Body::Propose(proposal)),
+    }
 }
