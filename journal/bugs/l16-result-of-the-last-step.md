@@ -23,6 +23,10 @@ Now a worker that leaves with a replay that nothing has checked ends as `"preemp
 An attempt made such a worker load the state and replay the step again, as a sole survivor does. The script then passed, since its fault strikes only once. But nothing checks the second replay either, so one unchecked result only takes the place of another.
 It also made sound workers drop their state, which the simulator's checker forbids, and at least 11 other scripts failed. So it was undone. Replaying until two results agree was not tried. It would find a passing fault, but not a lasting one.
 
+It was tried again once [a host had the whole log in hand](log-lost-during-a-replay.md) before any replay: `sole_voter` held every lone replay in doubt. The spare's script then passed. About a hundred related scripts were run, and two failed:
+`it_ends_with_the_job_although_the_members_die_at_the_last_step` and `a_lone_host_that_restarts_loads_the_state_although_a_record_waits_for_the_others`. In both the checker stopped the run because a sound worker reloaded, which is its rule for progress.
+So it was not kept. Going on would take an excuse for that reload in `oracle/receipts.rs`, with a second reader. A lone worker that restarts after such a loss would then load the state twice, and only a passing fault would be found.
+
 **Why no fix is possible.** Let `apply` compute the last step, show its result to the user, as by logging the loss, and let the power fail before it returns. The result has been seen, and the runtime has had no turn
 to hash it. The disks are then the same whether that `apply` was `f`, or a `g` that equals `f` on all earlier steps. A restart with `f` must go on in the first case and be refused in the second.
 Under `advance` the whole loop sees the result before anything is saved, which is its purpose. Replaying the step twice doesn't help, since `f` agrees with itself in both cases. A second replay would find a passing fault of the machine, which is how the script below
