@@ -466,7 +466,7 @@ fn the_reserve_outlasts_that_recovery_in_a_ledger_from_before_it() {
 #[test]
 fn a_spare_obeys_its_notice_although_no_step_runs_or_no_leader_answers() {
     for has_leader in [true, false] {
-        Setup { spares: 1, state_bytes: 1 << 30, ..six_hosts(Finish::Advance) }.play(|job| {
+        Setup { spares: 1, state_bytes: 1 << 30, steady: true, ..six_hosts(Finish::Advance) }.play(|job| {
             job.run_steps(30);
             if has_leader {
                 (0..6).for_each(|host| job.make_slow_once(host, 0, secs(12)));
@@ -525,7 +525,7 @@ fn a_spare_with_a_large_state_and_a_notice_keeps_every_step_although_the_leader_
     for (finish, moment) in
         [Finish::Commit, Finish::Advance].into_iter().flat_map(|it| moments().map(move |at| (it, at)))
     {
-        Setup { spares: 1, state_bytes: 1 << 30, timings: 1, ..six_hosts(finish) }.play(|job| {
+        Setup { spares: 1, state_bytes: 1 << 30, timings: 1, steady: true, ..six_hosts(finish) }.play(|job| {
             job.run_for(moment);
             job.give_notice(6);
             job.run_for(ms(60));
@@ -709,4 +709,27 @@ fn a_reserve_that_gave_way_to_an_older_one_counts_again_when_its_host_is_back() 
             expect_recovery(job, 0);
         });
     }
+}
+
+/// An open bug: journal/bugs/spare-one-step-behind-saves-nothing.md.
+#[test]
+#[should_panic(expected = "No whole snapshot is left")]
+fn a_spare_with_a_notice_saves_its_state_although_it_is_one_step_behind() {
+    Setup { spares: 1, steady: true, timings: 1, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(20);
+        job.run_into_next_step();
+        let step = job.applied_on(6)[0];
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 6 }));
+        job.run_until("the ledger has the next step's record", |job| job.ledger().commit.step > step);
+        (0..6).for_each(|host| job.power_off_host(host));
+        (0..6).for_each(|host| job.lose_disk(host));
+        job.release(fetches);
+        job.give_notice(6);
+        job.expect_within(secs(25), "the host has left", |job| !job.is_running(6));
+        job.kill_coordinator(0);
+        job.start_all();
+        job.run_for(secs(10));
+        let answer = job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().commit.step >= step, "{answer:?}");
+    });
 }
