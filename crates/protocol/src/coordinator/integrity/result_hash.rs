@@ -223,7 +223,7 @@ impl ResultHashes {
         let step = cx.job.agreed;
         if !self.is_contested(&cx.job) {
             if let Some(wait) = self.tie_read.describe(cx).filter(|_| self.is_wanted(&cx.job)) {
-                return Some(wait);
+                return Some(Awaited::Arbiter.said_as(wait));
             }
             if self.is_unchecked(&cx.job) && self.awaits_disks(cx) {
                 return Some(Awaited::HashReports.said_as(format!(
