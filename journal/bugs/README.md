@@ -19,6 +19,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [A spare that is one step behind leaves without saving the only state](spare-one-step-behind-saves-nothing.md)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
+- [Tied or disputed members drop their states although the saved data is lost](tied-members-drop-their-states.md)
 
 ## What is left is a limit of the promises, or of the checks on a program
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
@@ -159,6 +160,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A reserve of a drifted state became the job's state](drifted-reserve.md)
 - [A drill reported a hang if the machine's clock was set during it](drill-and-a-clock-step.md)
 - [A drill's record lacked the epochs of its last second or two](drill-misses-its-last-epochs.md)
+- [A drill missed removals, and took Ctrl-C for a broken promise](drill-misses-removals.md)
 - [A drill said "passed" although its job hung or a process fell over at the end](drill-passes-too-easily-at-its-end.md)
 - [A dry run of `instep recover --dir` undid a resize](dry-run-undoes-a-resize.md)
 - [A dry run of `instep store` said that the data in an emptied bucket could be reached](dry-run-vouches-for-an-emptied-store.md)
@@ -240,6 +242,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A job could not be resumed if its optimizer's load cleared a cache](optimizer-resets-a-cache-in-its-load.md)
 - [An optimizer's state in global containers was not saved](optimizer-state-in-globals.md)
 - [An `OrderedDict` in the state lost its order in a load](order-of-an-ordered-dict.md)
+- [Overload made a wide job redial, remove hosts and change its leader](overload-feeds-itself.md)
 - [The padding of an array's elements was hashed and saved](padding-in-an-array.md)
 - [A parameter that moved to other memory was taken for a changed one](parameter-that-moves.md)
 - [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md)

@@ -34,7 +34,6 @@ use self::shared::context::{Context, Restart};
 use self::shared::fleet::PING_EVERY;
 use self::shared::fleet::Peer;
 use self::shared::lone_disk::LoneDisk;
-use self::shared::overload::PeakDelay;
 use self::shared::start::Start;
 use self::shared::store_health::StoreHealth;
 use crate::clock::{AwakeClock, ms};

@@ -163,7 +163,7 @@ mod tests {
             Host::SaidGoodbye => peer.goodbye = Some(cx.now),
         }
         if state == Host::SilentMember {
-            Arc::make_mut(&mut cx.job.membership).hosts.push(HostMembers { host, members: Vec::new() });
+            Arc::make_mut(&mut cx.job.membership).hosts = vec![HostMembers { host, members: Vec::new() }].into();
         }
         // A failing disk counts while no other could take its copies.
         let other = HostInfo { id: HostId { disk: 2, boot: 1 }, ..HostInfo::default() };
