@@ -108,12 +108,14 @@ mod tests {
 
     #[test]
     fn it_follows_a_growing_overload_but_only_so_far_that_a_loss_is_still_found() {
-        let mut overload = Overload::default();
-        let slacks = [1_060, 3_060, 9_060].map(|delay| {
-            (0..8).for_each(|disk| overload.handle_delay(Time::ZERO, HostId { disk, boot: 0 }, ms(delay)));
-            overload.handle_tick(Time::ZERO, 8);
-            overload.slack().as_secs()
-        });
-        assert_eq!(slacks, [3, 9, 10]);
+        for (hosts, expected) in [(64, [3_000, 9_000, 10_000]), (8, [2_500, 8_500, 10_000])] {
+            let mut overload = Overload::default();
+            let slacks = [1_060, 3_060, 9_060].map(|delay| {
+                (0..8).for_each(|disk| overload.handle_delay(Time::ZERO, HostId { disk, boot: 0 }, ms(delay)));
+                overload.handle_tick(Time::ZERO, hosts);
+                overload.slack().as_millis()
+            });
+            assert_eq!(slacks, expected);
+        }
     }
 }
