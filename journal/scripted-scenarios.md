@@ -80,12 +80,12 @@ without a perturbation, where none fails, and with number 1. Fixes to the runtim
 
 Of the 40 planted bugs whose scripts had changed, 39 were still caught. `borrowed-state-believed` is not, and was already missed before these changes. Why is not known.
 
-The perturbations found a real loss, which has been fixed: a member with a notice left without saving the only state. They also showed these, which are open:
+The perturbations found two real losses, which have been fixed: a member with a notice left without saving the only state, and so did
+[a spare that was one step behind](bugs/spare-one-step-behind-saves-nothing.md). They also showed these, which are open:
 
 | perturbation | script (its first words) | what happens |
 | --- | --- | --- |
-| 1, 3, 4, 5 | `a_spare_with_a_notice_saves_a_reserve_however` | [Every step is lost.](bugs/spare-one-step-behind-saves-nothing.md) |
-| 3 | `no_step_is_lost_if_a_sound_survivor` | The survivor is lost a second after another host is back, and the job waits for a lost shard. Not traced. |
+| 3 | `no_step_is_lost_if_a_sound_survivor` | The survivor is lost a second after another host is back, and the job waits for a lost shard. The script demands a pace. The copy of the reserve begins 22 ms after that host starts and moves steadily, but only 95 of its 128 slices arrive in that second. Unperturbed, all arrive in 0.68 s. Nothing is given up: the job waits for the eight hosts that were killed with their disks intact. |
 | 3 | `a_spare_that_completes_no_copy` | Once a host that can fetch no copy has become a member, every snapshot is given up, and the log grows. |
 | 3 | `a_fence_has_room_of_its_own` | In a store whose quota is unknown and barely holds two snapshots, the log takes the room, and no further snapshot is saved. |
 | 2, 3, 4 | `a_handover_keeps_no_host_for_long` | A host with a notice exits 40 ms before a commit, and the oracle counts two of three copies. The oracle may be too strict. Not traced. |

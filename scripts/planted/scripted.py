@@ -311,6 +311,11 @@ SCRIPTED = [
         "a_worker_that_comes_back_does_not_outvote_a_lone_host_that_a_new_host_agrees_with",
     ),
     scripted(
+        "repair-shuts-spares-out",
+        [Edit("protocol/src/coordinator/leader/mod.rs", "if !is_final_due &&", "else if !is_final_due &&")],
+        "a_spare_with_a_notice_saves_its_state_although_it_is_one_step_behind",
+    ),
+    scripted(
         "exited-member-has-no-tenure",
         [Edit(WORKERS, "self.last_tenures.insert(serial, tenure);", "let _ = tenure;")],
         "a_member_that_has_exited_keeps_its_seniority_in_a_mismatch",

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use instep_protocol::Step;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind, ToHost, ToLeader};
@@ -711,9 +712,8 @@ fn a_reserve_that_gave_way_to_an_older_one_counts_again_when_its_host_is_back() 
     }
 }
 
-/// An open bug: journal/bugs/spare-one-step-behind-saves-nothing.md.
+/// See journal/bugs/spare-one-step-behind-saves-nothing.md.
 #[test]
-#[should_panic(expected = "No whole snapshot is left")]
 fn a_spare_with_a_notice_saves_its_state_although_it_is_one_step_behind() {
     Setup { spares: 1, steady: true, timings: 1, ..six_hosts(Finish::Commit) }.play(|job| {
         job.run_steps(20);
@@ -732,4 +732,50 @@ fn a_spare_with_a_notice_saves_its_state_although_it_is_one_step_behind() {
         let answer = job.decide(DecisionKind::Recover, true);
         assert!(job.ledger().commit.step >= step, "{answer:?}");
     });
+}
+
+/// Keeps the next step from the spare until the ledger has its record and `fault` has struck. Also returns the spare's step.
+fn strike_while_the_spare_is_behind<T>(job: &mut Script, fault: impl FnOnce(&mut Script) -> T) -> (Step, T) {
+    job.run_steps(20);
+    job.run_into_next_step();
+    let step = job.applied_on(6)[0];
+    let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 6 }));
+    job.run_until("the ledger has the next step's record", |job| job.ledger().commit.step > step);
+    let struck = fault(job);
+    job.release(fetches);
+    (step, struck)
+}
+
+#[test]
+fn a_spare_that_is_one_step_behind_saves_a_reserve_without_a_notice_too() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { spares: 1, steady: true, ..six_hosts(finish) }.play(|job| {
+            let (step, ()) = strike_while_the_spare_is_behind(job, |job| {
+                (0..6).for_each(|host| job.power_off_host(host));
+                (0..6).for_each(|host| job.lose_disk(host));
+            });
+            job.expect_within(secs(60), "the ledger names the spare's state", |job| {
+                job.ledger().reserve.as_ref().is_some_and(|it| it.snapshot.step >= step)
+            });
+        });
+    }
+}
+
+#[test]
+fn members_that_were_only_paused_go_on_after_a_spare_has_saved_an_older_state() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        for pause in [secs(5), secs(30)] {
+            Setup { spares: 1, steady: true, ..six_hosts(finish) }.play(|job| {
+                let (_, pauses) =
+                    strike_while_the_spare_is_behind(job, |job| Vec::from_iter((0..6).map(|it| job.pause_host(it))));
+                job.give_notice(6);
+                job.run_for(pause);
+                assert!(job.ledger().reserve.is_some());
+                let before = job.committed();
+                pauses.into_iter().for_each(|pause| job.end(pause));
+                job.expect_within(secs(15), "the job goes on", |job| job.committed() > before + 10);
+                job.settle();
+            });
+        }
+    }
 }

@@ -253,6 +253,7 @@ impl Leader {
             let no_commit_soon = !cx.job.can_step()
                 || cx.since(self.timing.last_agreed) > 2 * lateness(cx)
                 || lone_disk::Wait::of(cx).is_some();
+            let is_final_due = !cx.job.can_step() && awaits_last_snapshot(cx);
             if !cx.job.membership.is_empty()
                 && (!cx.job.finished || members::has_member_in_a_loop(cx))
                 && no_commit_soon
@@ -261,9 +262,11 @@ impl Leader {
                 self.snapshots.order_from_members(cx);
             } else if self.durability.is_held_back {
                 self.snapshots.order_repair(cx, Protection::of(cx));
-            } else if !cx.job.can_step() && awaits_last_snapshot(cx) {
+            } else if is_final_due {
                 self.snapshots.order_final(cx);
-            } else if cx.fleet.awake(cx.now).any(|(_, roster)| !roster.flushing.is_empty()) {
+            }
+            // A repair finds nobody to ask if the newest state is gone. The final snapshot may wait for further replays.
+            if !is_final_due && cx.fleet.awake(cx.now).any(|(_, roster)| !roster.flushing.is_empty()) {
                 self.snapshots.order_from_spares(cx);
             }
             let members = cx.job.membership.len();
