@@ -18,5 +18,5 @@ The same holds for the repair that held-back steps wait for. Only the final snap
 **Tests.** In `crates/sim/tests/scripts/reserve.rs`:
 
 - `a_spare_with_a_notice_saves_its_state_although_it_is_one_step_behind`, which catches the planted bug `repair-shuts-spares-out`
-- `a_spare_that_is_one_step_behind_saves_a_reserve_without_a_notice_too`
+- `a_spare_that_is_one_step_behind_saves_a_reserve_without_a_notice_too`, which passed before the fix too
 - `members_that_were_only_paused_go_on_after_a_spare_has_saved_an_older_state`
