@@ -1,7 +1,7 @@
 //! The coordinator's machine: it follows the ledger, takes office when the leader falls silent, and then leads.
 //!
 //! Events go in by `handle_*`, actions come out of [`Coordinator::poll`], and [`Coordinator::handle_tick`] is called
-//! every [`TICK`]. At most one append is in flight, and nobody is told of it until the ledger has taken it.
+//! as [`Coordinator::tick_every`] says. At most one append is in flight, and nobody is told of it until the ledger has taken it.
 
 mod commands;
 mod durability;
@@ -12,6 +12,7 @@ mod invariants;
 mod leader;
 mod membership;
 mod operator;
+mod reading;
 mod recovery;
 mod shared;
 mod step;
@@ -21,7 +22,8 @@ use std::time::Duration;
 use self::durability::replication::lone_disk;
 use self::durability::retention;
 use self::election::leader_change::Handover;
-use self::election::{new_job, reading};
+use self::election::new_job;
+use self::election::standby::{TAKEOVER, Watch};
 use self::ending::finish;
 use self::leader::Leader;
 use self::membership::removal_log::RemovalLog;
@@ -31,16 +33,19 @@ pub use self::shared::action::{Action, Config, FILLERS, Page, StoreAnswer, Store
 use self::shared::context::{Context, Restart};
 use self::shared::fleet::PING_EVERY;
 use self::shared::fleet::Peer;
+use self::shared::lone_disk::LoneDisk;
 use self::shared::start::Start;
 use self::shared::store_health::StoreHealth;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
 use crate::job_state::{Body, Entry, Item, JobState};
-use crate::message::{Hello, ToHost, ToLeader};
+use crate::message::{Cadence, Hello, ToHost, ToLeader};
 use crate::transfer::FailureKind;
 use crate::{HostId, Time};
 
 pub const TICK: Duration = ms(5);
+/// A tick looks at every host, so a wide fleet gets fewer, and they take the same share of the time.
+const TICK_PER_HOST: Duration = Duration::from_micros(40);
 /// How often the ledger is read: by a standby to follow it, and by a leader to learn if it was deposed.
 const READ_EVERY: Duration = ms(80);
 /// Entries between checkpoints, which bounds the ledger's size and the time to read it.
@@ -52,14 +57,6 @@ enum Role {
     Claiming,
     Recovering(Box<Recovery>),
     Leading(Box<Leader>),
-}
-
-/// A standby's view of the leader.
-#[derive(Clone, Debug, Default)]
-struct Watch {
-    pulse: Option<u64>,
-    moved: Time,
-    quiet_reads: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -140,6 +137,7 @@ impl Coordinator {
     /// A host has connected, or connected again. Messages on its earlier link must not be handed in any more.
     pub fn handle_hello(&mut self, now: Time, hello: Hello) {
         self.advance_clock(now);
+        self.read_if_overdue();
         let host = hello.host.id;
         self.cx.fleet.connect(self.cx.now, hello);
         match &mut self.role {
@@ -163,6 +161,8 @@ impl Coordinator {
     pub fn handle_message(&mut self, now: Time, host: HostId, message: ToLeader) {
         self.advance_clock(now);
         let Some(silence) = self.cx.fleet.hear(self.cx.now, host) else { return };
+        self.note_delay(host, silence);
+        self.read_if_overdue();
         match (&mut self.role, message) {
             (Role::Recovering(recovery), ToLeader::Inventory(it)) => recovery.handle_inventory(&mut self.cx, host, *it),
             (Role::Recovering(recovery), ToLeader::Pieces(pieces)) => recovery.handle_pieces(host, pieces),
@@ -184,6 +184,16 @@ impl Coordinator {
             }
             _ => {}
         }
+    }
+
+    /// A host sends heartbeats to the leader that has welcomed it, and only pings any other coordinator.
+    fn note_delay(&mut self, host: HostId, silence: Duration) {
+        let is_following = self.cx.fleet.get(host).is_some_and(|peer| peer.roster.is_some());
+        let period = match self.role {
+            Role::Leading(_) if is_following => Cadence::of(self.cx.job.membership.hosts.len()).heartbeat,
+            _ => PING_EVERY,
+        };
+        self.cx.fleet.overload.handle_delay(self.cx.now, host, silence.saturating_sub(period));
     }
 
     /// Bytes of a request to this store have moved since the last call. It is to be called before a tick.
@@ -216,7 +226,7 @@ impl Coordinator {
         self.cx.now = self.clock.advance(now);
         self.outside = now;
         let gap = self.last_contact.map_or(Duration::ZERO, |contact| now.saturating_sub(contact));
-        if gap >= reading::TAKEOVER.0 {
+        if gap >= TAKEOVER.0 {
             self.trusted = None;
             match &mut self.role {
                 Role::Leading(leader) => leader.durability.handle_out_of_touch(&self.cx, gap),
@@ -224,7 +234,14 @@ impl Coordinator {
                 Role::Standby(_) | Role::Claiming => {}
             }
         }
-        self.doubt_new_job(gap);
+        let is_creating = matches!(self.appending, Some((Item::Checkpoint(_), _)));
+        if self.uptime_check.handle_gap(&mut self.cx, now, gap, self.own_claim, is_creating) {
+            self.stale_pages = new_job::STALE_PAGES;
+            // A starting leader may be past its checks, with its fence on the way.
+            if self.is_leader() {
+                self.step_down("another coordinator may have given the job its first hosts".into());
+            }
+        }
         if !self.cx.config.shared_ledger {
             self.note_contact();
         }
@@ -234,16 +251,24 @@ impl Coordinator {
         self.last_contact = Some(self.outside);
     }
 
+    /// How often to call [`Self::handle_tick`].
+    pub fn tick_every(&self) -> Duration {
+        (TICK_PER_HOST * self.cx.fleet.len() as u32).clamp(TICK, READ_EVERY / 2)
+    }
+
+    /// Messages that arrived within this time may not have been handed in yet. It is to be called before a tick.
+    pub fn handle_backlog(&mut self, backlog: Duration) {
+        self.cx.fleet.overload.handle_backlog(backlog);
+    }
+
     pub fn handle_tick(&mut self, now: Time) {
         self.advance_clock(now);
-        let watching = self.cx.config.shared_ledger || matches!(self.role, Role::Standby(_));
-        let idle = self.reading.is_none() && (self.is_leader() || self.appending.is_none());
-        if watching && idle && self.cx.since(self.last_read) >= READ_EVERY {
-            // Recovery may wait long without an append, so it reads its own last item again to see that it is still there.
-            let is_recovering = matches!(self.role, Role::Recovering(_));
-            self.read(self.position.saturating_sub(is_recovering.into()));
+        let hosts = self.cx.fleet.len();
+        self.cx.fleet.overload.handle_tick(self.cx.now, hosts);
+        self.read_after(READ_EVERY);
+        if self.last_contact.is_some() {
+            self.uptime_check.ask(&mut self.cx);
         }
-        self.ask_for_uptime();
         if self.cx.since(self.last_ping) >= PING_EVERY {
             self.last_ping = self.cx.now;
             self.cx.fleet.drop_silent(self.cx.now, &self.cx.job, &mut self.cx.out);
@@ -348,8 +373,7 @@ impl Coordinator {
         cx.fleet.begin_term(cx.now);
         (cx.has_seen_job_led, cx.has_lost_track) = (true, false);
         cx.earliest_record = new_job::earliest_record(cx, start, began);
-        cx.lone_disk = Default::default();
-        cx.lone_disk.is_accepted = start.outcome.is_some();
+        cx.lone_disk = LoneDisk::new(start.outcome.is_some());
         cx.config.store.clone_from(&start.store);
         cx.store_health = StoreHealth::inherited(&cx.job);
         self.remembered = None;
@@ -357,7 +381,7 @@ impl Coordinator {
         self.welcome(self.cx.fleet.ids().collect(), false);
         if let Role::Leading(leader) = &mut self.role {
             if was_out_of_touch {
-                leader.durability.handle_out_of_touch(&self.cx, reading::TAKEOVER.0);
+                leader.durability.handle_out_of_touch(&self.cx, TAKEOVER.0);
             }
             leader.durability.handle_recorded(&mut self.cx);
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::failed_copies::FailedCopies;
+use super::overload::Overload;
 use crate::clock::ms;
 use crate::commit::RecordId;
 use crate::coordinator::Action;
@@ -22,6 +23,8 @@ pub const REDIAL: Duration = ms(3_500);
 pub const GONE: Duration = ms(3_000);
 /// A host that is no member and has been silent for this long has vanished, and its link is closed.
 pub const VANISHED: Duration = ms(10_000);
+/// How long a host that has held the job up is given only what no other host can take.
+const SHUNNED: Duration = ms(30_000);
 /// A host that sends no heartbeats still pings twice in this time.
 const TWO_PINGS: Duration = ms(1_000);
 
@@ -101,6 +104,11 @@ impl Peer {
         self.goodbye.is_some() || self.has_notice()
     }
 
+    /// Its disk or its way to the store has held the job up.
+    pub fn shun(&mut self, now: Time) {
+        self.shunned_until = now + SHUNNED;
+    }
+
     pub fn can_write(&self, sink: Sink) -> bool {
         match sink {
             Sink::Disk => !self.beat.disk_failing,
@@ -143,6 +151,7 @@ pub struct Fleet {
     departed: BTreeSet<DiskId>,
     /// See [`Self::expect_only_pings`].
     expects_only_pings: bool,
+    pub overload: Overload,
 }
 
 impl Fleet {
@@ -223,8 +232,9 @@ impl Fleet {
     }
 
     pub fn drop_silent(&mut self, now: Time, job: &JobState, out: &mut VecDeque<Action>) {
+        let limit = VANISHED + self.slack();
         self.peers.retain(|host, peer| {
-            let keep = now.saturating_sub(peer.heard) < VANISHED || job.membership.host(*host).is_some();
+            let keep = now.saturating_sub(peer.heard) < limit || job.membership.host(*host).is_some();
             if !keep {
                 out.push_back(Action::Disconnect(*host));
             }
@@ -265,11 +275,20 @@ impl Fleet {
         self.peers.values_mut()
     }
 
+    pub fn len(&self) -> usize {
+        self.peers.len()
+    }
+
+    /// What to add to any limit on a silence or a wait. See [`super::overload`].
+    pub fn slack(&self) -> Duration {
+        self.overload.slack()
+    }
+
     fn moment(&self) -> Duration {
         if self.expects_only_pings {
-            return TWO_PINGS;
+            return TWO_PINGS + self.slack();
         }
-        ms(150) + 2 * crate::message::Cadence::of(self.peers.len()).heartbeat
+        ms(150) + 2 * crate::message::Cadence::of(self.peers.len()).heartbeat + self.slack()
     }
 
     pub fn is_heard(&self, now: Time, host: HostId) -> bool {
