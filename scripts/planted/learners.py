@@ -2,7 +2,6 @@
 
 from .edits import Edit, scripted
 
-ADMISSION = "protocol/src/coordinator/membership/admission.rs"
 AGREED = "protocol/src/coordinator/recovery/agreed.rs"
 COPIES = "protocol/src/coordinator/durability/replication/copies.rs"
 DISMISSAL = "protocol/src/coordinator/ending/dismissal.rs"
