@@ -1,6 +1,6 @@
 # A healthy survivor reloads if the other members are lost before they have hashed a step's result
 
-**Status:** partly fixed. It is left where no other worker comes in time. It costs time, and never a right answer. It is the price of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md).
+**Status:** partly fixed. Where no other worker comes in time, [D7 yields to D16](../../verification/promises/PROMISES.md#d7-yields-to-d16). That costs time, and never a right answer. It is the price of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md).
 
 **How it showed.** D7 says that losing a worker or a host makes no healthy survivor reload. If one of two workers was killed between its vote for a step and its hash of that step's result, the other
 reloaded half a second later, and printed that its state "is not the job's". That followed 11 of 11 random kills with no computation in a step, 6 of 11 with 10 ms, and 3 of 35 with 100 ms.
@@ -18,7 +18,7 @@ first, and D7 forbids it in the second. Waiting for ever would hang both, so no 
 it can't replay, so `instep export --store` fails until the job is run again. The drill's checker counts exactly this case as a replay, and not as a violation.
 
 If the survivor had drifted and is then lost, its sound replacement replays the log twice, since a replay that differs from the survivor's hash may itself be the wrong one.
-That is the cost of [the fix for an unreported replay](replay-that-was-not-reported.md). It breaks D7 in the job `drifted_survivor_gets_a_notice` of the check of the promises. Its expected failure is `the_sound_replacement_of_a_drifted_survivor_loads_the_state_once`.
+That is the cost of [the fix for an unreported replay](replay-that-was-not-reported.md). The check of the promises shows it in the job `drifted_survivor_gets_a_notice`, and excuses only this case and the one above. Its expected failure is `the_sound_replacement_of_a_drifted_survivor_loads_the_state_once`.
 
 A replacement that no host knows of within two seconds is not awaited, since every job without one would stand still for as long. That includes a slow program that `instep run` has not started itself:
 the drill's Python stand-in once took 3.2 s to join on a busy machine. A member that was only paused, and hashed only a share of the result, is not asked for more.

@@ -33,7 +33,7 @@ import procedures
 from faults import Job, Stuck
 from fleet import INSTEP, kill
 from forgeries import self_test
-from judge import KNOWN, Judge
+from judge import Judge
 
 # When the first process of these namespaces ends, so do all the others, and their networks and mounts go with them.
 # That process is a shell, which reaps the orphans.
@@ -69,15 +69,13 @@ def run_inside(name, folder, options):
     judge = Judge(job.events, folder / "results", job.settings)
     counts = {"steps": max(judge.chain, default=0), "epochs": len(judge.members)}
     counts |= {f"{kind}s": len(judge.of[kind]) for kind in ("receipt", "fault", "export")}
-    broken = {promise: first_of_each_kind(texts) for promise, texts in judge.broken.items()}
+    broken = {promise: first_evidence(texts) for promise, texts in judge.broken.items()}
     verdict = {"checked": judge.checked, "broken": broken, "counts": counts, "failure": failure}
-    (folder / "verdict.json").write_text(json.dumps(verdict))
+    (folder / "verdict.json").write_text(json.dumps(verdict | {"excused": judge.excused}))
 
 
-def first_of_each_kind(texts):
-    """The first evidence that is new, and the first of a known issue."""
-    kinds = [[text for text in texts if text.startswith(KNOWN) == is_known] for is_known in (False, True)]
-    return [kind[0] + f" (and {len(kind) - 1} more)" * (len(kind) > 1) for kind in kinds if kind]
+def first_evidence(texts):
+    return texts[0] + f" (and {len(texts) - 1} more)" * (len(texts) > 1)
 
 
 def run(name, out, options, lifeline):
@@ -97,9 +95,7 @@ def run(name, out, options, lifeline):
         return print(f"{name}: COULD NOT BE RUN", flush=True)
     verdict = json.loads((folder / "verdict.json").read_text())
     if name != "self_test":
-        broken = sorted(verdict["broken"].items(), key=lambda item: rank(item[0]))
-        ids = [promise + f" ({KNOWN})" * texts[0].startswith(KNOWN) for promise, texts in broken]
-        outcome = f"broke {' '.join(ids) or 'nothing'}"
+        outcome = f"broke {' '.join(sorted(verdict['broken'], key=rank)) or 'nothing'}"
         outcome += f"; COULD NOT BE RUN TO ITS END: {verdict['failure']}" * bool(verdict["failure"])
         print(f"{name}: {in_words(verdict['counts'])}, {time.monotonic() - began:.0f} s; {outcome}", flush=True)
     return verdict
@@ -122,12 +118,13 @@ def report(verdicts):
         counts.update(verdict["counts"])
     print()
     for promise in sorted({*rows, *checked}, key=rank):
-        evidence = [
-            f"\n       {name}: {text}" for name in verdicts for text in verdicts[name]["broken"].get(promise, ())
-        ]
+        evidence = [f"\n       {name}: {text}" for name in verdicts if (text := verdicts[name]["broken"].get(promise))]
         outcome = "BROKEN" if evidence else "held" if checked[promise] else "not exercised"
         tally[outcome] += 1
         print(f"{promise:4} {outcome}" + ("".join(evidence) or f" ({checked[promise]:,} checks)" * (outcome == "held")))
+    for name, verdict in verdicts.items():
+        for excuse, count in verdict["excused"].items():
+            print(f"D7 yields to D16 in {name}: {count} replay{'s' * (count > 1)} by {excuse}")
     print(f"\n{len(verdicts)} jobs: {in_words(counts)}. Promises: {in_words(tally)}.")
     return not tally["BROKEN"]
 
