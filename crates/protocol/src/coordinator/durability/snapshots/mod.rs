@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use self::proof::Comparison;
 pub use self::proof::ReportedHashes;
-pub(super) use self::sources::hears_a_member;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
 use super::replication::copies::Protection;
@@ -173,7 +172,7 @@ impl Snapshots {
         (cx.job.commit.store.is_none() && protection.lacks_copies)
             // Silent members' copies count until they are removed, and nobody is removed while the rest wait for a commit.
             || (lone_disk::Wait::of(cx).is_some() && reserve_copies::lacks_a_piece(cx))
-            || !cx.store_health.damaged.is_empty()
+            || cx.store_health.has_faults()
             || protection.is_log_too_long()
             || retention::needs_snapshot(cx)
             || self.missing.as_ref().is_some_and(|(_, at)| *at > self.ended + 10 * BREATHER)
