@@ -1475,3 +1475,29 @@ fn former_members_that_return_in_a_flush_are_not_awaited_for_hashes_that_they_ca
         job.expect_within(secs(8), "the job goes on", |job| job.committed() >= 9);
     });
 }
+
+/// An open bug: journal/bugs/readmitted-survivor-gets-no-second-opinion.md.
+#[test]
+#[should_panic(expected = "the survivor has replayed")]
+fn a_spare_confirms_the_result_of_a_survivor_that_was_removed_and_admitted_again() {
+    Setup { store: false, copies: 2, finish: Finish::Advance, compute: ms(10), ..with_store(3) }.play(|job| {
+        job.run_until_committed(5);
+        job.cut_towards_host(1);
+        let cut = job.cut_towards_host(2);
+        job.run_until("the first is alone", |job| job.ledger().membership.len() == 1);
+        job.command(Command::Resize { min_workers: None, max_workers: Some(1) });
+        job.run_for(secs(1));
+        let (isolation, newest) = (job.isolate_host(0), job.ledger().agreed);
+        job.run_for(secs(5));
+        job.end(cut);
+        job.run_until("its steps are given up", |job| job.ledger().agreed < newest);
+        let (pause, step) = (job.pause_worker(0, 0), job.ledger().agreed);
+        job.end(isolation);
+        job.run_until("the third is admitted", |job| !job.ledger().membership.is_empty());
+        job.end(pause);
+        job.run_until("the first has replayed the step", |job| job.applied_on(0) == [step]);
+        assert!(!job.has_logged(REPLAYS), "the spare came too late");
+        job.run_until_committed(step.0 + 3);
+        assert!(!job.has_logged(REPLAYS), "the survivor has replayed");
+    });
+}
