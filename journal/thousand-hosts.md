@@ -27,7 +27,7 @@ Every remedy for a fault costs handshakes, and handshakes make hosts look faulty
 | A link's deadline starts after its handshake, and is five times what three of the host's links have lately taken, from 1 to 10 s | `reduce/links/silence.rs` |
 | A host withdraws its complaint when the peer answers. Four unrelated failures blame no link. A split keeps its largest part after 10 s | `coordinator/membership/link_reports.rs` |
 | Limits on silence and lateness get a slack while many hosts are late, or the leader is behind | `coordinator/shared/overload.rs` |
-| Any event renews the leader's office, etcd has a thread of its own, and a standby waits longer after late pulses | `coordinator/election/reading.rs`, `ledger_calls.rs` |
+| Any event renews the leader's office, etcd has a thread of its own, and a standby waits longer after late pulses | `coordinator/reading.rs`, `ledger_calls.rs` |
 | A sender is told unasked that its bytes arrive only while one payload takes more than a tick | `reduce/links/mod.rs` |
 | A membership indexes its hosts, and the leader's tick grows from 5 ms to 40 ms at 1,000 hosts | `membership.rs`, `coordinator/mod.rs` |
 | A starting job waits for a large fleet while more of it comes, for 30 s at most | `coordinator/membership/gathering.rs` |
@@ -49,7 +49,7 @@ On 8 cores that compilers were using too, the old code committed nothing for 64 
 term and with nobody removed. That is one run each.
 
 ## Each change by itself
-The branch `overload-ablations` turns each change off by a variable. The simulator's `overload` scripts give each message and handshake a cost.
+The commit 9410702d turns each change off by a variable. The simulator's `overload` scripts give each message and handshake a cost.
 
 | turned off | what happens in the simulator |
 | --- | --- |

@@ -16,8 +16,8 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
 - [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md)
+- [A survivor that was removed and admitted again replays a result that a spare could confirm](readmitted-survivor-gets-no-second-opinion.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
-- [A spare that is one step behind leaves without saving the only state](spare-one-step-behind-saves-nothing.md)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
 - [Tied or disputed members drop their states although the saved data is lost](tied-members-drop-their-states.md)
 
@@ -278,6 +278,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A second snapshot of a step had a later step's cursor](snapshot-with-a-later-cursor.md)
 - [A spare that was left alone dropped the only state, because it had not hashed it lately](spare-drops-an-unchecked-state.md)
 - [A spare that was left as the only member saved no reserve](spare-left-as-the-only-member.md)
+- [A spare that is one step behind leaves without saving the only state](spare-one-step-behind-saves-nothing.md)
 - [A spare saved no reserve, since the job had not kept the hash of its state](spare-whose-hash-was-not-kept.md)
 - [A worker with another `global_batch` took a job over during an evaluation](stale-batch-during-an-evaluation.md)
 - [A counter that `apply` kept beside the state gave a wrong model](state-hidden-in-apply.md)

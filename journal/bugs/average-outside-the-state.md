@@ -18,7 +18,7 @@ does not have their values, the worker raises `UsageError`, and is [not restarte
 three levels of containers with up to 10,000 items. It watches up to 32 of them. Refusing every second model would have refused teachers and copies for evaluation.
 
 **Test.** `tests/test_torch_averages.py`, whose first test fails without the fix. So do those for a late average, a vector and `gc.freeze`. The cases `in_numpy` and `in_an_object` fail without the search for arrays.
-`test_so_is_a_numpy_array_in_a_local_variable` shows what is left, and is expected to fail.
+A NumPy array in a local variable is still missed. It is a break of the contract that no check can see, and has no test.
 
 **Cost.** Each search reads the list of the process's objects, and up to three more follow if a watched tensor is freed, and three if an array is. One took 40 to 90 ms for 350,000 objects on a busy machine. The search for arrays makes that about two and a half times as long,
 also with a data set of three million records. NumPy can't `resize` a watched array in place. The steps
