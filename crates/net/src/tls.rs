@@ -37,9 +37,16 @@ impl Tls {
         let mut provider = rustls::crypto::ring::default_provider();
         // The libraries prefer P-384, which costs several times as much as X25519 and P-256. A wide fleet makes thousands
         // of handshakes at once.
-        provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+        provider.kx_groups.retain(|group| {
+            group.name() == if instep_protocol::off("curves") { NamedGroup::secp384r1 } else { NamedGroup::X25519 }
+        });
         let provider = Arc::new(provider);
-        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(failed)?;
+        let key = KeyPair::generate_for(if instep_protocol::off("curves") {
+            &rcgen::PKCS_ECDSA_P384_SHA384
+        } else {
+            &PKCS_ECDSA_P256_SHA256
+        })
+        .map_err(failed)?;
         let certificate =
             CertificateParams::new([NAME.to_owned()]).and_then(|it| it.self_signed(&key)).map_err(failed)?;
         let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());

@@ -55,3 +55,9 @@ pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postc
         _ => Err(postcard::Error::DeserializeBadEncoding),
     }
 }
+
+/// For measuring only: whether the variable OFF names this change. See journal/thousand-hosts.md.
+pub fn off(change: &str) -> bool {
+    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
+    OFF.contains(change)
+}

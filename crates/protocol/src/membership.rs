@@ -114,6 +114,9 @@ pub struct RankedHosts {
 
 impl RankedHosts {
     pub fn index_of(&self, host: HostId) -> Option<usize> {
+        if crate::off("linear") {
+            return self.list.iter().position(|it| it.host.id == host);
+        }
         self.indices.get(&host).copied()
     }
 }

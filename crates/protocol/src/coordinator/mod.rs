@@ -254,6 +254,9 @@ impl Coordinator {
 
     /// How often to call [`Self::handle_tick`].
     pub fn tick_every(&self) -> Duration {
+        if crate::off("linear") {
+            return TICK;
+        }
         (TICK_PER_HOST * self.cx.fleet.len() as u32).clamp(TICK, READ_EVERY / 2)
     }
 

@@ -108,7 +108,11 @@ impl Links {
         let is_member = |peer: &HostId| team.membership.host(*peer).is_some();
         let is_needed = |peer: &HostId| is_member(peer) || team.listeners.iter().any(|host| host.id == *peer);
         // A host that was out may have been cut off, and its old connections would then sit out TCP's backoff.
-        let dropped = self.connections.extract_if(.., |peer, _| last.is_none() || !is_needed(peer));
+        let dropped = self.connections.extract_if(.., |peer, _| {
+            last.as_ref().is_none_or(|it| {
+                instep_protocol::off("redial") && it.step == team.step && it.membership.epoch == team.membership.epoch
+            }) || !is_needed(peer)
+        });
         self.actions.extend(dropped.map(|(peer, _)| LinkAction::HangUp(peer)));
         dead.retain(is_member);
         if !dead.is_empty() {
@@ -342,7 +346,8 @@ impl Links {
 
         let peers: Vec<HostId> = exchange.peers().into_iter().map(|index| attempt.host(index)).collect();
         let arriving: BTreeSet<HostId> = peers.iter().copied().filter(|peer| inflow.is_in_payload(*peer)).collect();
-        let slow_senders = &arriving & &attempt.arriving;
+        let slow_senders =
+            if instep_protocol::off("pongs") { peers.iter().copied().collect() } else { &arriving & &attempt.arriving };
         attempt.arriving = arriving;
         if exchange.oldest().is_some()
             && attempt.survey.handle_stalled_tick(&peers, self.silences.deadline(), self.silences.is_any_suspected())

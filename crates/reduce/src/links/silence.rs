@@ -70,7 +70,10 @@ impl Silences {
     }
 
     pub fn handle_answer(&mut self, peer: HostId, took: Duration) {
-        if !took.is_zero() && self.answers.get(&peer).is_none_or(|slowest| slowest.took <= took) {
+        if !instep_protocol::off("deadline")
+            && !took.is_zero()
+            && self.answers.get(&peer).is_none_or(|slowest| slowest.took <= took)
+        {
             self.answers.insert(peer, Answer { took, age: Duration::ZERO });
         }
     }
@@ -103,7 +106,7 @@ impl Silences {
         let mut pings = Vec::new();
         for Awaited { peer, has_sent_bytes, is_handshaking } in awaited {
             let silence = self.awaited.entry(peer).or_insert(before.get(&peer).copied().unwrap_or_default());
-            if is_handshaking && silence.excused < MOST_DEADLINE {
+            if !instep_protocol::off("deadline") && is_handshaking && silence.excused < MOST_DEADLINE {
                 silence.excused += TICK;
                 continue;
             }

@@ -36,6 +36,9 @@ impl Coordinator {
     /// A leader renews its office after each read. When it is busy its ticks wait behind the hosts' messages, so those
     /// begin reads too. It keeps the office for as long as it handles events, and loses it when it hangs.
     pub(in crate::coordinator) fn read_if_overdue(&mut self) {
+        if crate::off("office") {
+            return;
+        }
         self.read_after(READ_EVERY + READ_EVERY / 2);
     }
 
@@ -124,7 +127,7 @@ impl Coordinator {
         let is_fresh = seen.is_some() && self.stale_pages == 0;
         self.stale_pages = self.stale_pages.saturating_sub(1);
         if seen != Some(page.pulse) || !page.items.is_empty() {
-            if seen.is_some() {
+            if seen.is_some() && !crate::off("office") {
                 let delay = self.cx.since(watch.moved).saturating_sub(USUAL_PULSE_GAP);
                 watch.late_pulses.add(self.cx.now, delay.min(MOST_PULSE_DELAY));
             }

@@ -26,7 +26,7 @@ pub fn has_gathered(cx: &Context, is_data_lost: bool) -> bool {
     if cx.config.embedded {
         return !are_workers_coming || cx.since(first_ready) >= if is_data_lost { WAIT } else { WAIT_EMBEDDED };
     }
-    let scale = 1 + (cx.fleet.len() / HOSTS_PER_INCREASE) as u32;
+    let scale = if crate::off("gathering") { 1 } else { 1 + (cx.fleet.len() / HOSTS_PER_INCREASE) as u32 };
     let gap = (ARRIVAL_GAP * scale).min(LONGEST_ARRIVAL_GAP);
     let are_hosts_coming = cx.fleet.iter().any(|peer| cx.since(peer.connected) < gap);
     let is_growing = cx.fleet.iter().any(|it| cx.since(it.applied.unwrap_or(it.connected)) < WAIT + cx.fleet.slack());

@@ -112,7 +112,7 @@ impl LinkReports {
     pub fn judge(&mut self, now: Time, slack: Duration, membership: &Membership) -> Option<Verdict> {
         let oldest = self.standing.values().map(|standing| standing.since).min()?;
         let has_lasted = |time| now >= oldest + time + slack;
-        if !self.are_many_unrelated() {
+        if crate::off("unrelated") || !self.are_many_unrelated() {
             return has_lasted(GATHERING).then_some(Verdict::FaultyLinks);
         }
         let stall = self.stall.get_or_insert(Stall { since: now, has_redialled: false });

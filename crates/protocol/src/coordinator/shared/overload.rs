@@ -78,7 +78,7 @@ impl Overload {
     }
 
     pub fn slack(&self) -> Duration {
-        self.slack
+        if crate::off("slack") { Duration::ZERO } else { self.slack }
     }
 }
 
