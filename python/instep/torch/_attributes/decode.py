@@ -40,8 +40,8 @@ class Decoder:
                 return self._made.setdefault(path, self._arrays[path])
             case ["tensor", path, *form]:
                 return self._made.setdefault(path, self._tensor(self._arrays[path], *form))
-            case ["member", kind, name]:
-                return find_member(kind, name, None)
+            case ["member", module, kind, name]:
+                return find_member(kind, name, None, module=module)
             case ["tuple", kind, items]:
                 return _tuple(self._decode(kind) or tuple, list(map(self._decode, items)))
             case ["value", name, items]:

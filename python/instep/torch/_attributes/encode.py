@@ -77,7 +77,7 @@ class Encoder:
         if isinstance(value, _ARRAYS):
             return self._array(value, path)
         if isinstance(value, enum.Enum) and value.name in kind.__members__:
-            return ["member", kind.__qualname__, value.name]
+            return ["member", kind.__module__, kind.__qualname__, value.name]
         if isinstance(value, tuple | frozenset) and kind is not torch.Size:
             return ["tuple", None if kind is tuple else self._encode(kind, f"{path}/class"), self._items(value, path)]
         if kind is torch.dtype:
