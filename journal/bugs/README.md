@@ -187,6 +187,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A job that had lost its initial state rejected every new one](hash-of-a-lost-initial-state.md)
 - [A hook could give the optimizer more parameters without an error](hook-adds-a-group.md)
 - [A hook that gave one buffer another's tensor left the new value in both](hook-hands-a-buffer-on.md)
+- [A leaving host was held for a handover that could not happen](host-held-for-a-hopeless-handover.md)
 - [A host with notice stayed another 10 s for each new leader](host-with-notice-stays-for-each-leader.md)
 - [Without a store, hosts that were lost after the loop took the model along](hosts-lost-during-the-evaluation.md)
 - [A job was created in a store that had lost another job's commit records and not its data](init-beside-a-jobs-data.md)

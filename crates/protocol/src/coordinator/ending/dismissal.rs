@@ -3,13 +3,15 @@
 use super::{finish, store_verdict};
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::{Counting, lacks_a_piece};
 use crate::coordinator::durability::replication::handover;
 use crate::coordinator::durability::{Durability, Protection, Snapshots};
 use crate::coordinator::integrity::changed_state::ChangedState;
 use crate::coordinator::integrity::replays::Replays;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::moving::FailedDownloads;
-use crate::departure::{LINGER, Verdict};
+use crate::departure::LINGER;
+use crate::departure::{KeepReason, Verdict};
 use crate::message::ToHost;
 use crate::{HostId, Time};
 
@@ -23,10 +25,24 @@ pub struct Dismissal<'a> {
 }
 
 impl Dismissal<'_> {
+    /// Whether an ended job lacks a piece that nothing here can replace. No copy is ordered then, and no learner gets the state.
+    fn is_handover_hopeless(&self, cx: &Context) -> bool {
+        cx.job.has_ended()
+            && cx.job.reserve.is_none()
+            && self.snapshots.step().is_none()
+            && self.failed_downloads.shows_loss(cx)
+            && lacks_a_piece(cx, Counting::Heard)
+    }
+
     /// Lets hosts go once the job can do without their copies, and no learner is fetching.
     pub fn dismiss(self, cx: &mut Context) {
-        let verdicts = self.durability.judge_departures(cx, self.snapshots);
-        for (host, verdict) in &verdicts {
+        let mut verdicts = self.durability.judge_departures(cx, self.snapshots);
+        for (host, verdict) in &mut verdicts {
+            if let Verdict::Hold { why: KeepReason::LastCopy, .. } = *verdict
+                && self.is_handover_hopeless(cx)
+            {
+                *verdict = Verdict::Release(KeepReason::LastCopy);
+            }
             if let Verdict::Hold { why, is_moving } = *verdict {
                 cx.hold(*host, why, is_moving);
             }
