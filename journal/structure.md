@@ -5,7 +5,8 @@ At 759261fb, 53 of the coordinator's 94 files formed one cycle of imports. `lead
 `durability` called back into `Leader`, which wrote four fields of `Snapshots`. The host's `Worker` had 20 flags, and `protocol` had three assertions.
 
 ## What was done, and how it was checked
-Each step but the last, and the later separation of `election`, was compared with the one before it on 1,000 seeds of the simulator: the tallies of all events, and the whole stories of eight seeds, were the same byte for byte.
+The first five steps were compared with 759261fb on 1,000 seeds of the simulator: the tallies of all events, and the whole stories of eight seeds, were the same byte for byte.
+`election` was separated later, and has only passed the tests.
 
 | step | result |
 | --- | --- |

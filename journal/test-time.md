@@ -45,10 +45,12 @@ needs 400 s of processor time, and took 269 of its 300 s among the others, so it
 
 ## Wrong guesses
 - The other Rust tests at first ran beside the Python tests too. At a load above 200, `calls_go_round_a_silent_link_and_use_it_again_once_healed` then waited 20 s for a call.
-  By the code, a connection to etcd that has never answered gets `FIRST_ANSWER_TIMEOUT`, and the test's proxy keeps one from before or during the cut silent for good. That is not fixed. These tests run by themselves again.
+  By the code, a connection to etcd that has never answered gets `FIRST_ANSWER_TIMEOUT`, and the test's proxy keeps one from before or during the cut silent for good. That has [been fixed](bugs/etcd-link-dialled-during-a-cut.md). These tests run by themselves again.
 - An optimized simulator was expected to be several times as fast. The development profile already had `opt-level = 1`.
 - Cached bytecode for the tests' own modules was expected to speed the workers' start up. It took about 0.5 s either way, and 3.8 s with PyTorch.
 
-## Not measured
-The whole of `make test` has not yet been timed on a quiet machine, nor run on two cores, where three tests now run at once.
-`tests/durations.json` is from 759261fb, before the tests of PyTorch were rewritten.
+## The result
+One run of `.ci/run` on a fresh clone of 6b0553f0, on a quiet machine of 32 cores, took 15 min 42 s. Building took 4 min 40 s, and the tests 11 min 2 s: 42 s for Rust, 301 s for the shared stage beside the simulator,
+210 s for `own_cores` and 102 s for `alone`.
+
+It has not run on two cores. That run used 255 minutes of processor time, builds included, so two cores would probably miss the limit of 90 minutes, although they sweep fewer seeds.

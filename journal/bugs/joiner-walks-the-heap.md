@@ -23,3 +23,11 @@ Frozen garbage would never be freed, so a callback unfreezes everything just bef
 **A wrong first version.** The list of objects had found itself, and that cycle kept every replaced tensor alive, so an average that each step replaces was missed. The existing tests caught it.
 
 **Tests.** `test_no_step_lists_the_objects_that_the_process_had_before_join` and the two after it, in `tests/test_torch_averages.py`.
+
+**On a quiet machine.** A tiny Llama slept 300 ms in each step, while a host joined every 12 s and the oldest newcomer left with a notice. Three runs of each commit took turns on 32 cores.
+
+| | 759261fb | 0bbc8aad |
+| --- | --- | --- |
+| a calm step, s | 0.324, 0.324, 0.325 | 0.320, 0.323, 0.336 |
+| a step under churn, s | 0.492, 0.487, 0.505 | 0.331, 0.332, 0.334 |
+| share of the calm pace | 0.66, 0.67, 0.64 | 0.97, 0.97, 1.00 |
