@@ -35,3 +35,7 @@ These ran on real processes, on builds between `2d84832f` and the one above. A d
 
 Some first runs failed by the review's own mistakes. One deleted the store's folder `data`, for which the job rightly waits. In one, a rebuild replaced the program, so the successors could not talk to the leader and the job was lost.
 The six for overload stopped halfway at an error in their script.
+
+## A repeat on 6b0553f0
+An author of the runtime ran the unchanged check once more, with the new seed 20270209. All 77 promises held. The 78 jobs had 34,009 steps, 617 epochs, 290,306 receipts, 538 faults and 520 exports.
+The break of D7 above is not fixed, and this seed did not meet it.
