@@ -2,7 +2,7 @@
 
 PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
-RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
+TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 
 # The average test keeps two thirds of a core busy, and one with PyTorch takes 3 GiB. See journal/test-time.md.
@@ -22,8 +22,8 @@ SIDE_BY_SIDE := --no-print-directory --jobs --output-sync=target
 
 build: .venv/run.installed
 	cargo build --release --package instep-cli --package instep-python
-	install -C $(RELEASE)/instep $(BIN)/instep
-	install -C $(RELEASE)/libinstep_native.so python/instep/_native.abi3.so
+	install -C $(TARGET)/release/instep $(BIN)/instep
+	install -C $(TARGET)/release/libinstep_native.so python/instep/_native.abi3.so
 
 # Two workers a core, on four hosts at least, so that three copies survive the loss of one.
 demo: build tools
@@ -123,7 +123,7 @@ network-tools:
 # Not optimized, so that it shares what `test-rust` has built.
 s3-server:
 	cargo build $(REAL_TIME_CRATES) --example s3_server
-	install -D -C $(RELEASE)/../debug/examples/s3_server .tools/bin/s3_server
+	install -D -C $(TARGET)/debug/examples/s3_server .tools/bin/s3_server
 
 clean:
 	rm -rf target dist .venv .tools python/instep/_native.abi3.so
