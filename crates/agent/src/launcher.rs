@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
 use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verdict, judge_by_anonymous_worker};
+use crate::environment::{self, JoinReminder};
 use crate::event_sender::{Event, EventSender};
 use crate::{Error, Options, Source, failed_to};
 
@@ -111,7 +112,7 @@ impl<'a> Children<'a> {
         }
         let mut process = Command::new(&command[0]);
         process.args(&command[1..]).env(AGENT_VARIABLE, self.socket).env(LAUNCH_VARIABLE, launch.to_string());
-        process.env("LOCAL_RANK", slot.to_string()).env("LOCAL_WORLD_SIZE", self.options.workers.to_string());
+        process.envs(environment::of_worker(slot, self.options.workers));
         if let Source::Launch { adopt_settings: Some(step), .. } = &self.options.source {
             // python/instep/torch/_adoption.py reads it.
             process.env("INSTEP_ADOPT_SETTINGS", step.to_string());
@@ -268,6 +269,7 @@ pub async fn supervise(
     let orphaned = orphaned(matches!(options.source, Source::Attach { ephemeral: true, .. }));
     tokio::pin!(orphaned);
     let (mut attached, mut ever_attached) = (0u32, 0);
+    let mut join_reminder = JoinReminder::default();
     let mut hang_checks = interval(HANG_CHECK);
     hang_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -324,6 +326,9 @@ pub async fn supervise(
                 }
             }
             _ = hang_checks.tick() => {
+                if ever_attached == 0 && !children.children.is_empty() {
+                    join_reminder.wait(HANG_CHECK);
+                }
                 let ending = match *stage {
                     _ if children.is_leaving => Some(HostEnding::Notice),
                     JobStage::Ended(end) => Some(HostEnding::JobEnded(end)),

@@ -11,6 +11,7 @@ mod coordinator_list;
 mod coordinators;
 mod disk_scheduler;
 mod disk_writer;
+mod environment;
 mod event_sender;
 pub mod fetch;
 mod launcher;

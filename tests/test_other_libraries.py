@@ -1,0 +1,96 @@
+"""What other libraries find in a worker's environment, and the wrappers that they put around a model."""
+
+import os
+import re
+import time
+
+import pytest
+import torch
+from torch import nn
+
+import instep.torch
+from harness import log, wait_until
+from harness.cluster import ROOT
+from in_process import Killed, run_here
+
+
+def make_a_process_group():
+    torch.distributed.init_process_group("gloo")
+    log("group", size=torch.distributed.get_world_size(), slot=os.environ["LOCAL_RANK"])
+    instep.join({}, lambda update: None, batch=1).close()
+
+
+def test_each_worker_is_a_process_group_of_its_own_whatever_the_scheduler_has_set(cluster):
+    cluster.finish(cluster.host(make_a_process_group, workers=2, env={"RANK": "3", "WORLD_SIZE": "4"}))
+    assert sorted((it.slot, it.size) for it in cluster.events("group")) == [("0", 1), ("1", 1)]
+
+
+def never_join():
+    time.sleep(300)
+
+
+def test_a_program_that_does_not_join_is_told_so_while_it_runs(cluster):
+    host = cluster.host(never_join)
+    wait_until(lambda: "no worker has joined the job after 10 s" in host.output(), "the reminder")
+    assert host.running
+
+
+def test_the_accelerate_example_trains_one_model(cluster):
+    # Accelerate then wraps the model in DistributedDataParallel, as it does on an accelerator.
+    host = cluster.host(ROOT / "examples/accelerate/train.py", workers=2, env={"ACCELERATE_USE_CPU": "true"})
+    cluster.finish(host)
+    first, second = re.findall(r"finished after step 100, with a loss of (\d+\.\d{6})", host.output())
+    assert first == second and float(first) < 0.01
+
+
+def train(compiled, until=6, killed_in=None):
+    torch.manual_seed(0)
+    plain = model = nn.Sequential(nn.Linear(2, 4), nn.BatchNorm1d(4), nn.Linear(4, 1))
+    optimizer = torch.optim.AdamW(model.parameters(), 0.1)
+    if compiled == "whole":
+        model = torch.compile(model, backend="eager")
+    elif compiled == "layers":
+        model[0], model[1] = (torch.compile(layer, backend="eager") for layer in model[:2])
+    with instep.torch.join(model, optimizer, batch=3) as job:
+        for step in job.steps(until):
+            if step.number == killed_in:
+                raise Killed
+            model(torch.tensor([[each % 5, each % 7.0] for each in step.samples])).square().mean().backward()
+            step.commit()
+    return [tensor.tolist() for tensor in plain.state_dict().values()]
+
+
+def test_compilation_may_be_switched_between_runs(cluster):
+    run_here(cluster, train, {"compiled": "whole", "killed_in": 3})
+    run_here(cluster, train, {"compiled": None, "until": 3})
+    run_here(cluster, train, {"compiled": "layers", "killed_in": 5})
+    resumed = run_here(cluster, train, {"compiled": "whole"})
+    assert resumed == run_here(cluster, train, {"compiled": None}, folder="plain")
+
+
+def test_a_job_that_has_the_wrapper_in_its_names_still_opens(cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(instep.torch._job, "plain_model", lambda model: model)
+        run_here(cluster, train, {"compiled": "whole", "killed_in": 3})
+    host = cluster.host(train, args={"compiled": "whole"}, dir=cluster.dir / "job")
+    cluster.finish(host)
+    assert "resumes after step 2" in host.output()
+
+
+def try_sharding():
+    from torch.distributed.fsdp import fully_shard
+    from torch.distributed.optim import ZeroRedundancyOptimizer
+
+    torch.distributed.init_process_group("gloo")
+    model = nn.Linear(2, 2)
+    with pytest.raises(instep.UsageError, match="ZeRO is not supported"):
+        instep.torch.join(model, ZeroRedundancyOptimizer(model.parameters(), torch.optim.AdamW), batch=1)
+    fully_shard(model, mesh=torch.distributed.init_device_mesh("cpu", (1,)))
+    with pytest.raises(instep.UsageError, match="FSDP is not supported"):
+        instep.torch.join(model, torch.optim.AdamW(model.parameters()), batch=1)
+    log("refused")
+
+
+def test_fsdp_and_zero_are_refused_by_name(cluster):
+    cluster.host(try_sharding).wait()
+    assert cluster.events("refused")
