@@ -39,7 +39,7 @@ def check_not_sharded(model: torch.nn.Module, optimizers: Sequence[object]) -> N
 
 
 def plain_model(model: torch.nn.Module) -> torch.nn.Module:
-    """The model itself if it has no wrapper. A module that has one inside is replaced by a copy with the same tensors."""
+    """The model itself if it has no wrapper. A module that has one inside becomes a copy with the same tensors."""
     inner: Any = model
     if isinstance(model, getattr(sys.modules.get("torch._dynamo.eval_frame"), "OptimizedModule", ())):
         return plain_model(inner._orig_mod)
