@@ -21,7 +21,7 @@ const CRASH: Faults = Faults { crashes: 1, ..NONE };
 const SILENCE: Faults = Faults { silences: 1, ..NONE };
 const BLACKOUT: Faults = Faults { blackouts: 1, ..NONE };
 /// It can't be shared evenly, so a loss changes the survivor's samples.
-const GLOBAL_BATCH: Pace = Pace { global_batch: Some(3), limit: None };
+const GLOBAL_BATCH: Pace = Pace { global_batch: Some(3), limit: None, micro_batch: None };
 
 fn steps(steps: u64, faults: Faults) -> Scenario {
     Scenario { steps, faults, ..Scenario::default() }

@@ -80,12 +80,28 @@ pub struct Pace {
     pub global_batch: Option<u64>,
     /// The job ends once this many are consumed.
     pub limit: Option<u64>,
+    /// Samples are dealt in whole multiples of this, except for the job's very last.
+    #[serde(default)]
+    pub micro_batch: Option<u64>,
 }
 
 impl Pace {
     /// How many samples each member gets in a step, given the members' batches in rank order and the samples that are
     /// `left`. A last step that is short is shared as evenly as the batches allow.
     pub fn quotas(&self, batches: &[u64], left: Option<u64>) -> Vec<u64> {
+        let Some(size) = self.micro_batch.filter(|size| *size > 1) else { return self.even_quotas(batches, left) };
+        let in_micro_batches = Self { global_batch: self.global_batch.map(|total| total / size), ..*self };
+        let batches: Vec<u64> = batches.iter().map(|batch| batch / size).collect();
+        let mut quotas = in_micro_batches.even_quotas(&batches, left.map(|left| left.div_ceil(size)));
+        let mut left = left.unwrap_or(u64::MAX);
+        for quota in &mut quotas {
+            *quota = (*quota * size).min(left);
+            left -= *quota;
+        }
+        quotas
+    }
+
+    fn even_quotas(&self, batches: &[u64], left: Option<u64>) -> Vec<u64> {
         let members = batches.len() as u64;
         let share = |total: u64, rank: u64| total / members + u64::from(rank < total % members);
         let full = |(batch, rank): (&u64, u64)| self.global_batch.map_or(*batch, |total| share(total, rank));
@@ -219,6 +235,20 @@ mod tests {
 
     proptest! {
         #[test]
+        fn only_the_last_micro_batch_of_a_job_is_short(
+            (size, count, members) in (1..9u64, 1..20u64, 1..9usize),
+            left in 1..200u64,
+        ) {
+            let pace = Pace { global_batch: Some(size * count), limit: None, micro_batch: Some(size) };
+            let quotas = pace.quotas(&vec![0; members], Some(left));
+            prop_assert_eq!(total(&quotas), left.min(size * count));
+            let short = quotas.iter().filter(|quota| *quota % size != 0).count();
+            prop_assert_eq!(short, usize::from(left < size * count && left % size != 0));
+            let counts = || quotas.iter().map(|quota| quota.div_ceil(size));
+            prop_assert!(counts().max() <= counts().min().map(|least| least + 1));
+        }
+
+        #[test]
         fn a_short_step_leaves_nobody_without_a_sample_while_there_are_enough(
             batches in proptest::collection::vec(1..9u64, 1..9),
             left in 1..80u64,
@@ -235,7 +265,7 @@ mod tests {
             limit in 1..200u64,
             steps in proptest::collection::vec(proptest::collection::vec((1..5u64, any::<bool>()), 1..9), 200),
         ) {
-            let pace = Pace { global_batch, limit: Some(limit) };
+            let pace = Pace { global_batch, limit: Some(limit), micro_batch: None };
             let (mut cursor, mut consumed) = (Cursor::default(), BTreeSet::new());
             for members in steps {
                 let first = SampleAssignment::new(&cursor, pace, &members.iter().map(|m| (m.0, None)).collect::<Vec<_>>());

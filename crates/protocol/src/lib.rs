@@ -9,6 +9,7 @@ pub mod coordinator;
 pub mod cursor;
 pub mod demand;
 pub mod departure;
+pub mod evaluation;
 pub mod format;
 pub mod frame;
 pub mod hash_archive;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Duty, Hashes, SavedHash};
 use crate::cursor::{Cursor, Pace, Samples};
+use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest};
 use crate::format::Format;
 use crate::message::{Holdup, Rest};
 use crate::mismatch::Mismatch;
@@ -97,6 +98,10 @@ pub enum ToAgent {
         attempt: AttemptId,
         hash: u64,
     },
+    /// `None`: it has left its evaluation.
+    Evaluate(Option<EvaluationRequest>),
+    /// It is getting on with work that may take this much longer.
+    Excuse(Duration),
 }
 
 /// How a worker ends a step.
@@ -266,6 +271,7 @@ pub enum ToWorker<B> {
     /// In place of `Released`: it is due to leave, and nothing has checked the state that it has replayed. So its loop
     /// ends as preempted.
     ReleasedUnchecked,
+    Evaluation(EvaluationId, EvaluationReply),
 }
 
 /// Where a job has finished, or was deserted.
@@ -348,6 +354,7 @@ impl<B> ToWorker<B> {
             Self::Unconfirmed => ToWorker::Unconfirmed,
             Self::SnapshotFailed { is_unproved } => ToWorker::SnapshotFailed { is_unproved },
             Self::StateChanged { after } => ToWorker::StateChanged { after },
+            Self::Evaluation(id, reply) => ToWorker::Evaluation(id, reply),
             Self::Faulty(why) => ToWorker::Faulty(why),
             Self::Incompatible(why) => ToWorker::Incompatible(why),
         })

@@ -4,6 +4,7 @@
 
 mod array;
 mod error;
+mod evaluation;
 mod flatten;
 mod guarded;
 mod job;

@@ -157,7 +157,7 @@ impl Scenario {
             borrows: !marathon && steps % 7 < 2,
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
-            pace: Pace { global_batch, limit },
+            pace: Pace { global_batch, limit, micro_batch: None },
             until: (ending == 1).then_some(Step(steps)),
             first_loop: (steps % 5 == 3).then_some(Step(steps / 2)),
             compute,

@@ -278,6 +278,7 @@ impl Coordinator {
                 let reader = leader.result_hashes.awaited_reader(&self.cx.job).map(|worker| worker.host);
                 // That wait has an end of its own, after which the job goes on.
                 leader.result_hashes.awaited_opinion(&self.cx).is_some()
+                    || leader.is_any_excused()
                     || advancing::is_job_advancing(&self.cx, leader.snapshots.is_taking(), reader)
             };
             if holdup.is_some() && matches!(&self.role, Role::Leading(leader) if is_advancing(leader)) {

@@ -9,6 +9,7 @@ mod advancing;
 mod attempt;
 mod context;
 mod departure;
+mod evaluations;
 mod held_messages;
 mod integrity;
 mod learning;
@@ -41,6 +42,7 @@ use self::workers::Worker;
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
+use crate::evaluation::EvaluationReply;
 use crate::hash_archive::HashArchive;
 use crate::job_state::{Body, JobState};
 use crate::lineage::Ballot;
@@ -134,6 +136,7 @@ pub struct Host {
     last_heard: Time,
     last_holdup: Time,
     departure: Departure,
+    evaluations: evaluations::Evaluations,
 }
 
 impl Host {
@@ -191,6 +194,7 @@ impl Host {
             last_heard: Time::ZERO,
             last_holdup: Time::ZERO,
             departure: Departure::default(),
+            evaluations: Default::default(),
         }
     }
 
@@ -401,6 +405,13 @@ impl Host {
             ToHost::SnapshotFailed { is_unproved } => {
                 self.pass_on(&ToWorker::SnapshotFailed { is_unproved }, Worker::waits_for_commit)
             }
+            ToHost::Evaluation(serial, id, reply) => {
+                // Reminders would fill the socket of a worker that is paused.
+                let listens = |worker: &Worker| reply != EvaluationReply::Wait || worker.silence(self.cx.now).is_none();
+                if self.workers.get(&serial).is_some_and(listens) {
+                    self.cx.tell(serial, ToWorker::Evaluation(id, reply));
+                }
+            }
             ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
@@ -487,6 +498,7 @@ impl Host {
         self.are_digests_due = true;
         self.follow_record();
         self.send_heartbeat();
+        self.evaluations.handle_welcome(&mut self.cx);
         if is_new_leader && !self.traces.is_empty() {
             self.cx.send(ToLeader::Traces(self.traces.clone()));
         }
@@ -774,7 +786,9 @@ impl Host {
         let flushing = self.workers.iter().filter(|(serial, worker)| {
             worker.is_held_by_saving() || self.result_hashes.may_hash_for_others(&self.cx, **serial)
         });
+        self.evaluations.retain(|serial| self.workers.contains_key(serial));
         let mut beat = Heartbeat {
+            is_excused: self.evaluations.is_any_excused(&self.cx, &self.crew.0),
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),
             archive_digests: std::mem::take(&mut self.are_digests_due).then(|| self.archive.digests()),

@@ -9,6 +9,7 @@ use super::{CopyOrder, Holdup, Inquiry, Order, SaveOrder};
 use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::cursor::Cursor;
 use crate::departure::KeepReason;
+use crate::evaluation::{EvaluationId, EvaluationReply};
 use crate::hash_archive::PageId;
 use crate::job_state::{Entry, JobState};
 use crate::membership::HostInfo;
@@ -160,4 +161,6 @@ pub enum ToHost {
         why: KeepReason,
         is_moving: bool,
     },
+    /// For this worker.
+    Evaluation(Serial, EvaluationId, EvaluationReply),
 }

@@ -9,6 +9,7 @@ use super::{CopyError, CopyId, Heartbeat, Inventory, PieceList, Reachable, Repor
 use crate::AttemptId;
 use crate::audit::Audit;
 use crate::commit::{RecordId, ResultHash};
+use crate::evaluation::EvaluationRequest;
 use crate::piece::ObjectName;
 use crate::tensor::Signature;
 use crate::transfer::{Failure, FetchFailure};
@@ -82,4 +83,6 @@ pub enum ToLeader {
     ArchivedHashes(Vec<ResultHash>),
     /// The host was told to save this agreed step, and does not have its results.
     LacksResults(AttemptId),
+    /// What this worker has last said in `ToAgent::Evaluate`.
+    Evaluate(crate::Serial, Option<EvaluationRequest>),
 }

@@ -10,6 +10,7 @@
 mod attempt;
 mod baseline;
 mod error;
+mod evaluation;
 mod process;
 mod receipts;
 mod replica;
@@ -24,6 +25,8 @@ use std::time::Duration;
 
 pub use self::attempt::{LocalAttempt, Outcome};
 pub use self::error::{Error, Refusal};
+use self::evaluation::Evaluating;
+pub use self::evaluation::EvaluationTask;
 pub use self::process::{Process, Snapshot, StepResults};
 pub use self::receipts::Receipt;
 use self::receipts::Receipts;
@@ -104,6 +107,7 @@ pub struct Worker<B> {
     resume_reported: bool,
     /// How often the agent has said that bytes which the worker waits for have moved.
     transfer_reports: u64,
+    evaluating: Evaluating,
 }
 
 impl<B> Default for Worker<B> {
@@ -127,6 +131,7 @@ impl<B> Default for Worker<B> {
             missed_end: None,
             resume_reported: false,
             transfer_reports: 0,
+            evaluating: Evaluating::default(),
         }
     }
 }
@@ -138,6 +143,10 @@ impl<B> Worker<B> {
         match message {
             ToWorker::Committed(step) => self.receipts.handle_committed(step),
             ToWorker::GivenUp(kept) => self.give_up_after(kept),
+            ToWorker::Evaluation(id, reply) => {
+                self.transfer_reports += 1;
+                self.evaluating.handle_reply(id, reply);
+            }
             ToWorker::Progress => self.transfer_reports += 1,
             ToWorker::ResultCovered(attempt) => self.replica.handle_covered(attempt),
             ToWorker::Unconfirmed => self.replica.handle_unconfirmed(),

@@ -53,6 +53,8 @@ pub struct Setup {
     pub last_step: Option<u64>,
     /// The `samples` of `join`.
     pub samples: Option<u64>,
+    /// The job has a global batch of so many micro-batches, of this size.
+    pub micro_batches: Option<(u64, u64)>,
     /// The program has two loops, and the first ends at this step.
     pub first_loop: Option<u64>,
     /// After each step the loop changes the state for a while, and then puts it back.
@@ -94,6 +96,7 @@ impl Default for Setup {
             commits_one_in: None,
             last_step: None,
             samples: None,
+            micro_batches: None,
             first_loop: None,
             borrows: false,
             compute: ms(100),
@@ -183,7 +186,11 @@ impl Setup {
                 min_workers: self.min_workers,
                 max_workers: if self.spares > 0 { members } else { u32::MAX },
             },
-            pace: Pace { limit: self.samples, ..Pace::default() },
+            pace: Pace {
+                limit: self.samples,
+                global_batch: self.micro_batches.map(|(count, size)| count * size),
+                micro_batch: self.micro_batches.map(|(_, size)| size),
+            },
             until: self.last_step.map(Step),
             first_loop: self.first_loop.map(Step),
             compute: self.compute.mul_f64(perturbation.compute),

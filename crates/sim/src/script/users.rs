@@ -52,6 +52,18 @@ impl Script {
         self.user(host, worker).whim = Some(Whim::Aside(time));
     }
 
+    /// One worker calls `evaluate` after its next step, and takes this long for each share.
+    pub fn make_evaluate(&mut self, host: usize, worker: usize, time: Duration) {
+        self.note(&format!("worker {worker} of m{host} will evaluate"), Reach::Workers);
+        self.user(host, worker).whim = Some(Whim::Evaluate(time));
+    }
+
+    /// One worker calls `excuse` after its next step, and then works for `time`.
+    pub fn make_work_excused(&mut self, host: usize, worker: usize, time: Duration, excused: Duration) {
+        self.note(&format!("worker {worker} of m{host} will have long work"), Reach::Workers);
+        self.user(host, worker).whim = Some(Whim::WorkExcused(time, excused));
+    }
+
     /// One worker computes this much longer in its next step.
     pub fn make_slow_once(&mut self, host: usize, worker: usize, time: Duration) {
         self.note(&format!("worker {worker} of m{host} will be slow"), Reach::Workers);

@@ -28,6 +28,7 @@ use super::shared::moving::FailedDownloads;
 use super::shared::start::Start;
 use super::shared::store_calls::Answered;
 use super::step::culprits::Culprits;
+use super::step::evaluations::Evaluations;
 use super::step::mismatch_check::MismatchCheck;
 use super::step::negotiation::Negotiation;
 use super::step::non_finite::NonFiniteSteps;
@@ -69,6 +70,7 @@ pub struct Leader {
     census: Census,
     pub culprits: Culprits,
     non_finite: NonFiniteSteps,
+    evaluations: Evaluations,
     pub timing: Timing,
     last_chores: Time,
     archive_copies: ArchiveCopies,
@@ -99,6 +101,7 @@ impl Leader {
             census: Census::default(),
             culprits: Culprits::default(),
             non_finite: NonFiniteSteps::default(),
+            evaluations: Evaluations::default(),
             timing: Timing::new(cx.now),
             last_chores: Time::ZERO,
             archive_copies: ArchiveCopies::default(),
@@ -162,6 +165,9 @@ impl Leader {
                 }
             }
             ToLeader::ArchivedHashes(hashes) => self.archive_copies.handle_hashes(host, hashes),
+            ToLeader::Evaluate(serial, request) => {
+                self.evaluations.handle_request(cx, crate::WorkerId { host, serial }, request)
+            }
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),
             ToLeader::Report(attempt, report) if attempt == cx.job.attempt => self.handle_report(cx, host, report),
@@ -220,6 +226,7 @@ impl Leader {
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
+        self.evaluations.handle_tick(cx);
         self.census = self.take_census(cx);
         if let Some(negotiation) = &mut self.negotiation {
             negotiation.advance(cx, &self.catalogue);
@@ -279,6 +286,11 @@ impl Leader {
         }
     }
 
+    /// Whether members are at long work, which doesn't count towards the `timeout` of those who wait for them.
+    pub fn is_any_excused(&self) -> bool {
+        self.census.is_excused
+    }
+
     fn is_saving_newest(&self, cx: &Context) -> bool {
         self.snapshots.step() == Some(cx.job.agreed)
     }
@@ -302,6 +314,8 @@ impl Leader {
                 census.waiting += crew.members.len().saturating_sub(peer.beat.busy.len());
             }
         }
+        census.is_excused =
+            self.evaluations.holds_members(cx) || cx.fleet.heard(cx.now).any(|peer| peer.beat.is_excused);
         let long_ready =
             |since: Time| !cx.job.can_step() || cx.since(since.max(self.timing.last_agreed)) > lateness(cx);
         census.relief = cx.fleet.awake(cx.now).any(|(peer, _)| peer.applied.is_some_and(long_ready));

@@ -242,6 +242,9 @@ impl FailureDetector {
         let (any_dead, mut blamed) = (!proposal.leave.is_empty(), Vec::new());
         let is_any_suspected = self.add_silent(cx, census, &mut proposal, &mut blamed);
         let silent = blamed.len();
+        if census.is_excused {
+            self.restart_timers(cx);
+        }
         self.add_late(cx, census, &mut proposal, &mut blamed);
         self.add_stuck(cx, &mut proposal, &mut blamed);
         self.add_stuck_after_stop(cx, census, &mut proposal);
@@ -270,6 +273,12 @@ impl FailureDetector {
         self.note_late(cx, &blamed[silent..]);
         blamed.into_iter().for_each(|worker| self.strike(cx.now, worker));
         Some(proposal)
+    }
+
+    /// Time that has passed so far makes nobody late.
+    fn restart_timers(&mut self, cx: &Context) {
+        (self.most_waiting_since, self.ended_since) = (None, None);
+        (self.step_began, self.first_step) = ((cx.job.agreed, cx.now), FirstStep::default());
     }
 
     /// Remembers what may have made these members late, so that the next try gets longer.

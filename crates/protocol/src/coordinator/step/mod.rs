@@ -2,6 +2,7 @@
 
 pub mod aborts;
 pub mod culprits;
+pub mod evaluations;
 pub mod failing_samples;
 pub mod fusion_queue;
 pub mod mismatch_check;

@@ -371,6 +371,8 @@ impl Host {
                 cx.send(ToLeader::Flush);
             }
             ToAgent::ComparedInitialState { is_same } => self.first_try.handle_compared(is_same),
+            ToAgent::Evaluate(request) => return self.evaluations.handle_request(cx, serial, request),
+            ToAgent::Excuse(time) => return self.evaluations.handle_excuse(cx, serial, time),
             ToAgent::Noticed => worker.going = true,
             ToAgent::Closed => self.closed_by = worker.finished_by.filter(|_| !worker.going).or(self.closed_by),
             ToAgent::Drifted { passed } => {

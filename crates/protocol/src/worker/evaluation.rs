@@ -1,0 +1,93 @@
+//! The worker's part in an [evaluation](crate::evaluation).
+
+use std::ops::Range;
+use std::task::Poll;
+use std::time::Duration;
+
+use super::{Process, Worker};
+use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, Share, Sums};
+use crate::local::ToAgent;
+
+/// What the user's call does next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EvaluationTask {
+    /// Compute these items, and call [`Worker::finish_share`].
+    Compute(Range<u64>),
+    Return(Sums),
+    /// The state is not the job's, so this worker's results must not be mixed with the others'.
+    ComputeAlone,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Evaluating {
+    /// The calls on the present state, oldest first.
+    calls: Vec<EvaluationId>,
+    reply: Option<EvaluationReply>,
+    share: Option<Share>,
+    /// A share is dealt again by a new leader, or after a broken link.
+    computed: Vec<(Range<u64>, Sums)>,
+}
+
+impl Evaluating {
+    pub fn handle_reply(&mut self, id: EvaluationId, reply: EvaluationReply) {
+        let is_finished = matches!(self.reply, Some(EvaluationReply::Finished(_)));
+        if self.calls.last() == Some(&id) && reply != EvaluationReply::Wait && !is_finished {
+            self.reply = Some(reply);
+        }
+    }
+}
+
+impl<B> Worker<B> {
+    /// Go on with [`Self::poll_evaluation`], and call [`Self::end_evaluation`] however that ends.
+    pub fn begin_evaluation<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+        label: u64,
+        items: u64,
+    ) -> Result<(), P::Error> {
+        let step = self.applied();
+        let mut calls = std::mem::take(&mut self.evaluating).calls;
+        calls.retain(|call| call.step == step);
+        let repeat = calls.iter().filter(|call| (call.label, call.items) == (label, items)).count() as u32;
+        let id = EvaluationId { step, label, items, repeat };
+        calls.push(id);
+        self.evaluating.calls = calls;
+        process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, done: None })))
+    }
+
+    pub fn poll_evaluation<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+    ) -> Result<Poll<EvaluationTask>, P::Error> {
+        if self.replica.is_initial() || self.replica.is_wrong() || self.must_reload() {
+            return Ok(Poll::Ready(EvaluationTask::ComputeAlone));
+        }
+        match self.evaluating.reply.take() {
+            Some(EvaluationReply::Compute(share)) => {
+                let items = self.evaluating.share.insert(share).items.clone();
+                let Some((_, sums)) = self.evaluating.computed.iter().find(|(known, _)| *known == items) else {
+                    return Ok(Poll::Ready(EvaluationTask::Compute(items)));
+                };
+                self.finish_share(process, sums.clone())?;
+                Ok(Poll::Pending)
+            }
+            Some(EvaluationReply::Finished(sums)) => Ok(Poll::Ready(EvaluationTask::Return(sums))),
+            Some(EvaluationReply::Wait) | None => Ok(Poll::Pending),
+        }
+    }
+
+    pub fn finish_share<P: Process<Buffer = B>>(&mut self, process: &mut P, sums: Sums) -> Result<(), P::Error> {
+        let Some((&id, share)) = self.evaluating.calls.last().zip(self.evaluating.share.take()) else { return Ok(()) };
+        self.evaluating.computed.push((share.items.clone(), sums.clone()));
+        process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, done: Some((share, sums)) })))
+    }
+
+    pub fn end_evaluation<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
+        process.send(ToAgent::Evaluate(None))
+    }
+
+    /// The worker is getting on with work that may take this much longer, and no member is late meanwhile.
+    pub fn excuse<P: Process<Buffer = B>>(&mut self, process: &mut P, time: Duration) -> Result<(), P::Error> {
+        process.send(ToAgent::Excuse(time))
+    }
+}

@@ -1,0 +1,57 @@
+//! A loop that calls `job.evaluate` after a step, and the check that each item has counted once.
+
+use std::ops::Range;
+use std::task::Poll;
+use std::time::Duration;
+
+use instep_protocol::evaluation::{Number, Sums};
+use instep_protocol::worker::{Error, EvaluationTask};
+
+use super::process::Simulated;
+use super::{Worker, name};
+use crate::Promise;
+use crate::oracle::broken;
+use crate::world::World;
+
+const ITEMS: u64 = 40;
+
+/// A call of `evaluate` that has not returned.
+pub struct Evaluating {
+    time_for_share: Duration,
+    computed: Option<Range<u64>>,
+}
+
+impl Worker {
+    pub(super) fn begin_evaluation(&mut self, world: &mut World, time_for_share: Duration) -> Result<(), Error> {
+        self.evaluating = Some(Evaluating { time_for_share, computed: None });
+        self.machine.begin_evaluation(&mut Simulated::new(self.id, &mut self.user, world), 0, ITEMS)
+    }
+
+    pub(super) fn evaluate(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
+        // Each item has a sum of its own, which also shows the state that it was computed on.
+        let value = Number::Integer((self.user.state.0[0] >> 8) as i64 + 1);
+        let sums_of = |items: Range<u64>| Sums::from_iter(items.map(|item| (item.to_string(), value)));
+        let call = self.evaluating.as_mut().expect("it evaluates");
+        let process = &mut Simulated::new(self.id, &mut self.user, world);
+        if let Some(items) = call.computed.take() {
+            self.machine.finish_share(process, sums_of(items))?;
+        }
+        let Poll::Ready(task) = self.machine.poll_evaluation(process)? else { return Ok(Poll::Pending) };
+        match task {
+            EvaluationTask::Compute(items) => {
+                call.computed = Some(items);
+                process.world.count("shares of evaluations");
+                process.work(call.time_for_share);
+                return Ok(Poll::Ready(()));
+            }
+            EvaluationTask::Return(sums) if sums == sums_of(0..ITEMS) => process.world.count("evaluations returned"),
+            EvaluationTask::Return(sums) => {
+                let wrong = broken(Promise::Contract, format!("{} has evaluated {sums:?}", name(&self.id)));
+                process.world.check(wrong);
+            }
+            EvaluationTask::ComputeAlone => process.world.count("evaluations computed alone"),
+        }
+        self.evaluating = None;
+        self.machine.end_evaluation(process).map(Poll::Ready)
+    }
+}
