@@ -31,8 +31,25 @@ They are in `coordinator/step/non_finite.rs`. The numbers are reasoned, and were
 
 The adapter has one more count, of 160 skipped steps (`_skips.py`). A scale below about 1e-38 has an infinite reciprocal, so every step is skipped although all parts are finite.
 
+## An `apply` that doesn't skip, and a job that ends early
+Those rules left two wrong answers. A NumPy `apply` that doesn't skip got a model of NaN from a faulty worker's first step. And a job that ended before its 128th bad step in a row, or in which every tenth step was sound, exited with 0.
+Both need every worker and every replay to know which steps were bad. So each agreed step carries a bit for each of the last 64 (`protocol/non_finite.rs`). Steps of 759261fb have none, and replay as they did.
+
+| option for `apply` | verdict |
+| --- | --- |
+| Don't call it for such a step | A program with a loss scale of its own would never back off. |
+| Leave the bad parts out of the sum | It breaks promise 1, and hides overflows from a scaler. |
+| Raise an error if the state becomes NaN | One bad sample would stop the job. |
+| Copy the state, call it, and put the state back if the gradients got into it | Chosen (`worker/non_finite.rs`). Sound steps pay nothing. A bad one costs a copy of the state and four passes over it. The PyTorch adapter skips by itself, and is spared that. |
+
+| option for the end | verdict |
+| --- | --- |
+| The leader refuses the loop's last step | It can't tell whether a scaler is still backing off, so it would have to excuse every short job, or stop sound ones for good. |
+| Each worker raises an error in place of finishing, if three quarters of the last 64 steps were bad | Chosen. A `GradScaler` excuses any number while its scale is 1 or more. An `apply` that changes the state harmlessly may have a scale, and is excused 32. Any other is excused 3. |
+
 ## Limits
-- Such a step still reaches `apply`. A NumPy program that doesn't skip it has a model of NaN from the first one on. The log names the worker at once, and the error follows 128 steps later.
+- An `apply` that skips the update but stores the bad gradient itself in the state is undone too, with its loss scale. One that stores a norm or a loss is not.
+- A worker that only loads the last snapshot has not seen what its `apply` does. So a NumPy job with at most 32 bad steps fails once, and finishes if it is run again.
 - A scaler has backed off 20 times before a faulty worker is gone, and grows back only at its own rate.
 - A worker that fails in a fifth of its steps or fewer is named in warnings, and stays.
 - The counts are in the leader's memory, and a new leader starts again.

@@ -68,6 +68,67 @@ def test_a_job_without_a_finite_gradient_fails_despite_restarts_and_goes_on_once
     assert leader.running and cluster.events("ended", outcome="finished")
 
 
+def descend(until=None, samples=None, bad=(), faulty=(0, 1), kind="array", crash=None):
+    """Its `apply` skips nothing, unless it has a loss scale."""
+    state = {"w": 0.0 if kind == "scalar" else np.zeros(3), "scale": 2.0**20, "norm": 0.0}
+
+    def apply(update):
+        state["norm"] = float(np.linalg.norm(update["w"]))
+        if kind == "scaled" and not np.isfinite(state["norm"]):
+            state["scale"] /= 2
+        else:
+            state["w"] -= float(update["w"][0]) if kind == "scalar" else update["w"]
+
+    with instep.join(state, apply, batch=1, samples=samples) as job:
+        for step in job.steps(until):
+            step.submit("w", np.full(3, np.nan if step.number in bad and local_rank() in faulty else 1.0))
+            step.advance()
+            if step.number == crash:
+                job.flush()
+                raise RuntimeError("a crash")
+    log("ended", outcome=job.outcome, w=float(np.mean(state["w"])), scale=state["scale"])
+
+
+@pytest.mark.parametrize("kind", ["array", "scalar"])
+def test_an_apply_that_lets_nan_into_the_model_is_undone(cluster, kind):
+    cluster.run(descend, hosts=1, args={"until": 10, "bad": [1, 4, 10], "faulty": [1], "kind": kind}, patience=600)
+    assert len(cluster.events("ended", outcome="finished", w=-7.0)) == 2
+
+
+def test_a_replay_undoes_the_same_steps(cluster):
+    args = {"until": 10, "bad": [1, 4]}
+    assert cluster.host(descend, args=args | {"crash": 7}, dir=cluster.dir / "job").wait() == 1
+    resumed = cluster.host(descend, args=args, dir=cluster.dir / "job")
+    cluster.finish(resumed)
+    assert "the gradients of step 1 are not finite" in resumed.output() and cluster.events("ended", w=-8.0)
+
+
+def test_an_apply_that_skips_keeps_its_own_loss_scale_and_may_end_while_that_backs_off(cluster):
+    cluster.run(descend, hosts=1, args={"until": 21, "bad": list(range(1, 21)), "kind": "scaled"}, patience=600)
+    assert len(cluster.events("ended", outcome="finished", w=-1.0, scale=1.0)) == 2
+
+
+@pytest.mark.parametrize(
+    "args",
+    [
+        {"samples": 12, "bad": list(range(2, 12))},
+        {"until": 200, "bad": [step for step in range(200) if step % 10], "kind": "scaled"},
+    ],
+)
+def test_a_job_that_has_skipped_nearly_every_step_does_not_finish(cluster, args):
+    host = cluster.host(descend, args=args, restarts=3)
+    assert host.wait() == 1 and "so the job has not finished" in host.output()
+    assert not cluster.events("ended")
+
+
+def test_such_a_job_fails_again_when_it_is_run_again_and_finishes_after_sound_steps(cluster):
+    for _ in range(2):
+        host = cluster.host(descend, args={"until": 42, "bad": list(range(3, 43))}, restarts=3, dir=cluster.dir / "job")
+        assert host.wait() == 1 and "not finite in 40 of the last 42 steps" in host.output()
+    cluster.finish(cluster.host(descend, args={"until": 60}, dir=cluster.dir / "job"))
+    assert [(event.outcome, event.w) for event in cluster.events("ended")] == [("finished", -20.0)]
+
+
 def train_with_a_scaler(init_scale, faulty=None, until=150):
     """The gradients of worker 1 are 1,000 times as large, so they overflow for ten steps longer."""
     import torch
@@ -89,6 +150,13 @@ def train_with_a_scaler(init_scale, faulty=None, until=150):
 def test_a_scaler_has_room_to_back_off_also_if_one_worker_overflows_for_longer(cluster):
     cluster.run(train_with_a_scaler, hosts=1, args={"init_scale": 2.0**120}, patience=600)
     assert steps_that_were_not_finite(cluster) == list(range(1, 115))
+
+
+def test_a_short_pytorch_job_finishes_only_if_its_scaler_is_still_backing_off(cluster):
+    sound = cluster.host(train_with_a_scaler, args={"init_scale": 2.0**60, "until": 40})
+    faulty = cluster.host(train_with_a_scaler, args={"init_scale": 2.0**16, "until": 20, "faulty": 0}, restarts=3)
+    assert sound.wait(120) == 0
+    assert faulty.wait(120) == 1 and "not finite in 20 of the last 20 steps" in faulty.output()
 
 
 def test_one_small_gradient_of_a_pytorch_worker_is_enough(cluster):

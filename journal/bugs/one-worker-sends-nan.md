@@ -10,3 +10,6 @@
 ([the design and its limits](../non-finite.md)). The same job now skips 20 steps and trains on. The faulty worker's host exits with 1 at the end, as after a drift.
 
 **Test.** `tests/test_non_finite.py`, and `non_finite.rs` among the simulator's scripts.
+
+**What the first fix missed.** A job that ended before 128 such steps in a row still exited with 0, and a NumPy `apply` that didn't skip them gave a model of NaN.
+Now such an `apply` is undone, and a loop whose last steps were nearly all skipped ends with an error.

@@ -17,6 +17,7 @@ use crate::format::Format;
 use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
 use crate::mismatch::Mismatch;
+use crate::non_finite::NonFiniteHistory;
 use crate::piece::ObjectName;
 use crate::reserve::Reserve;
 use crate::saved::{AgreedStep, Extent, Finishes};
@@ -263,6 +264,8 @@ pub struct JobState {
     pub agreed: Step,
     pub last_agreed: AttemptId,
     pub cursor: Cursor,
+    #[serde(default)]
+    pub non_finite: NonFiniteHistory,
     /// How long steps take; zero until that is known.
     pub typical_ms: u32,
     /// The newest commit record in the ledger.
@@ -475,6 +478,7 @@ impl JobState {
             digest,
             finishes,
             format: Format::NEWEST,
+            non_finite: NonFiniteHistory::default(),
         }
     }
 
@@ -545,6 +549,7 @@ impl JobState {
         self.agreed = step.step;
         self.last_agreed = step.attempt;
         self.cursor = step.cursor.clone();
+        self.non_finite = step.non_finite;
         self.pending.push_back(step.clone());
         (self.dispute, self.contest) = (Dispute::None, None);
         self.newcomers.clear();

@@ -22,6 +22,7 @@ pub mod loss;
 pub mod membership;
 pub mod message;
 pub mod mismatch;
+pub mod non_finite;
 mod notice;
 pub mod piece;
 pub mod plan;

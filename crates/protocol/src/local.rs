@@ -10,6 +10,7 @@ use crate::cursor::{Cursor, Pace, Samples};
 use crate::format::Format;
 use crate::message::{Holdup, Rest};
 use crate::mismatch::Mismatch;
+use crate::non_finite::NonFiniteHistory;
 use crate::tensor::Key;
 use crate::{AttemptId, Epoch, HostId, Rank, Serial, Step};
 
@@ -175,6 +176,8 @@ pub enum ToWorker<B> {
         model: u64,
         image: B,
         healing: bool,
+        /// It is known only if no later step is agreed.
+        non_finite: NonFiniteHistory,
     },
     /// The steps up to this one are committed: those that the worker has been given, and the one that it is given next.
     Committed(Step),
@@ -187,6 +190,7 @@ pub enum ToWorker<B> {
         step: Step,
         epoch: Epoch,
         format: Format,
+        non_finite: NonFiniteHistory,
         saved: SavedHash,
         /// A worker that replays the step compares its state with `saved`.
         hash_now: bool,
@@ -317,10 +321,12 @@ impl<B> ToWorker<B> {
     /// Renames the buffers; `None` if one has no new name.
     pub fn resolve<C>(self, mut find: impl FnMut(B) -> Option<C>) -> Option<ToWorker<C>> {
         Some(match self {
-            Self::Load { step, model, image, healing } => ToWorker::Load { step, model, image: find(image)?, healing },
-            Self::Apply { attempt, step, epoch, format, saved, hash_now, reports, rounds } => {
+            Self::Load { step, model, image, healing, non_finite } => {
+                ToWorker::Load { step, model, image: find(image)?, healing, non_finite }
+            }
+            Self::Apply { attempt, step, epoch, format, non_finite, saved, hash_now, reports, rounds } => {
                 let rounds = rounds.into_iter().map(find).collect::<Option<_>>()?;
-                ToWorker::Apply { attempt, step, epoch, format, saved, hash_now, reports, rounds }
+                ToWorker::Apply { attempt, step, epoch, format, non_finite, saved, hash_now, reports, rounds }
             }
             Self::Result { attempt, round } => ToWorker::Result { attempt, round: find(round)? },
             Self::Open(opening) => ToWorker::Open(opening),

@@ -13,6 +13,7 @@ use crate::cursor::{Cursor, Pace};
 use crate::format::Format;
 use crate::job_state::JobState;
 use crate::local::Finish;
+use crate::non_finite::NonFiniteHistory;
 use crate::piece::{
     Buffer, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey, PieceKind, Replicas, SHARD_BYTES,
 };
@@ -111,6 +112,9 @@ pub struct AgreedStep {
     /// That of the release which agreed it. The layout of the state after it, and so its hash, may depend on that.
     #[serde(default)]
     pub format: Format,
+    /// Up to and including this step. Only the leader knows it, so a step that a host has merely voted for lacks it.
+    #[serde(default)]
+    pub non_finite: NonFiniteHistory,
 }
 
 /// How the members of an attempt have ended it.

@@ -182,8 +182,8 @@ pub fn note_wrong_program() {
     with_latest(|page| page.fields().is_program_wrong.store(1, SeqCst));
 }
 
-/// To be called with an error for arguments that are not the job's. If the process then fails, it is not restarted,
-/// since it would have the same arguments again.
+/// To be called with an error for arguments that don't suit the job, such as a loop's end at which it can't finish. If
+/// the process then fails, it is not restarted, since it would have the same arguments again.
 pub fn note_wrong_arguments() {
     with_latest(|page| page.fields().are_arguments_wrong.store(1, SeqCst));
 }

@@ -336,6 +336,9 @@ impl<B> Worker<B> {
             if polled.is_pending() {
                 return Ok(Next::Pending);
             }
+            if done || ending == Ending::Finished {
+                process.check_may_finish(self.applied())?;
+            }
             if done && self.ending.is_none() {
                 self.replica.prepare_for_loop_end(process)?;
             }
@@ -479,18 +482,19 @@ impl<B> Worker<B> {
             self.missed_end = None;
         }
         match message {
-            ToWorker::Load { step, model, image, healing } => {
+            ToWorker::Load { step, model, image, healing, non_finite } => {
+                process.note_history(non_finite);
                 self.offer = None;
                 self.presence.unconfirm();
                 self.replica.load(process, step, model, image, healing)?;
                 self.receipts.handle_loaded();
                 self.has_drifted = false;
             }
-            ToWorker::Apply { attempt, step, epoch, format, saved, hash_now, reports, rounds }
+            ToWorker::Apply { attempt, step, epoch, format, non_finite, saved, hash_now, reports, rounds }
                 if !self.replica.is_wrong() =>
             {
                 self.offer = None;
-                let results = StepResults { attempt, step, epoch, format, rounds, replayed: true };
+                let results = StepResults { attempt, step, epoch, format, non_finite, rounds, replayed: true };
                 // The state at the end of the loop is the user's result, whatever steps the job has taken since.
                 let compares = hash_now || self.until == Some(step) || self.catch_up_to == Some(step);
                 let is_beyond_loop = self.until.is_some_and(|until| until < step);

@@ -219,7 +219,7 @@ fn start(attempt: u64, step: u64) -> AttemptStart {
 }
 
 fn load(step: u64, healing: bool) -> ToWorker<Key> {
-    ToWorker::Load { step: Step(step), model: 0, image: Key(step.into()), healing }
+    ToWorker::Load { step: Step(step), model: 0, image: Key(step.into()), healing, non_finite: Default::default() }
 }
 
 fn apply(attempt: u64, step: u64, before: u64) -> ToWorker<Key> {
@@ -233,6 +233,7 @@ fn apply_with(attempt: u64, step: u64, saved: SavedHash, hash_now: bool) -> ToWo
         step: Step(step),
         epoch: Epoch(1),
         format: crate::format::Format::NEWEST,
+        non_finite: Default::default(),
         saved,
         hash_now,
         reports: false,

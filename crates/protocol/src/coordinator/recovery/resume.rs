@@ -56,6 +56,7 @@ pub fn resume(
         state.agreed = agreed;
         state.last_agreed = steps.last().map_or(position.attempt, |last| last.attempt);
         state.cursor = steps.last().map_or(position.cursor, |last| last.cursor.clone());
+        state.non_finite = steps.last().map(|last| last.non_finite).unwrap_or_default();
         state.pace = commit.snapshot.as_ref().map_or(state.pace, |snapshot| snapshot.pace);
     }
     if state.configured != ledger.configured {

@@ -282,8 +282,10 @@ impl Negotiation {
             let state_hash = self.state_hash()?;
             let digest = self.seats.values().next()?.vote?;
             let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
-            self.step =
-                unanimous.then(|| Arc::new(cx.job.next_step(self.rounds.clone(), state_hash, digest, self.finishes)));
+            let is_non_finite = self.gradients.values().any(|it| matches!(it, Gradients::NonFinite { .. }));
+            let non_finite = cx.job.non_finite.then(is_non_finite);
+            let step = cx.job.next_step(self.rounds.clone(), state_hash, digest, self.finishes);
+            self.step = unanimous.then(|| Arc::new(AgreedStep { non_finite, ..step }));
         }
         self.step.clone()
     }

@@ -85,7 +85,7 @@ impl Worker {
     }
 
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
-        let AgreedStep { attempt, step, epoch, state_hash, format, .. } = *commit;
+        let AgreedStep { attempt, step, epoch, state_hash, format, non_finite, .. } = *commit;
         let took_part = self.opened.take() == Some(attempt);
         let saved = cx.job.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
         let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
@@ -99,7 +99,7 @@ impl Worker {
         };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
-        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, format, saved, hash_now, reports, rounds });
+        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, format, non_finite, saved, hash_now, reports, rounds });
         self.computed = took_part.then_some(attempt);
         self.opinion = if reports { Opinion::Asked(attempt) } else { Opinion::NotAsked };
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
@@ -171,7 +171,9 @@ impl Host {
                     let (image, healing) = (Buffer::Snapshot(manifest.id), std::mem::take(&mut worker.healing));
                     worker.confirm(cx, serial, manifest.step);
                     worker.given = worker.given.max(Some(manifest.step));
-                    cx.tell(serial, ToWorker::Load { step: manifest.step, model: manifest.model, image, healing });
+                    let (step, model) = (manifest.step, manifest.model);
+                    let non_finite = if step == cx.job.agreed { cx.job.non_finite } else { Default::default() };
+                    cx.tell(serial, ToWorker::Load { step, model, image, healing, non_finite });
                     (worker.sent, worker.reached) = (Some(manifest.step), manifest.step);
                     worker.presence.leave_loop();
                     let Manifest { step, attempt, state_hash, .. } = *manifest;
