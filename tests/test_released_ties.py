@@ -56,8 +56,20 @@ def test_every_program_that_is_still_accepted_replays_its_released_steps():
     assert accepted > 50
 
 
-def test_a_released_step_that_is_now_refused_says_how_to_go_on():
-    worker = Worker(shared.constant_array_in_many_places)
-    worker.load(in_format_4(worker.snapshot(), {}))
-    with pytest.raises(instep.UsageError, match=r"(?s)store a copy.*`instep stop`"):
-        worker.apply(1, is_format_4=True)
+def test_a_program_that_is_now_refused_replays_its_released_steps_and_takes_no_new_one():
+    records = json.loads(lzma.decompress((Path(__file__).parent / "data/format-4/ties.json.xz").read_bytes()))
+    refused = 0
+    for name, program in programs().items():
+        try:
+            snapshots_of(program)
+            continue
+        except instep.UsageError:
+            refused += 1
+        worker = Worker(program)
+        worker.load(in_format_4(worker.snapshot(), records[name][0]))
+        for step in range(1, STEPS + 1):
+            worker.apply(step, is_format_4=True)
+            worker.check_has(in_format_4(worker.snapshot(), records[name][step]))
+        with pytest.raises(instep.UsageError, match="hint"):
+            worker.apply(STEPS + 1)
+    assert refused > 20
