@@ -84,3 +84,28 @@ def test_an_optimizer_and_a_scheduler_from_accelerate_take_every_step(cluster):
     env = {"LOCAL_RANK": "-1"}
     run_here(cluster, train_with_accelerate, {"killed_in": 4}, env=env)
     assert run_here(cluster, train_with_accelerate, env=env) == (6, 6)
+
+
+def step_accelerates_scheduler_in_on_apply(killed_in=None):
+    from accelerate import Accelerator
+
+    accelerator, model = Accelerator(gradient_accumulation_steps=2, cpu=True), nn.Linear(3, 1)
+    inner = torch.optim.AdamW(model.parameters())
+    schedule = torch.optim.lr_scheduler.ExponentialLR(inner, 0.5)
+    model, optimizer, scheduler = accelerator.prepare(model, inner, schedule)
+    options = {"extra_state": {"schedule": schedule}, "on_apply": lambda _: scheduler.step()}
+    with instep.torch.join(model, optimizer, batch=1, **options) as job:
+        for step in job.steps(6):
+            if step.number == killed_in:
+                raise Killed
+            for _ in range(3):
+                with accelerator.accumulate(model):
+                    accelerator.backward(model(torch.ones(3)).sum())
+            step.commit()
+    return schedule.last_epoch
+
+
+def test_on_apply_may_step_the_scheduler_from_accelerate(cluster):
+    env = {"LOCAL_RANK": "-1"}
+    run_here(cluster, step_accelerates_scheduler_in_on_apply, {"killed_in": 4}, env=env)
+    assert run_here(cluster, step_accelerates_scheduler_in_on_apply, env=env) == 6

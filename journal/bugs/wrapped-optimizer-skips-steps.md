@@ -11,6 +11,9 @@ have changed although it had gradients, the step is refused.
 
 **Review.** An independent review found that the wrapper's `zero_grad` still dropped micro-batches by the same count. It is now an error after `backward`.
 
+An `on_apply` that stepped Accelerate's scheduler skipped by that count too, and the log then failed to replay. While `on_apply` runs, the wrappers now pass every `step` on.
+A refusal was the other choice, but `on_apply` may reach a wrapper that it only reads.
+
 **Test.** `tests/test_torch_wrappers.py`.
 
 **Left.** A wrapper that counts its calls, and skips because of a variable that the loop sets, passes. That variable breaks the contract, and only the hashes can show it.

@@ -1,6 +1,8 @@
 """Optimizers that wrap another, and may decide not to step it for a reason that no other worker knows."""
 
+import contextlib
 import sys
+from collections.abc import Iterator
 from typing import Any, TypeVar
 
 import torch
@@ -21,6 +23,21 @@ def unwrapped(part: T) -> T:
             inner: T = getattr(part, attribute)
             return unwrapped(inner)
     return part
+
+
+@contextlib.contextmanager
+def without_accelerates_count() -> Iterator[None]:
+    """Meanwhile Accelerate's wrappers pass every `step` on. `on_apply` may have one under any name."""
+    with contextlib.ExitStack() as undo:
+        for module, name in _OF_ACCELERATE.items():
+            if kind := getattr(sys.modules.get(f"accelerate.{module}"), name, None):
+                undo.callback(setattr, kind, "step", kind.step)
+                kind.step = _step_inside
+        yield
+
+
+def _step_inside(wrapper: Any, *args: Any, **options: Any) -> Any:
+    return unwrapped(wrapper).step(*args, **options)
 
 
 def check_is_unwrapped(name: str, part: object) -> None:
