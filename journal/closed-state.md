@@ -70,8 +70,17 @@ The old hashes also name each constant of the program that a step has stored, wh
 So if a replay of format 4 fails, the worker's next load replays with one stand-in for all copies of each constant (`_format4_constants.py`). That is a guess, but the saved hashes check it, and it ends with the old log.
 The other way was to accept the unchanged program in those steps. Its user would then have had to store the constant up to one step, and a copy after that.
 
-A log still can't be replayed if its steps stored both a constant and copies of it, if they changed a stored object through its own name, or if the old version had another name for the constant, as for one in a class.
-Such a job stays as 759261fb left it. After `instep stop` under that version, its snapshot opens.
+That failed for a log whose steps stored both a constant and copies of it, changed a stored object through its own name, or stored a class's constant. A killed job of 759261fb with all three showed it.
+No mended program can replay such a log, since it computes other values. So the unchanged program does:
+
+- A step of format 4 that breaks the rule is only noted. The saved hashes judge it.
+- Constants get their old names from the frozen rules in `_format4_names.py`.
+- A third load puts each constant back into the places that the snapshot names, as 759261fb did. Each load first undoes what a failed replay has done to the constants.
+- Such a worker takes no new step. It leaves the job, which saves a snapshot, and then raises the error. The mended program starts from that snapshot.
+
+Letting it take the first new step was set aside: the job's snapshot would race with the refusal, and neither program could replay a log that has steps of both.
+All 29 programs among the kept records that are now refused replay byte for byte. Still open: an array of over 256 MiB that a failed replay has changed is not put right, and a view of a constant that is put back no longer shares its memory.
+Such a job stays as 759261fb left it, and opens after `instep stop` under that version.
 
 ## Limits
 These break the contract where no check can see it. Plain PyTorch resumes them wrongly too, and the hashes remain the backstop.

@@ -104,6 +104,37 @@ def constants(until: int, hang: bool = False, upgraded: bool = True) -> None:
     log("result", state=digest(state["w"]), plain=digest(plain["w"]))
 
 
+SUMS = np.zeros(3)
+
+
+class Defaults:
+    RATE = np.full(3, 0.5)
+
+
+def changed_constants(until: int, hang: bool = False, upgraded: bool = True) -> None:
+    """`apply` stores a constant beside copies of it, one of a class, and one that it changes by its own name."""
+    stored = copy.deepcopy if upgraded else lambda constant: constant
+
+    def build(sums):
+        state = {"w": np.ones(3)}
+
+        def apply(step):
+            state.update(zeros=stored(ZEROS), fresh=ZEROS.copy(), rate=stored(Defaults.RATE))
+            if step == 1:
+                state["sums"] = stored(sums)
+            (state["sums"] if upgraded else sums)[:] += state["w"]
+            state["w"] += step * state["rate"] + state["sums"] / 8
+
+        return state, apply
+
+    plain, apply_plain = build(SUMS.copy())
+    for step in range(1, until + 1):
+        apply_plain(step)
+    state, apply = build(SUMS)
+    train(instep.join(state, lambda update: apply(update.step), global_batch=BATCH), id, until, hang)
+    log("result", state=digest(state["w"]), plain=digest(plain["w"]))
+
+
 def adamw(until: int, hang: bool = False, upgraded: bool = True) -> None:
     from released_torch import run, stock
 
@@ -127,6 +158,7 @@ class Job(NamedTuple):
     is_fleet: bool = False
     has_store: bool = False
     has_etcd: bool = False
+    needs_unchanged_run: bool = False
 
 
 JOBS = {
@@ -135,6 +167,7 @@ JOBS = {
     "store": Job(arrays, is_fleet=True, has_store=True),
     "etcd": Job(arrays, is_fleet=True, has_etcd=True),
     "constants": Job(constants),
+    "changed-constants": Job(changed_constants, needs_unchanged_run=True),
     "torch": Job(adamw),
     "torch-inferred": Job(inferred),
     "torch-timed": Job(timed),

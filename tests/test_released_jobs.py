@@ -42,9 +42,18 @@ def assert_exact(cluster, last: int) -> None:
     assert [result.state == result.plain for result in cluster.events("result")] == [True] * WORKERS
 
 
+def output_of_failed_run(cluster, name: str, upgraded: bool) -> str:
+    start(cluster, JOBS[name], until=COMMITTED + 2, upgraded=upgraded)
+    assert cluster.hosts[0].wait() == 1
+    return cluster.hosts[0].output_since_start()
+
+
 @pytest.mark.parametrize("name", JOBS)
 def test_a_released_job_goes_on_and_survives_another_kill(cluster, name):
     etcd = unpack(cluster, name)
+    if JOBS[name].needs_unchanged_run:
+        assert "unchanged program" in output_of_failed_run(cluster, name, upgraded=True)
+        assert f"step {COMMITTED} is saved as a snapshot" in output_of_failed_run(cluster, name, upgraded=False)
     start(cluster, JOBS[name], etcd, until=COMMITTED + 2, hang=True)
     wait_until(lambda: cluster.events("saved") or not all(host.running for host in cluster.hosts), "two steps", 120)
     assert cluster.events("saved")

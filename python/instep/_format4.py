@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from ._format4_constants import StandIns
+from ._format4_constants import Constants
 from ._places import Path, Places, as_loaded, is_array, places
 from ._tensors import is_torch
 from ._ties import Ties, as_paths, containers_in, groups_in, json_of, tied_copies
@@ -61,7 +61,7 @@ class Format4Ties:
         return Ties(groups, self.kept if is_loaded_in_place else [], self.replaced)
 
     def begin_step(
-        self, current: Callable[[], Any], stand_ins: StandIns | None, *, is_loaded_in_place: bool
+        self, current: Callable[[], Any], program: Constants | None, *, is_loaded_in_place: bool
     ) -> Callable[[set[Path]], "Format4Ties"]:
         """Returns what makes the next record, from the arrays that `apply` has replaced."""
         state = current()
@@ -72,7 +72,7 @@ class Format4Ties:
 
         def end_step(replaced_arrays: set[Path]) -> Format4Ties:
             state = current()
-            stored = stand_ins.substitute(state, before) if stand_ins else {}
+            stored = program.end_step(before) if program else {}
             containers, shared = _containers(state)
             made = _unlike([containers[address] for address in shared - earlier.keys()], earlier.values())
             if made and not is_loaded_in_place:

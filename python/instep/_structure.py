@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from ._format4 import Format4Ties
-from ._format4_constants import StandIns
+from ._format4_constants import Constants
 from ._origins import Origins
 from ._places import Places, places
 from ._ties import Targets, Ties
@@ -23,7 +23,7 @@ class Structure:
         self._is_loaded_in_place = is_loaded_in_place
         self.origins = Origins(places(state), follows_apply=follows_arrays)
         self._ties: Ties | Format4Ties = Ties.at_join(places(current()), is_loaded_in_place=is_loaded_in_place)
-        self._stand_ins: StandIns | None = None
+        self._constants: Constants | None = None
 
     @property
     def is_format_4(self) -> bool:
@@ -42,7 +42,7 @@ class Structure:
 
     def load(self, tree: Any) -> None:
         """Takes over what the job's state records."""
-        self._stand_ins = None
+        self._constants = None
         root = tree if isinstance(tree, dict) else {}
         self.origins.load(root.get("kept", []))
         self._ties = (Ties.parse if "layout" in root else Format4Ties.parse)(root.get("ties", {}))
@@ -51,13 +51,14 @@ class Structure:
         """Which of the containers in `old` a load may refill."""
         return Targets(self._present_ties(), old)
 
-    def take_copies_for(self, constants: dict[str, Any]) -> None:
-        """From now on, a step of format 4 that stores a copy of such a constant counts as storing the constant."""
-        if isinstance(self._ties, Format4Ties) and self._is_loaded_in_place:
-            self._stand_ins = StandIns(constants, self._ties.constants, places(self._current()))
+    def follow(self, constants: Constants) -> None:
+        """Called after a load. Steps of format 4 then record where they store the program's constants."""
+        if isinstance(self._ties, Format4Ties):
+            self._constants = constants
+            constants.end_load(self._ties.constants)
 
     def leave_format_4(self) -> None:
-        self._stand_ins = None
+        self._constants = None
         self._ties = self._present_ties()
 
     def _present_ties(self) -> Ties:
@@ -70,7 +71,7 @@ class Structure:
         if isinstance(self._ties, Format4Ties):
             replaced_arrays = self.origins.begin_step(places(self._current(), text=str))
             next_old_ties = self._ties.begin_step(
-                self._current, self._stand_ins, is_loaded_in_place=self._is_loaded_in_place
+                self._current, self._constants, is_loaded_in_place=self._is_loaded_in_place
             )
             yield
             self._ties = next_old_ties(replaced_arrays(places(self._current(), text=str)))
