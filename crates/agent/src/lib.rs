@@ -13,6 +13,7 @@ mod disk_scheduler;
 mod disk_writer;
 mod event_sender;
 pub mod fetch;
+mod kept_slices;
 mod launcher;
 mod locals;
 mod message;

@@ -14,6 +14,7 @@ use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
 use instep_protocol::saved::{Extent, Manifest, part_hash};
 use instep_worker::heap::{Blank, Heap, Region};
 
+use crate::kept_slices::KeptSlices;
 use crate::lock;
 
 #[derive(Clone)]
@@ -66,12 +67,13 @@ impl Parts {
 
 pub struct ResultBuffers {
     pub heap: Arc<Heap>,
+    pub slices: KeptSlices,
     contents: Mutex<(Keep, BTreeMap<Buffer, Arc<Parts>>)>,
 }
 
 impl ResultBuffers {
     pub fn new(heap: Arc<Heap>) -> Self {
-        Self { heap, contents: Mutex::default() }
+        Self { heap, slices: KeptSlices::default(), contents: Mutex::default() }
     }
 
     fn open(&self, buffer: Buffer, payload: u64, table: u64, cuts: impl Iterator<Item = u64>) -> Option<Arc<Parts>> {
@@ -107,6 +109,9 @@ impl ResultBuffers {
     pub fn piece(&self, key: PieceKey) -> Option<Bytes> {
         if key.kind != PieceKind::Slice {
             return self.shard(key);
+        }
+        if let Some(kept) = self.slices.get(key) {
+            return Some(kept.bytes);
         }
         Some(self.get(Buffer::Snapshot(key.origin))?.get(key.index as usize)?.bytes)
     }

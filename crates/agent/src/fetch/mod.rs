@@ -108,6 +108,7 @@ impl Fetcher {
             let key = location.key;
             let bytes = match result_buffers.shard(key) {
                 Some(bytes) => Some(bytes),
+                None if let Some(bytes) = result_buffers.slices.checked_copy(&location).await => Some(bytes),
                 None => self.piece(&location).await.ok(),
             };
             let missing = || format!("piece {} of step {}", u64::from(key.index) + 1, key.step);

@@ -9,6 +9,7 @@ use super::held_messages::HeldMessages;
 use super::integrity::archive::UncomparedReserve;
 use super::persist::disk::DiskHealth;
 use super::persist::disk_snapshots::DiskSnapshots;
+use super::persist::kept_slices::KeptSnapshot;
 use crate::commit::CommitRecord;
 use crate::job_state::JobState;
 use crate::local::ToWorker;
@@ -43,6 +44,7 @@ pub struct Context {
     pub uncompared_reserve: Option<UncomparedReserve>,
     pub disk: DiskHealth,
     pub disk_snapshots: DiskSnapshots,
+    pub kept_snapshots: Vec<KeptSnapshot>,
     /// When this host last moved bytes.
     pub activity: Activity,
     /// The writes that are under way.

@@ -36,7 +36,7 @@ use self::persist::earlier_copies::EarlierCopies;
 use self::persist::own_reserve::OwnReserve;
 use self::persist::saving::Saving;
 use self::persist::witness::Witness;
-use self::persist::{copying, disk_snapshots, own_reserve, segments};
+use self::persist::{copying, disk_snapshots, kept_slices, own_reserve, segments};
 use self::workers::Worker;
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
@@ -566,6 +566,7 @@ impl Host {
 
     fn follow_record(&mut self) {
         self.follow_reserve();
+        kept_slices::release_unneeded(&mut self.cx);
         if self.cx.job.can_step() {
             self.cx.seen_running_at = Some(self.cx.job.agreed);
         }

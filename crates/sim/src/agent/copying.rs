@@ -46,10 +46,19 @@ impl Agent {
         world.after(GIVE_UP, Event::Agent(self.pid, Input::CopyServed(number, None)));
         let mut saved =
             |location: &Location| location.is_saved().then(|| Some(self.find(world, location, &[]).ok()?.0)).flatten();
-        let mut at_hand = |location: &Location| self.shard_in_memory(location.key).or_else(|| saved(location));
+        let mut at_hand = |location: &Location| {
+            let is_sound = |piece: &Piece| {
+                location.hash.is_none_or(|hash| hash == part_hash(location.key.index.into(), &piece.bytes))
+            };
+            self.piece_in_memory(location.key).filter(is_sound).or_else(|| saved(location))
+        };
         let found = locations.iter().filter_map(|location| Some((location.key, at_hand(location)?))).collect();
         self.copy_fetches.insert(number, CopyFetch { id, locations, found, unanswered: peers.len() + 1 });
         self.receive_copy(world, number, Some(Vec::new()));
+    }
+
+    fn piece_in_memory(&self, key: PieceKey) -> Option<Piece> {
+        self.slices.get(&key).cloned().or_else(|| self.shard_in_memory(key))
     }
 
     fn shard_in_memory(&self, key: PieceKey) -> Option<Piece> {
@@ -73,7 +82,7 @@ impl Agent {
     pub(super) fn serve_copy(&self, world: &mut World, asker: HostId, number: u64, keys: &[PieceKey]) {
         let disk = &world.storage.disks[self.machine];
         let on_disk = |key: &PieceKey| disk.contents.pieces.get(key).cloned();
-        let in_memory = Vec::from_iter(keys.iter().map(|key| self.shard_in_memory(*key)));
+        let in_memory = Vec::from_iter(keys.iter().map(|key| self.piece_in_memory(*key)));
         let hangs = world.now <= disk.hung_until && in_memory.iter().any(Option::is_none);
         let pieces =
             keys.iter().zip(in_memory).filter_map(|(key, piece)| Some((*key, piece.or_else(|| on_disk(key))?)));

@@ -82,6 +82,10 @@ impl Agent {
         self.slices.extend(piece.map(|piece| (key, piece)));
     }
 
+    pub fn lose_slices(&mut self) {
+        self.slices.clear();
+    }
+
     fn read_source(&mut self, world: &World, key: PieceKey, source: &Source) -> Option<Piece> {
         match *source {
             Source::Shard { round, shard } => self.buffers.get(&round)?.pieces.get(shard as usize).cloned(),

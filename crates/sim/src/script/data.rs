@@ -84,6 +84,13 @@ impl Script {
         self.cluster.replace_disk(host, rest);
     }
 
+    /// A host loses every piece that it has, on its disk and among the slices in its workers' arenas.
+    pub fn lose_pieces(&mut self, host: usize) {
+        self.damage_disk(host, |disk| disk.pieces.clear());
+        let agent = self.cluster.world.machines[host].process.and_then(|pid| self.cluster.agents[pid].as_mut());
+        agent.into_iter().for_each(|agent| agent.lose_slices());
+    }
+
     /// Whether a host's disk says that some of its files can't be read. [`Self::damage_disk`] takes their pieces away.
     pub fn set_read_errors(&mut self, host: usize, has_errors: bool) {
         self.cluster.world.storage.disks[host].has_read_errors = has_errors;

@@ -90,9 +90,7 @@ fn a_new_leader_or_a_new_link_orders_the_slices_again() {
     }
 }
 
-/// Known issue: journal/bugs/last-snapshot-lost-by-the-store.md. Only the workers have the state, and may have changed it.
 #[test]
-#[should_panic(expected = "the slices are back")]
 fn a_slice_that_the_disks_have_lost_too_is_replaced() {
     setup().play(|job| {
         evaluate(job);
@@ -103,10 +101,24 @@ fn a_slice_that_the_disks_have_lost_too_is_replaced() {
 }
 
 #[test]
-fn hosts_whose_disks_have_lost_it_too_leave_all_the_same() {
+fn the_slices_in_memory_outlast_a_leader_and_one_of_their_hosts() {
     setup().play(|job| {
         evaluate(job);
+        job.kill_host(0);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_until("a new term begins", |job| job.has_logged("leading term 2"));
         (0..3).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
+        job.damage_store(|store| store.objects.clear());
+        job.expect_within(secs(10), "the slices are back", has_snapshot);
+    });
+}
+
+#[test]
+fn hosts_that_have_lost_it_too_leave_all_the_same() {
+    setup().play(|job| {
+        evaluate(job);
+        (0..3).for_each(|host| job.lose_pieces(host));
         job.damage_store(|store| store.objects.clear());
         job.run_for(secs(4));
         job.end_all_faults();

@@ -4,6 +4,7 @@ pub mod copying;
 pub mod disk;
 pub mod disk_snapshots;
 pub mod earlier_copies;
+pub mod kept_slices;
 pub mod own_reserve;
 pub mod saving;
 pub mod segments;

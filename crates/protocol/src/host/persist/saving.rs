@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::kept_slices::{self, KeptSnapshot};
 use crate::Serial;
 use crate::audit::Hashes;
 use crate::host::workers::Worker;
@@ -50,6 +51,7 @@ impl Saving {
             }
             other => {
                 other.into_iter().for_each(|replaced| replaced.end(cx));
+                kept_slices::release_unneeded(cx);
                 Self::begin(cx, workers, order)
             }
         }
@@ -225,7 +227,9 @@ impl Saving {
     }
 
     pub fn end(self, cx: &mut Context) {
-        cx.out.push_back(Action::ReleaseSlices);
+        if self.order.required == Sink::Store {
+            kept_slices::handle_ended(cx, KeptSnapshot { id: self.order.snapshot, step: self.order.step });
+        }
     }
 
     fn report(&mut self, cx: &mut Context, report: SnapshotReport) {

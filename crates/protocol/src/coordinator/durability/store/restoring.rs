@@ -1,7 +1,7 @@
-//! Putting lost or damaged slices of the last snapshot back in the store, from the hosts' disks.
+//! Putting lost or damaged slices of the last snapshot back in the store, from the hosts' memory or disks.
 //!
 //! The usual repair is a new snapshot. Workers whose loops have ended can save none, since the program may have changed
-//! the state, for instance by loading its best weights. But some hosts have kept each slice on their disks, and the
+//! the state, for instance by loading its best weights. But some hosts have kept each slice, and the
 //! commit record has its checksum. So it is written again under its own name, and counts once the scrub has listed it.
 //! A part of the log is put back in the same way, for a job that has ended without a snapshot of its last step.
 
@@ -43,7 +43,7 @@ pub struct Restoring {
     uploads: BTreeMap<ObjectName, Upload>,
     /// The objects that this term has put back.
     restored: BTreeSet<ObjectName>,
-    /// Those that no disk could give at the last try, or that give errors although they were put back.
+    /// Those that no host could give at the last try, or that give errors although they were put back.
     hopeless: BTreeSet<ObjectName>,
     /// Names this term's orders.
     id: Option<u64>,
