@@ -1,8 +1,10 @@
 """`instep store` moves a job between stores with no step lost, and a store that was left never passes for the job."""
 
 import contextlib
+import ctypes
 import shutil
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -253,9 +255,35 @@ def test_a_snapshot_that_is_damaged_just_before_the_program_exits_is_put_back(cl
     assert_exports_five(cluster, "--store", store)
 
 
-def test_a_run_fails_if_its_last_snapshot_is_lost_and_its_disk_cannot_put_it_back(cluster):
+def test_a_snapshot_that_the_store_and_the_disk_have_lost_is_put_back_from_memory(cluster):
+    (store,) = stores(cluster, "store")
+    host = cluster.host(count_to_five_and_evaluate, store=store)
+    cluster.wait_events("evaluating")
+    overwrite(cluster.dir.rglob("pieces/snapshot-*"))
+    delete_objects(cluster)
+    cluster.flag("leave")
+    cluster.finish(host)
+    assert_exports_five(cluster, "--store", store)
+
+
+def count_to_five_and_spoil_the_slices_in_memory():
+    state = {"w": np.zeros(1)}
+    with instep.join(state, lambda update: state.update(w=state["w"] + update["w"]), batch=1) as job:
+        for step in job.steps(until=5):
+            step.submit("w", np.ones(1))
+            step.advance()
+        # Slices are copied into the second half of the arena.
+        arena = next(line for line in Path("/proc/self/maps").read_text().splitlines() if "instep-arena" in line)
+        start, end = (int(address, 16) for address in arena.split()[0].split("-"))
+        ctypes.memset((start + end) // 2, 0xFF, 1 << 20)
+        log("evaluating")
+        await_flag("leave")
+
+
+def test_a_run_fails_if_its_last_snapshot_is_lost_and_its_host_cannot_put_it_back(cluster):
     """Without `--dir`, the directory that it says to keep is a temporary one."""
-    host = cluster.host(count_to_five_and_evaluate, store=cluster.store(), dir=None, env={"TMPDIR": str(cluster.dir)})
+    program = count_to_five_and_spoil_the_slices_in_memory
+    host = cluster.host(program, store=cluster.store(), dir=None, env={"TMPDIR": str(cluster.dir)})
     cluster.wait_events("evaluating")
     overwrite(cluster.dir.rglob("pieces/snapshot-*"))
     delete_objects(cluster)

@@ -142,13 +142,24 @@ fn hosts_stay_through_a_short_outage_or_a_takeover_and_status_says_why() {
 }
 
 #[test]
+fn a_snapshot_that_the_store_and_the_disks_lose_after_the_programs_have_exited_is_put_back() {
+    short_job().play(|job| {
+        after_the_programs(job, |job| {
+            (0..3).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
+            job.damage_store(|store| store.objects.clear());
+        });
+        assert!(!first_exit_fails(job, 15) && is_whole(job));
+    });
+}
+
+#[test]
 fn hosts_exit_with_an_error_if_the_store_cannot_be_checked_or_repaired() {
     type Fault = fn(&mut Script);
     let cases: [(Fault, &str); 4] = [
         (|job| _ = job.stop_store(), "could not be read back"),
         (|job| job.kill_coordinator(0), "could not be read back"),
         (|job| _ = job.hold(|request| matches!(request, Request::Put { .. })), "could not put it back"),
-        (|job| (0..3).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear())), "could not put it back"),
+        (|job| (0..3).for_each(|host| job.lose_pieces(host)), "could not put it back"),
     ];
     for (fault, words) in cases {
         short_job().play(|job| {
