@@ -138,3 +138,21 @@ fn a_paused_spare_does_not_hold_up_the_last_snapshot_after_the_members_have_died
         job.expect_within(secs(100), "the last snapshot is saved", |job| job.snapshot() == Some(30));
     });
 }
+
+/// See journal/bugs/member-that-fetches-no-copy.md.
+#[test]
+fn a_host_that_can_fetch_no_copy_saves_snapshots_from_its_own_memory_once_it_is_a_member() {
+    Setup { hosts: 2, spares: 1, state_bytes: 64, steady: true, ..Setup::default() }.play(|job| {
+        job.run_for(secs(3));
+        job.lose_copies_towards(2);
+        job.run_until("the spare is excused", |job| job.has_logged("can't fetch from the other hosts"));
+        job.run_steps(3);
+        job.make_step_aside(1, 0, secs(2));
+        job.run_until("the spare is a member", |job| {
+            job.ledger().membership.hosts.iter().any(|it| it.host.id.disk == job.disk_id(2))
+        });
+        let admitted = job.committed();
+        job.expect_within(secs(60), "the log has stopped growing", |job| job.snapshot() > Some(admitted));
+        job.settle();
+    });
+}

@@ -142,6 +142,10 @@ impl SnapshotCopies {
             spreading.failures.retain(|(other, _), _| *other != host);
         } else if cx.since(*spreading.failures.entry((host, id.part)).or_insert(cx.now)) >= UNREADABLE {
             spreading.damage = Some(format!("{} could not copy {missing}", cx.fleet.name(host)));
+            // Its late copies have had it shunned, so it would have to fetch the next snapshot too. A member has the state.
+            if let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.job.membership.host(host).is_some()) {
+                peer.shunned_until = Time::ZERO;
+            }
         }
     }
 }
