@@ -81,11 +81,25 @@ without a perturbation, where none fails, and with number 1. Fixes to the runtim
 Of the 40 planted bugs whose scripts had changed, 39 were still caught. `borrowed-state-believed` is not, and was already missed before these changes. Why is not known.
 
 The perturbations found two real losses, which have been fixed: a member with a notice left without saving the only state, and so did
-[a spare that was one step behind](bugs/spare-one-step-behind-saves-nothing.md). They also showed these, which are open:
+[a spare that was one step behind](bugs/spare-one-step-behind-saves-nothing.md). [A member that can fetch no copy](bugs/member-that-fetches-no-copy.md) let the log grow, which is fixed too. They also showed these, which are open:
 
 | perturbation | script (its first words) | what happens |
 | --- | --- | --- |
 | 3 | `no_step_is_lost_if_a_sound_survivor` | The survivor is lost a second after another host is back, and the job waits for a lost shard. The script demands a pace. The copy of the reserve begins 22 ms after that host starts and moves steadily, but only 95 of its 128 slices arrive in that second. Unperturbed, all arrive in 0.68 s. Nothing is given up: the job waits for the eight hosts that were killed with their disks intact. |
-| 3 | `a_spare_that_completes_no_copy` | Once a host that can fetch no copy has become a member, every snapshot is given up, and the log grows. |
-| 3 | `a_fence_has_room_of_its_own` | In a store whose quota is unknown and barely holds two snapshots, the log takes the room, and no further snapshot is saved. |
-| 2, 3, 4 | `a_handover_keeps_no_host_for_long` | A host with a notice exits 40 ms before a commit, and the oracle counts two of three copies. The oracle may be too strict. Not traced. |
+| 4, 7, 8 | `a_fence_has_room_of_its_own` | In a store whose quota is unknown and barely holds two snapshots, the log takes the room, and no further snapshot is saved. Nothing can be deleted by then, so only a known quota could prevent it. |
+
+### Two of three copies were no loss
+Under perturbations 2, 3 and 9, the oracle said of `a_handover_keeps_no_host_for_long` that a step was committed with two of three copies. The first guess,
+a host that exits just before the commit, was wrong. The messages of number 3 show this:
+
+| time, s | what happens |
+| --- | --- |
+| 5.94 | Host 0 leaves on its notice, one step before hosts 1 and 2. The third copy of that last step falls to host 3. |
+| about 6 | The script holds host 3's order to copy, and with it every later message on that link. The job waits for the copy. |
+| 8.52 | Host 3 has heard nothing for 2.5 s, and closes the link. It no longer counts, and the step is committed on the two hosts that do. |
+
+That is the rule of docs/promises.md, and a leader can't tell that host from a dead one. The oracle counted it as sound, since a hold was no fault to it. Now a hold is
+one from the moment at which the host closes the link, and not before. `a_step_has_two_copies_only_while_the_third_host_has_no_link` tells the same story on purpose, and demands the
+wait before and the third copy afterwards.
+
+Under numbers 6 and 8 the same script waited for a host that had already exited and been started again. It now compares the processes, and gives all three hosts 55 s together, where each had 55 s.

@@ -283,6 +283,11 @@ impl Script {
         self.cluster.world.machines[host].process.is_some()
     }
 
+    /// The number of this host's agent, if it runs. A host that has exited is soon started again, with another.
+    pub fn process_of(&self, host: usize) -> Option<usize> {
+        self.cluster.world.machines[host].process
+    }
+
     /// The last step that each running worker of this host has applied.
     pub fn applied_on(&self, host: usize) -> Vec<Step> {
         let workers = self.workers_of(host).into_iter().filter_map(|pid| self.cluster.workers[pid].as_ref());

@@ -138,6 +138,7 @@ impl Script {
 
     /// Hands an event to its process, unless a hold takes it.
     pub(super) fn deliver(&mut self, event: Event) {
+        self.note_link_lost_to_hold(&event);
         let (stream, request) = (stream(&event), self.view(&event));
         let is_behind = |held: &Held| stream.is_some() && held.events.iter().any(|it| self::stream(it) == stream);
         let is_picked = |held: &Held| held.filter.as_ref().zip(request).is_some_and(|(filter, it)| filter(it));
@@ -148,6 +149,17 @@ impl Script {
                 held.filter.take_if(|_| held.takes_only_one);
             }
             None => self.cluster.dispatch(event),
+        }
+    }
+
+    /// A hold is only a delay, which excuses nothing, until the host gives up the link that it blocks. That is a fault like a reset.
+    fn note_link_lost_to_hold(&mut self, event: &Event) {
+        let Event::Control(_, control::Input::Link(connection, Packet::Closed)) = event else { return };
+        let mut held = self.holds.iter().flat_map(|held| &held.events);
+        if held.any(|it| stream(it) == Some(Stream::Down(*connection))) {
+            let world = &mut self.cluster.world;
+            let node = &mut world.machines[world.homes[world.net.connections[*connection].agent]];
+            node.troubled_until = node.troubled_until.max(world.now);
         }
     }
 

@@ -226,6 +226,7 @@ fn a_handover_keeps_no_host_for_long_if_its_successors_leave_or_cannot_copy() {
             let fetches = start_hosts_without_the_state(job, 1);
             job.run_for(secs(3));
             let orders = job.hold(|request| matches!(request, Request::ToHost { message: ToHost::Copy(_), .. }));
+            let processes = [0, 1, 2].map(|host| job.process_of(host));
             (0..3).for_each(|host| job.give_notice(host));
             job.run_until("the members have left", |job| job.ledger().membership.is_empty());
             job.run_for(ms(500));
@@ -236,13 +237,33 @@ fn a_handover_keeps_no_host_for_long_if_its_successors_leave_or_cannot_copy() {
                 _ => drop(job.stall_disk(3)),
             }
             job.release(orders);
-            for host in 0..3 {
-                job.expect_within(secs(55), "the host has left", |job| !job.is_running(host));
-            }
+            job.expect_within(secs(55), "the hosts have left", |job| {
+                (0..3).all(|host| job.process_of(host) != processes[host])
+            });
             job.release(fetches);
             job.settle();
         });
     }
+}
+
+/// See journal/scripted-scenarios.md.
+#[test]
+fn a_step_has_two_copies_only_while_the_third_host_has_no_link_and_gets_the_third_when_it_is_back() {
+    Setup { hosts: 2, spares: 1, steady: true, ..Setup::default() }.play(|job| {
+        job.run_for(secs(4));
+        let orders = job.intercept("an order to copy", |request| {
+            matches!(request, Request::ToHost { host: 2, message: ToHost::Copy(_), .. })
+        });
+        let step = job.committed();
+        job.run_until("the spare has given its link up", |job| job.status().hosts.len() == 2);
+        assert!(job.committed() <= step + 1, "steps were committed without the spare");
+        let cut = job.isolate_host(2);
+        job.run_steps(2);
+        assert_eq!(job.status().copies, 2);
+        job.release(orders);
+        job.end(cut);
+        job.expect_within(secs(5), "there are three copies", |job| job.status().copies == 3);
+    });
 }
 
 /// See journal/bugs/last-members-leave-with-every-copy.md.
