@@ -29,7 +29,7 @@ They are in `coordinator/step/non_finite.rs`. The numbers are reasoned, and were
 | Some member must have been finite in the last 20 steps that gave strikes. | If many samples are bad, every worker gets strikes, and nobody stays clean. |
 | After 128 such steps in a row, no further one is agreed. Its sources get a `MismatchError`. | So many halvings bring any f32 scale to 1. An error in `apply` would come with the step in the log, and each restart would use up more steps until the job was finished. |
 
-The adapter has one more count, of 160 skipped steps (`_skips.py`). A scale below about 1e-38 has an infinite reciprocal, so every step is skipped although all parts are finite.
+The adapter has one more count, of 160 skipped steps (`_skips.py`). A scale below about 1e-38 has an infinite reciprocal, so every step is skipped although all parts are finite. A loop that ends with such a scale gets an error too.
 
 ## An `apply` that doesn't skip, and a job that ends early
 Those rules left two wrong answers. A NumPy `apply` that doesn't skip got a model of NaN from a faulty worker's first step. And a job that ended before its 128th bad step in a row, or in which every tenth step was sound, exited with 0.
@@ -50,6 +50,7 @@ Both need every worker and every replay to know which steps were bad. So each ag
 ## Limits
 - An `apply` that skips the update but stores the bad gradient itself in the state is undone too, with its loss scale. One that stores a norm or a loss is not.
 - A worker that only loads the last snapshot has not seen what its `apply` does. So a NumPy job with at most 32 bad steps fails once, and finishes if it is run again.
+- A `sum` of finite parts that is too large for its type is infinite, as the manual says, and no rule here counts it.
 - A scaler has backed off 20 times before a faulty worker is gone, and grows back only at its own rate.
 - A worker that fails in a fifth of its steps or fewer is named in warnings, and stays.
 - The counts are in the leader's memory, and a new leader starts again.

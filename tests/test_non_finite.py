@@ -172,3 +172,8 @@ def test_one_small_gradient_of_a_pytorch_worker_is_enough(cluster):
 def test_a_scale_that_is_too_low_to_unscale_by_is_an_error(cluster):
     host = cluster.host(train_with_a_scaler, args={"init_scale": 2.0**-140, "until": 200}, restarts=3)
     assert host.wait(120) != 0 and "160 steps in a row were skipped from step 1 on" in host.output()
+
+
+def test_a_short_job_with_such_a_scale_does_not_finish(cluster):
+    host = cluster.host(train_with_a_scaler, args={"init_scale": 2.0**-140, "until": 5}, restarts=3)
+    assert host.wait(120) != 0 and "the job's last steps were all skipped" in host.output()
