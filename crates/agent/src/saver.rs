@@ -213,6 +213,6 @@ mod tests {
         assert_eq!(put_parts(&url, 40, None).await, vec![Ok(()); 40]);
         assert_eq!(put_parts(&url, 1, Some(part_hash(0, b"bytes"))).await, [Ok(())]);
         assert!(says(&put_parts(&url, 1, Some(7)).await[0], "changed a slice"));
-        assert!(says(&put_parts("gs://bucket", 1, None).await[0], "URL"));
+        assert!(says(&put_parts("ftp://bucket", 1, None).await[0], "URL"));
     }
 }

@@ -43,7 +43,7 @@ pub struct JobArgs {
     // latency is added to each commit: a step of 320.9 ms took 326.4 ms with a store that answers in 5 ms, and 370.6 ms
     // at 50 ms. Turn it on for any fleet of preemptible machines. See journal/store.md, and journal/trade-offs.md for
     // the figures.
-    /// Durable storage that outlives every host: file://DIR or s3://BUCKET/PREFIX. Every commit waits for it.
+    /// Durable storage that outlives every host: file://DIR, s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or az://CONTAINER/PREFIX. Every commit waits for it.
     #[arg(long, value_name = "URL")]
     store: Option<String>,
     /// A store in which another ledger's leader still writes is taken over only after this many seconds without a write.
@@ -147,11 +147,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         } else {
             etcd_thread.spawn(async move { Ledger::etcd(&args.etcd).await.map(LedgerCalls::new) }).await??
         };
+        let unsuitable = ledger.unsuitable();
         let shell = args.job.shell(&listener, format!("{host}:{}", bound.port()), ledger, None, &security)?;
         tracing::info!("listening on {bound}");
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
             error = shell.run(listener) => Err(error.into()),
+            error = unsuitable => Err(error?.into()),
             _ = terminate.recv() => Ok(ExitCode::SUCCESS),
         }
     });

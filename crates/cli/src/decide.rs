@@ -58,7 +58,7 @@ pub struct Recover {
 pub struct ChangeStore {
     #[command(flatten)]
     target: Target,
-    /// The new store: file://DIR or s3://BUCKET/PREFIX.
+    /// The new store: file://DIR, s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or az://CONTAINER/PREFIX.
     #[arg(required_unless_present = "none")]
     url: Option<String>,
     // Takes the store's latency out of each commit: a step of 320.9 ms took 370.6 ms with a store that answers in 50

@@ -27,6 +27,8 @@ pub(crate) enum Event {
     Page(instep_storage::Page),
     Uptime(instep_protocol::coordinator::Uptime),
     Appended(bool),
+    /// Why the ledger refuses the append, which is being repeated.
+    AppendRefused(String),
     Stored(u64, StoreAnswer),
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use instep_protocol::coordinator::Uptime;
 use instep_protocol::job_state::Item;
-use instep_storage::{Appended, Ledger};
+use instep_storage::{Appended, Error, Ledger};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -33,6 +33,19 @@ impl LedgerCalls {
         self.ledger.is_shared()
     }
 
+    /// Ends only if the ledger has no job yet, and could not keep one running. A job that exists goes on, with warnings.
+    pub fn unsuitable(&self) -> JoinHandle<Error> {
+        let ledger = self.ledger.clone();
+        self.runtime.spawn(async move {
+            let is_empty = persist("read the ledger", || ledger.read(u64::MAX - 1)).await.end() == 0;
+            match ledger.check_compaction().await {
+                Err(error @ Error::Config(_)) if is_empty => return error,
+                outcome => or_later("compact the ledger", outcome),
+            }
+            std::future::pending().await
+        })
+    }
+
     pub(crate) async fn next_answer(&mut self) -> Option<Event> {
         self.answers.recv().await
     }
@@ -48,7 +61,13 @@ impl LedgerCalls {
                 tracing::debug!("could not save the lease from before the job's creation: {error}");
             }
             let bytes = item.to_saved();
-            let append = || ledger.append_after(position, after, &bytes);
+            let append = || async {
+                let outcome = ledger.append_after(position, after, &bytes).await;
+                if let Err(error @ Error::EtcdFull) = &outcome {
+                    sender.post(Event::AppendRefused(error.to_string()));
+                }
+                outcome
+            };
             sender.post(Event::Appended(persist("append to the ledger", append).await == Appended::Yes));
         });
     }

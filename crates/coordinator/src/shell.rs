@@ -186,6 +186,7 @@ impl Shell {
                 };
                 self.machine.handle_page(now, Page::decode(page.first, page.entries, page.pulse).map_err(unreadable)?);
             }
+            Event::AppendRefused(why) => self.machine.handle_append_refused(why),
             Event::Uptime(uptime) => self.machine.handle_uptime(now, uptime),
             Event::Appended(landed) => self.machine.handle_appended(now, landed),
             // The store that an operator names is only refused, but with such a store of its own no coordinator can work.

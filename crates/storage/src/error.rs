@@ -25,6 +25,11 @@ pub enum Error {
     Embedded { path: PathBuf, cause: String },
     #[error("etcd is unavailable: {0}")]
     Etcd(String),
+    #[error(
+        "etcd's quota is full. As root, run `etcdctl compact REVISION` with the revision from `etcdctl endpoint status -w \
+         json`, then `etcdctl defrag --cluster` and `etcdctl alarm disarm`"
+    )]
+    EtcdFull,
     #[error("the store {url} is unavailable: {cause}")]
     Store { url: String, cause: Failure },
     #[error(

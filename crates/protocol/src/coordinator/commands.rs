@@ -72,7 +72,12 @@ impl Coordinator {
     }
 
     pub(super) fn handle_decision(&mut self, decision: Decision) -> Answer {
-        let view = View { removals: &self.removals, role: self.role.view(), is_ledger_silent: self.is_ledger_silent() };
+        let view = View {
+            removals: &self.removals,
+            role: self.role.view(),
+            is_ledger_silent: self.is_ledger_silent(),
+            append_refusal: self.append_refusal.as_deref(),
+        };
         let otherwise = match decisions::handle_decision(&mut self.cx, &view, &decision) {
             Outcome::Answer(answer) => return answer,
             Outcome::Pending(awaited) => awaited,
@@ -85,7 +90,17 @@ impl Coordinator {
     }
 
     pub(super) fn view(&self) -> View<'_> {
-        View { removals: &self.removals, role: self.role.view(), is_ledger_silent: self.is_ledger_silent() }
+        View {
+            removals: &self.removals,
+            role: self.role.view(),
+            is_ledger_silent: self.is_ledger_silent(),
+            append_refusal: self.append_refusal.as_deref(),
+        }
+    }
+
+    /// The shell goes on trying, so this changes only what `status` says.
+    pub fn handle_append_refused(&mut self, why: String) {
+        self.append_refusal = Some(why);
     }
 
     fn is_ledger_silent(&self) -> bool {

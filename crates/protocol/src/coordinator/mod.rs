@@ -91,6 +91,8 @@ pub struct Coordinator {
     /// How many more pages must be read before a change in the ledger shows a live leader.
     stale_pages: u32,
     uptime_check: new_job::UptimeCheck,
+    /// Why the ledger has refused the append that is under way.
+    append_refusal: Option<String>,
     removals: RemovalLog,
 }
 
@@ -118,6 +120,7 @@ impl Coordinator {
             own_claim: None,
             stale_pages: 0,
             uptime_check: Default::default(),
+            append_refusal: None,
             removals: RemovalLog::default(),
         }
     }
@@ -308,6 +311,7 @@ impl Coordinator {
     /// The append in flight has filled its slot, or something else has.
     pub fn handle_appended(&mut self, now: Time, landed: bool) {
         self.advance_clock(now);
+        self.append_refusal = None;
         let Some((item, _)) = self.appending.take() else { return };
         if !landed {
             self.step_down("another coordinator wrote to the ledger".into());

@@ -100,6 +100,9 @@ impl Endpoints {
     }
 
     fn unavailable(&self, refusals: &[Option<String>]) -> Error {
+        if refusals.iter().flatten().any(|why| why.contains("database space exceeded")) {
+            return Error::EtcdFull;
+        }
         let reasons = self.members.iter().zip(refusals);
         let reasons = reasons.map(|(member, why)| format!("{}: {}", member.url, why.as_deref().unwrap_or("no answer")));
         Error::Etcd(reasons.collect::<Vec<_>>().join("; "))

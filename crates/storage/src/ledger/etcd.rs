@@ -239,14 +239,32 @@ impl Etcd {
         let Some(revision) = up_to.header().map(|header| header.revision()).filter(|_| !self.keep_history) else {
             return Ok(());
         };
-        let compact = |mut client: etcd_client::Client| async move {
+        self.compact_history(revision).await
+    }
+
+    /// The first revision has no history, so this changes nothing.
+    pub async fn check_compaction(&self) -> Result<()> {
+        if self.keep_history { Ok(()) } else { self.compact_history(1).await }
+    }
+
+    async fn compact_history(&self, revision: i64) -> Result<()> {
+        let may_compact = |mut client: etcd_client::Client| async move {
+            use etcd_client::Error::GRpcStatus;
             match client.compact(revision, None).await {
                 // Someone was quicker, perhaps an earlier copy of this very request.
-                Err(etcd_client::Error::GRpcStatus(status)) if status.code() == tonic::Code::OutOfRange => Ok(()),
-                other => other.map(drop),
+                Err(GRpcStatus(status)) if status.code() == tonic::Code::OutOfRange => Ok(true),
+                Err(GRpcStatus(status)) if status.code() == tonic::Code::PermissionDenied => Ok(false),
+                other => other.map(|_| true),
             }
         };
-        self.endpoints.call(Pace::Write, compact).await
+        if self.endpoints.call(Pace::Write, may_compact).await? {
+            return Ok(());
+        }
+        Err(Error::Config(
+            "this etcd lets only root compact its history, which would fill its quota within days\nhint: start etcd with \
+             --auto-compaction-retention 10m, and the coordinators with --etcd-keep-history"
+                .into(),
+        ))
     }
 
     async fn run(&self, pace: Pace, txn: Txn) -> Result<TxnResponse> {

@@ -113,6 +113,14 @@ impl Ledger {
         }
     }
 
+    /// Fails with [`crate::Error::Config`] if compaction would free no room, since etcd doesn't let this user do it.
+    pub async fn check_compaction(&self) -> Result<()> {
+        match &self.0 {
+            Backend::Embedded(_) => Ok(()),
+            Backend::Etcd(etcd) => etcd.check_compaction().await,
+        }
+    }
+
     /// For at least how long etcd has run without being restored. It is counted from the first call, and begins again after
     /// a restart or an election. For an embedded ledger it is zero.
     pub async fn uptime(&self) -> Result<Duration> {

@@ -64,6 +64,14 @@ impl Backend {
         }
     }
 
+    /// Fails with [`Unsuitable`] if what is deleted would go on taking room.
+    pub async fn check_deletion(&self) -> Answer<()> {
+        match self {
+            Self::Directory(_) => Ok(()),
+            Self::Bucket(bucket) => bucket.check_deletion().await,
+        }
+    }
+
     /// Replaces the file whole or not at all.
     pub async fn put(&self, path: &str, parts: Vec<Bytes>) -> Answer<()> {
         match self {

@@ -1,5 +1,6 @@
-//! A store in an S3 bucket.
+//! A store in a bucket of S3 or of Google's, or in a container of Azure's. [`super::cloud`] has what differs between them.
 
+use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,48 +8,39 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use instep_protocol::transfer::FailureKind;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
-use object_store::{BackoffConfig, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{Error, GetOptions, GetResult, ObjectMeta, PutMode, PutPayload};
 use tokio::sync::Mutex;
 use url::Url;
 
-use super::backend::{Answer, Created, Listed, Unsuitable};
-use super::http::Connector;
-use super::signing::Signing;
-
-/// Rides out a dropped connection or one internal error. SlowDown and a longer outage are for the caller to see and report.
-const RETRIES: RetryConfig = RetryConfig {
-    backoff: BackoffConfig {
-        init_backoff: Duration::from_millis(20),
-        max_backoff: Duration::from_millis(500),
-        base: 3.,
-    },
-    max_retries: 3,
-    retry_timeout: Duration::from_secs(10),
-};
+use super::backend::{Answer, AnyError, Created, Listed, Unsuitable};
+use super::cloud::{Client, Settings, Signing};
 
 /// Keys that have expired are fetched again at most this often.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub const NO_BUCKET: &str = "its bucket doesn't exist";
+const MISSING_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
+const MISSING_OBJECT: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
 
 pub struct Bucket {
-    builder: Box<AmazonS3Builder>,
-    client: Mutex<Client>,
+    settings: Arc<Settings>,
+    current: Mutex<Built>,
     signing: Arc<Signing>,
     prefix: Path,
 }
 
-struct Client {
-    s3: AmazonS3,
-    built: Instant,
+struct Built {
+    client: Arc<Client>,
+    at: Instant,
+    /// The region that the server had named by then.
+    region: Option<String>,
 }
 
-impl Client {
-    fn new(s3: AmazonS3, signing: &Signing) -> Self {
-        signing.use_keys(s3.credentials().clone());
-        Self { s3, built: Instant::now() }
+impl Built {
+    fn new(settings: &Settings, signing: &Arc<Signing>) -> Answer<Self> {
+        let region = signing.region();
+        Ok(Self { client: Arc::new(settings.build(signing)?), at: Instant::now(), region })
     }
 }
 
@@ -57,93 +49,97 @@ impl Bucket {
         // An error means that the process has chosen its cryptography already, which is as good.
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds anywhere")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let signing = Arc::new(Signing::default());
-        let mut builder = AmazonS3Builder::from_env()
-            .with_bucket_name(url.host_str().ok_or("the URL names no bucket")?)
-            .with_http_connector(Connector::new(&signing))
-            .with_retry(RETRIES);
-        for (index, (option, value)) in url.query_pairs().enumerate() {
-            // What is no option may be the rest of a secret, so it is not repeated.
-            let unknown = |_| format!("its option number {} is unknown. Write a `&` in a value as %26", index + 1);
-            builder = builder.with_config(option.parse().map_err(unknown)?, value);
-        }
-        let keys = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
-        let endpoints: Vec<String> = keys.iter().filter_map(|key| builder.get_config_value(key)).collect();
-        // The client repeats the endpoint in every error. A password may look like a port and a path, so no `@` is allowed.
-        if endpoints.iter().any(|url| url.contains('@')) {
-            return Err("its endpoint can't hold a user or a password. Write an `@` in its path as %40".into());
-        }
-        // The client would also put the bucket and the object's name behind these, where the server doesn't look for them.
-        if endpoints.iter().any(|url| url.contains(['?', '#'])) {
-            return Err("its endpoint can't hold a `?` or a `#`".into());
-        }
-        // Whoever wrote http:// has said what they want, and needn't say it again with AWS_ALLOW_HTTP.
-        if endpoints.iter().any(|url| url.starts_with("http://")) {
-            builder = builder.with_allow_http(true);
-        }
-        let client = Mutex::new(Client::new(builder.clone().build()?, &signing));
-        Ok(Self { builder: Box::new(builder), client, signing, prefix: Path::from_url_path(url.path())? })
+        let (settings, signing) = (Arc::new(Settings::read(url)?), Arc::default());
+        let current = Mutex::new(Built::new(&settings, &signing)?);
+        Ok(Self { settings, current, signing, prefix: Path::from_url_path(url.path())? })
     }
 
-    /// The client, built anew if its keys have expired, which is the only way to make it fetch others.
-    async fn s3(&self) -> Answer<AmazonS3> {
-        let mut client = self.client.lock().await;
-        if self.signing.has_expired_keys() && client.built.elapsed() >= REBUILD_INTERVAL {
+    /// The client. It is built anew if its keys have expired or its region is wrong, since neither can be changed.
+    async fn client(&self) -> Answer<Arc<Client>> {
+        let mut current = self.current.lock().await;
+        let needs_keys = self.signing.has_expired_keys() && current.at.elapsed() >= REBUILD_INTERVAL;
+        if needs_keys || current.region != self.signing.region() {
             // Building reads the system's certificates, which takes too long for a thread of the runtime.
-            let builder = self.builder.clone();
-            *client = Client::new(tokio::task::spawn_blocking(|| builder.build()).await??, &self.signing);
+            let (settings, signing) = (self.settings.clone(), self.signing.clone());
+            *current = tokio::task::spawn_blocking(move || Built::new(&settings, &signing)).await??;
         }
-        Ok(client.s3.clone())
+        Ok(current.client.clone())
+    }
+
+    /// Sends a request, and sends it again if its refusal named another region.
+    async fn call<T, F>(&self, request: impl Fn(Arc<Client>) -> F) -> Answer<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let region = self.signing.region();
+        match request(self.client().await?).await {
+            Err(_) if self.signing.region() != region => Ok(request(self.client().await?).await?),
+            answer => Ok(answer?),
+        }
+    }
+
+    async fn write(&self, path: &str, payload: PutPayload, mode: PutMode) -> Answer<()> {
+        let (path, payload, mode) = (&self.path(path), &payload, &mode);
+        let put = |client: Arc<Client>| async move {
+            client.note_put(&client.objects().put_opts(path, payload.clone(), mode.clone().into()).await?);
+            Ok(())
+        };
+        self.call(put).await
+    }
+
+    async fn read(&self, path: &str, range: Option<Range<u64>>) -> Answer<GetResult> {
+        let (path, options) = (&self.path(path), &GetOptions::new().with_range(range));
+        self.call(|client| async move { client.objects().get_opts(path, options.clone()).await }).await
     }
 
     pub async fn put(&self, path: &str, parts: Vec<Bytes>) -> Answer<()> {
-        self.s3().await?.put(&self.path(path), parts.into_iter().filter(|part| !part.is_empty()).collect()).await?;
-        Ok(())
+        self.write(path, parts.into_iter().filter(|part| !part.is_empty()).collect(), PutMode::Overwrite).await
     }
 
-    /// Sends `If-None-Match: *`. The client retries a 409 or a 5xx by itself, so it may be refused by its own put.
+    /// A conditional put. The client retries a 409 or a 5xx by itself, so it may be refused by its own put.
     pub async fn create(&self, path: &str, bytes: Bytes) -> Answer<Created> {
-        match self.s3().await?.put_opts(&self.path(path), bytes.into(), PutMode::Create.into()).await {
-            Ok(_) => Ok(Created::Yes),
-            Err(Error::AlreadyExists { .. }) => Ok(Created::Refused),
-            Err(error) if has_code(&error, "NoSuchBucket") => Err(Unsuitable(NO_BUCKET.into()).into()),
-            Err(error) if matches!(error, Error::NotImplemented { .. }) || has_code(&error, "NotImplemented") => {
+        let Err(error) = self.write(path, bytes.into(), PutMode::Create).await else { return Ok(Created::Yes) };
+        match error.downcast_ref() {
+            Some(Error::AlreadyExists { .. }) => Ok(Created::Refused),
+            _ if has_code(&error, &MISSING_BUCKET) => Err(Unsuitable(NO_BUCKET.into()).into()),
+            kind if matches!(kind, Some(Error::NotImplemented { .. })) || has_code(&error, &["NotImplemented"]) => {
                 Err(Unsuitable(format!("it has no conditional put: {error}")).into())
             }
-            Err(error) => Err(error.into()),
+            _ => Err(error),
         }
     }
 
     pub async fn get(&self, path: &str, range: Option<Range<u64>>) -> Answer<Option<Bytes>> {
-        match self.s3().await?.get_opts(&self.path(path), GetOptions::new().with_range(range)).await {
+        match self.read(path, range).await {
             Ok(object) => Ok(Some(object.bytes().await?)),
-            // A missing bucket, or a proxy with nothing behind it, says 404 too.
-            Err(error) if has_code(&error, "NoSuchKey") => Ok(None),
-            Err(error) if has_code(&error, "InvalidRange") => Ok(Some(Bytes::new())),
-            Err(error) => Err(error.into()),
+            Err(error) if is_missing(&error) => Ok(None),
+            Err(error) if has_code(&error, &["InvalidRange"]) => Ok(Some(Bytes::new())),
+            Err(error) => Err(error),
         }
     }
 
     /// Reads the first byte. The answer to a HEAD has no body, so it can't tell a missing object from a missing bucket.
     pub async fn size(&self, path: &str) -> Answer<Option<u64>> {
-        match self.s3().await?.get_opts(&self.path(path), GetOptions::new().with_range(Some(0..1))).await {
+        match self.read(path, Some(0..1)).await {
             Ok(object) => {
                 let size = object.meta.size;
                 // Only a connection whose answer has been read is used again.
                 object.bytes().await?;
                 Ok(Some(size))
             }
-            Err(error) if has_code(&error, "NoSuchKey") => Ok(None),
-            Err(error) if has_code(&error, "InvalidRange") => Ok(Some(0)),
-            Err(error) => Err(error.into()),
+            Err(error) if is_missing(&error) => Ok(None),
+            Err(error) if has_code(&error, &["InvalidRange"]) => Ok(Some(0)),
+            Err(error) => Err(error),
         }
     }
 
-    /// S3 lists in ascending order, and a new record sorts after all others. So however long the pages take, the listing
-    /// ends with a record that was the newest at some time after it began.
+    /// All three list in ascending order, and a new record sorts after all others. So however long the pages take, the
+    /// listing ends with a record that was the newest at some time after it began.
     pub async fn list(&self, folder: &str) -> Answer<Option<Vec<Listed>>> {
-        let listing = match self.s3().await?.list_with_delimiter(Some(&self.path(folder))).await {
-            Err(error) if has_code(&error, "NoSuchBucket") => return Ok(None),
+        let folder = &self.path(folder);
+        let list = |client: Arc<Client>| async move { client.objects().list_with_delimiter(Some(folder)).await };
+        let listing = match self.call(list).await {
+            Err(error) if has_code(&error, &MISSING_BUCKET) => return Ok(None),
             other => other?,
         };
         let listed =
@@ -152,15 +148,26 @@ impl Bucket {
     }
 
     pub async fn delete(&self, folder: &str, names: Vec<String>) -> Answer<()> {
-        let paths: Vec<_> = names.iter().map(|name| Ok(self.path(folder).join(name.as_str()))).collect();
-        let mut outcomes = self.s3().await?.delete_stream(stream::iter(paths).boxed());
+        let (folder, client) = (self.path(folder), self.client().await?);
+        let paths: Vec<_> = names.iter().map(|name| folder.clone().join(name.as_str())).collect();
+        let is_s3 = match &*client {
+            Client::Aws(s3) if s3.is_versioned() => return s3.delete_all_versions(&folder, &paths).await,
+            client => matches!(client, Client::Aws(_)),
+        };
+        let mut outcomes = client.objects().delete_stream(stream::iter(paths).map(Ok).boxed());
         while let Some(outcome) = outcomes.next().await {
             match outcome {
-                Err(error) if !has_code(&error, "NoSuchKey") => return Err(error.into()),
+                // The answers within Google's and Azure's batches have only a status.
+                Err(error @ Error::NotFound { .. }) if !is_s3 && !has_code(&error, &MISSING_BUCKET) => {}
+                Err(error) if !has_code(&error, &MISSING_OBJECT) => return Err(error.into()),
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    pub async fn check_deletion(&self) -> Answer<()> {
+        self.client().await?.check_deletion(&self.prefix).await
     }
 
     fn path(&self, path: &str) -> Path {
@@ -168,13 +175,21 @@ impl Bucket {
     }
 }
 
+/// Whether the answer to a read says that the object is missing. A missing bucket, or a proxy with nothing behind it, says
+/// 404 too. S3 answers 403 to a reader that may not list, and asks for that permission only when the object is missing.
+fn is_missing(error: &AnyError) -> bool {
+    let may_not_list = || error.to_string().contains("is not authorized to perform: s3:ListBucket on");
+    has_code(error, &MISSING_OBJECT) || (has_code(error, &["AccessDenied"]) && may_not_list())
+}
+
 /// The kind of failure that an error of the client describes. The client has the status and the code only as text.
 pub fn kind_of(error: &str) -> FailureKind {
-    const SLOW_DOWN: [&str; 4] = ["<Code>SlowDown", "Throttl", "<Code>RequestLimitExceeded", "429 Too Many Requests"];
+    const SLOW_DOWN: [&str; 5] =
+        ["<Code>SlowDown", "<Code>ServerBusy", "Throttl", "<Code>RequestLimitExceeded", "429 Too Many Requests"];
     const FULL: [&str; 3] = ["QuotaExceeded</Code>", "StorageFull</Code>", "507 Insufficient Storage"];
     if FULL.iter().any(|sign| error.contains(sign)) {
         FailureKind::Full
-    } else if error.contains("<Code>NoSuchBucket</Code>") {
+    } else if has_code(&error, &MISSING_BUCKET) {
         FailureKind::NoStore
     } else if SLOW_DOWN.iter().any(|sign| error.contains(sign)) {
         FailureKind::SlowDown
@@ -183,7 +198,8 @@ pub fn kind_of(error: &str) -> FailureKind {
     }
 }
 
-/// Whether the server answered with this S3 error code. The client has it only as text.
-fn has_code(error: &Error, code: &str) -> bool {
-    error.to_string().contains(&format!("<Code>{code}</Code>"))
+/// Whether the server answered with one of these error codes. The client has them only as text.
+fn has_code(error: &impl Display, codes: &[&str]) -> bool {
+    let text = error.to_string();
+    codes.iter().any(|code| text.contains(&format!("<Code>{code}</Code>")))
 }

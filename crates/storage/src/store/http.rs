@@ -1,7 +1,7 @@
-//! The HTTP client under the S3 client. It reports bytes as they move, and keeps SlowDown from being retried at once.
+//! The HTTP client under the store's client. It reports bytes as they move, and keeps SlowDown from being retried at once.
 //!
 //! A socket takes megabytes at once, and may then spend a minute sending them, which looks like a stall. So uploads go
-//! over connections of our own with `TCP_NOTSENT_LOWAT`, an option that the S3 client's own HTTP client can't set.
+//! over connections of our own with `TCP_NOTSENT_LOWAT`, an option that the default HTTP client can't set.
 
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -24,8 +24,8 @@ use tokio::net::TcpStream;
 use tower::ServiceExt;
 use tower::util::MapResponse;
 
+use super::cloud::Signing;
 use super::progress::Progress;
-use super::signing::Signing;
 
 /// The most that waits to be sent in the socket, and again in the HTTP library. Bytes in flight are not limited.
 const UNSENT_BYTES: usize = 128 << 10;
@@ -38,7 +38,7 @@ const IDLE_CONNECTION: std::time::Duration = std::time::Duration::from_secs(15);
 type Socket = TokioIo<TcpStream>;
 type UploadClient = Client<HttpsConnector<MapResponse<connect::HttpConnector, fn(Socket) -> Socket>>, Upload>;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Connector(Weak<Signing>);
 
 impl Connector {
@@ -127,7 +127,7 @@ impl HttpService for Service {
 
 async fn upload(client: &UploadClient, request: HttpRequest, progress: Progress) -> Result<HttpResponse, HttpError> {
     let request = request.map(|body| Upload { body, rest: Bytes::new(), taken: 0, progress });
-    // The S3 client sends a request again after an error of this kind. All our puts may be repeated.
+    // The store's client sends a request again after an error of this kind. All our puts may be repeated.
     let response = client.request(request).await.map_err(|error| {
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
         let message = causes.map(ToString::to_string).collect::<Vec<_>>().join(": ");
@@ -137,10 +137,11 @@ async fn upload(client: &UploadClient, request: HttpRequest, progress: Progress)
     Ok(response.map(|body| HttpResponseBody::new(body.map_err(interrupted))))
 }
 
-/// Turns a SlowDown into an error that the S3 client doesn't retry, since it would do so within milliseconds.
+/// Turns a SlowDown into an error that the store's client doesn't retry, since it would do so within milliseconds.
 /// A refusal of the request's time becomes an error that it does retry.
 async fn read_refusal(response: HttpResponse, signing: &Signing) -> Result<HttpResponse, HttpError> {
     let status = response.status();
+    signing.note_region(response.headers());
     let is_busy = [StatusCode::SERVICE_UNAVAILABLE, StatusCode::TOO_MANY_REQUESTS].contains(&status);
     if !is_busy && ![StatusCode::BAD_REQUEST, StatusCode::FORBIDDEN].contains(&status) {
         return Ok(response);

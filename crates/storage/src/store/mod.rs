@@ -1,9 +1,10 @@
-//! Storage that outlives every host: a shared directory or an S3 bucket. It holds commit records and data
+//! Storage that outlives every host: a shared directory or a cloud's bucket. It holds commit records and data
 //! objects, all with checksums.
 
 mod backend;
 mod bucket;
 mod chunks;
+mod cloud;
 mod copy;
 mod directory;
 mod holds;
@@ -15,7 +16,6 @@ mod progress;
 mod records;
 mod requests;
 mod reserve;
-mod signing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -56,9 +56,10 @@ struct Inner {
 }
 
 impl Store {
-    /// Takes `file:///PATH`, or `s3://BUCKET/PREFIX`, set up by the `AWS_*` variables.
+    /// Takes `file:///PATH`, `s3://BUCKET/PREFIX`, `gs://BUCKET/PREFIX` or `az://CONTAINER/PREFIX`. The last three are set up by
+    /// the `AWS_*`, `GOOGLE_*` and `AZURE_*` variables.
     ///
-    /// `file:///PATH?delay_ms=N` adds that time to every request, to imitate a distant store. An `s3://` URL may carry
+    /// `file:///PATH?delay_ms=N` adds that time to every request, to imitate a distant store. A bucket's URL may carry
     /// any of those variables too, in lower case, as in `?aws_region=eu-west-1`.
     ///
     /// It sends no request and creates nothing. A host that lacks the share must not make a directory of its own in its
@@ -66,7 +67,7 @@ impl Store {
     pub fn open(url: &str) -> Result<Self> {
         Self::refuse_password(url)?;
         let wrong = |why: String| Error::Config(format!("the store's URL {} is wrong: {why}", store_name(url)));
-        let expected = || wrong("expected file:///PATH or s3://BUCKET/PREFIX".into());
+        let expected = || wrong("expected file:///PATH or s3://BUCKET/PREFIX, or gs:// or az:// likewise".into());
         let parsed = Url::parse(url).map_err(|_| expected())?;
         // The parser would drop the rest, so that `run#1` and `run#2` were one store, and would read `file:run` as `/run`.
         if parsed.fragment().is_some() {
@@ -80,7 +81,7 @@ impl Store {
                 let delay = directory::delay(&parsed).map_err(wrong)?;
                 Backend::Directory(Directory::new(parsed.to_file_path().map_err(|()| expected())?, delay))
             }
-            "s3" => Backend::Bucket(Bucket::open(&parsed).map_err(|error| wrong(error.to_string()))?),
+            "s3" | "gs" | "az" => Backend::Bucket(Bucket::open(&parsed).map_err(|error| wrong(error.to_string()))?),
             _ => return Err(expected()),
         };
         let inner = Inner {
@@ -97,7 +98,7 @@ impl Store {
     /// Fails if `url` has a user or a password before its host. Nothing would use them, and messages would show them.
     pub fn refuse_password(url: &str) -> Result<()> {
         if has_user(url) {
-            let hint = "give the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+            let hint = "give the keys in your cloud's variables, such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
             return Err(Error::Config(format!("a store's URL can't hold a user or a password; {hint}")));
         }
         Ok(())

@@ -99,10 +99,12 @@ impl Store {
         let put = || backend.create(CONDITIONAL_PUT_CHECK, Bytes::from_static(b"A second put of this must fail.\n"));
         put().await?;
         match put().await? {
-            Created::Refused => Ok(StoreAnswer::Done),
-            Created::Yes => {
-                Err(Unsuitable("it ignores conditional puts (If-None-Match), which fence leaders".into()).into())
-            }
+            Created::Refused => backend.check_deletion().await.map(|()| StoreAnswer::Done),
+            Created::Yes => Err(Unsuitable(
+                "it ignores conditional puts (If-None-Match), which fence leaders. For Google's store, use gs://"
+                    .into(),
+            )
+            .into()),
         }
     }
 

@@ -1,11 +1,16 @@
 //! etcd's TLS and credentials.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Instant;
 
 use clap::Parser;
 use etcd_client::Permission;
+use http_body_util::{Either, Empty};
+use hyper::body::Incoming;
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use instep_storage::{Error, EtcdArgs, Ledger};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
@@ -107,4 +112,43 @@ async fn a_user_needs_the_password_and_only_the_prefix_and_outlasts_a_restart() 
     }
     fill(&ledger, 3..5).await;
     assert_holds(&ledger, 0, 1..5).await;
+}
+
+/// A proxy that refuses compaction, as etcd does for every user but root since 3.4.42, 3.5.28 and 3.6.9.
+async fn refusing_compaction(etcd: SocketAddr) -> SocketAddr {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let client = Client::builder(TokioExecutor::new()).http2_only(true).build_http::<Incoming>();
+    let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
+        let client = client.clone();
+        async move {
+            if request.uri().path() == "/etcdserverpb.KV/Compact" {
+                let refusal = tonic::Status::permission_denied("etcdserver: permission denied");
+                return Ok(refusal.into_http::<Empty<bytes::Bytes>>().map(Either::Left));
+            }
+            *request.uri_mut() = format!("http://{etcd}{}", request.uri().path()).parse().unwrap();
+            client.request(request).await.map(|response| response.map(Either::Right))
+        }
+    });
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn an_etcd_that_refuses_compaction_is_named_with_the_remedy_and_still_keeps_the_ledger() {
+    let etcd = Etcd::start(1);
+    etcd.ledger().await.check_compaction().await.unwrap();
+    let flags = format!("--etcd {}", refusing_compaction(etcd.cluster.members[0].client).await);
+    let ledger = open(&flags).await.unwrap();
+    fill(&ledger, 0..3).await;
+    for refused in [ledger.check_compaction().await, ledger.compact(1).await] {
+        assert!(matches!(refused, Err(Error::Config(why)) if why.contains("--auto-compaction-retention")));
+    }
+    assert_holds(&ledger, 0, 1..3).await;
+    open(&format!("{flags} --etcd-keep-history")).await.unwrap().check_compaction().await.unwrap();
 }

@@ -2,6 +2,8 @@
 
 mod churn;
 mod clock_skew;
+mod cloud_mock;
+mod clouds;
 mod cluster;
 mod disk;
 mod embedded;

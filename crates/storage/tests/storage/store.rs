@@ -1,4 +1,4 @@
-//! The store, as a directory and behind a real S3 server (s3s-fs, which checks signatures).
+//! The store, as a directory, behind a real S3 server (s3s-fs, which checks signatures), and on mocks of the other clouds.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -23,6 +23,7 @@ use s3s::{HttpRequest, HttpResponse};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
+use crate::cloud_mock::{Cloud, Deleted};
 use crate::proxy::Proxy;
 use crate::s3_server::{self, Failure, Server};
 use crate::{body, edit, files, key, record, shard};
@@ -68,17 +69,23 @@ struct Fixture {
     _dir: TempDir,
 }
 
-/// A directory, then a bucket.
-async fn both() -> [Fixture; 2] {
+/// A directory, then a bucket of each cloud.
+async fn every_kind() -> [Fixture; 4] {
     let (share, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let root = share.path().join("a job");
     let directory = Fixture { store: Store::open(&format!("file://{}", root.display())).unwrap(), root, _dir: share };
     let store = s3("bucket/job", &format!("http://{}", serve_s3(disk.path()).await), "secret");
-    let both = [directory, Fixture { store, root: disk.path().join("bucket/job"), _dir: disk }];
-    for Fixture { store, .. } in both.iter().chain(&both) {
+    let aws = Fixture { store, root: disk.path().join("bucket/job"), _dir: disk };
+    let [google, azure] = [Cloud::Google, Cloud::Azure].map(|cloud| {
+        let dir = tempfile::tempdir().unwrap();
+        let store = cloud.store("bucket/job", cloud.serve(dir.path(), Deleted::Freed));
+        Fixture { store, root: dir.path().join("bucket/job"), _dir: dir }
+    });
+    let all = [directory, aws, google, azure];
+    for Fixture { store, .. } in all.iter().chain(&all) {
         assert_eq!(store.answer(Prepare).await, Done);
     }
-    both
+    all
 }
 
 pub fn object(step: u64) -> ObjectName {
@@ -95,7 +102,7 @@ pub async fn put(store: &Store, step: u64) -> Result<(), Error> {
     store.put(object(step), vec![(shard(step), "x".into())]).await
 }
 
-async fn get(store: &Store, step: u64) -> Result<Option<bytes::Bytes>, Error> {
+pub async fn get(store: &Store, step: u64) -> Result<Option<bytes::Bytes>, Error> {
     store.get(&location(object(step), shard(step), 0, 1)).await
 }
 
@@ -110,13 +117,13 @@ fn object_file(root: &Path, step: u64) -> PathBuf {
 
 #[tokio::test]
 async fn a_copy_from_another_store_reports_only_the_pieces_that_are_sound() {
-    let [source, _] = both().await;
+    let [source, ..] = every_kind().await;
     let from = format!("file://{}", source.root.display());
     for step in [1, 2] {
         put(&source.store, step).await.unwrap();
     }
     edit(&object_file(&source.root, 2), |bytes| *bytes.last_mut().unwrap() ^= 1);
-    for Fixture { store, _dir, .. } in both().await {
+    for Fixture { store, _dir, .. } in every_kind().await {
         for (step, sound) in [(1, vec![shard(1)]), (2, vec![]), (3, vec![])] {
             let copy = StoreRequest::CopyObject { from: from.clone(), object: object(step) };
             assert_eq!(store.answer(copy).await, Pieces(sound));
@@ -165,7 +172,7 @@ async fn the_source_of_many_copies_is_opened_once() {
     });
     put(&s3("bucket/job", &format!("http://{server}"), "secret"), 1).await.unwrap();
     let from = format!("s3://bucket/job?aws_endpoint=http://{front}&aws_access_key_id=id&aws_secret_access_key=secret");
-    let [target, _] = both().await;
+    let [target, ..] = every_kind().await;
     for _ in 0..20 {
         let copy = StoreRequest::CopyObject { from: from.clone(), object: object(1) };
         assert_eq!(target.store.answer(copy).await, Pieces(vec![shard(1)]));
@@ -176,7 +183,7 @@ async fn the_source_of_many_copies_is_opened_once() {
 
 #[tokio::test]
 async fn fillers_are_deleted_one_at_a_time_and_put_back_and_are_no_objects() {
-    for Fixture { store, root, _dir } in both().await {
+    for Fixture { store, root, _dir } in every_kind().await {
         let bytes = || files(&root.join("reserve"), "").iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
         assert_eq!(store.answer(StoreRequest::DrawOnReserve).await, Done);
         for size in [1024, 1024, 2048] {
@@ -189,7 +196,7 @@ async fn fillers_are_deleted_one_at_a_time_and_put_back_and_are_no_objects() {
 
 #[tokio::test]
 async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() {
-    for Fixture { store, root, _dir } in both().await {
+    for Fixture { store, root, _dir } in every_kind().await {
         let pieces = [(Shard, 20_000), (Shard, 300), (Probe, 0), (Slice, 3 << 20), (Shard, 1000)].into_iter().zip(8..);
         let pieces: Vec<_> = pieces.map(|((kind, len), step)| (key(kind, step), body(step, len).into())).collect();
         let mut offset = 0;
@@ -235,7 +242,7 @@ async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() 
 
 #[tokio::test]
 async fn named_objects_are_found_with_the_sizes_that_a_listing_gives() {
-    for Fixture { store, _dir, .. } in both().await {
+    for Fixture { store, _dir, .. } in every_kind().await {
         for number in [9, 10, 100] {
             put(&store, number).await.unwrap();
         }
@@ -245,7 +252,7 @@ async fn named_objects_are_found_with_the_sizes_that_a_listing_gives() {
 
 #[tokio::test]
 async fn only_our_own_names_are_listed_and_only_what_is_named_is_deleted() {
-    for Fixture { store, root, _dir } in both().await {
+    for Fixture { store, root, _dir } in every_kind().await {
         assert_eq!(
             (store.answer(ListObjects).await, store.answer(ListRecords).await),
             (Objects([].into()), Records(vec![]))
@@ -284,7 +291,7 @@ async fn jobs_under_different_prefixes_of_a_bucket_are_apart() {
 
 #[tokio::test]
 async fn the_drafts_of_dead_writers_are_deleted() {
-    let [Fixture { store, root, _dir }, _] = both().await;
+    let [Fixture { store, root, _dir }, ..] = every_kind().await;
     let drafts = ["data", "records", "."].map(|folder| root.join(folder).join("draft-0123456789abcdef"));
     let notes = root.join("draft-notes.txt");
     for path in drafts.iter().chain([&notes]) {
@@ -297,7 +304,7 @@ async fn the_drafts_of_dead_writers_are_deleted() {
 
 #[tokio::test]
 async fn a_record_is_created_once_and_repaired_when_damaged() {
-    for Fixture { store, root, _dir } in both().await {
+    for Fixture { store, root, _dir } in every_kind().await {
         assert_eq!(store.answer(GetRecord(5)).await, Absent);
         assert!(store.newest_record().await.unwrap().is_none());
         for (request, answer) in
@@ -327,7 +334,7 @@ async fn a_record_is_created_once_and_repaired_when_damaged() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn of_racing_creators_exactly_one_wins() {
-    for Fixture { store, _dir, .. } in both().await {
+    for Fixture { store, _dir, .. } in every_kind().await {
         for sequence in 0..60 {
             let race = |rival| {
                 let store = store.clone();
@@ -343,7 +350,7 @@ async fn of_racing_creators_exactly_one_wins() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_listing_has_the_newest_record_while_a_leader_replaces_it() {
-    for (Fixture { store, root, _dir }, others) in both().await.into_iter().zip([30_000, 500]) {
+    for (Fixture { store, root, _dir }, others) in every_kind().await.into_iter().zip([30_000, 500, 500, 500]) {
         assert_eq!(store.answer(create(0, 0)).await, Done);
         // These make a listing take longer than a replacement.
         (0..others).for_each(|n| std::fs::write(root.join(format!("records/{n:060}")), "").unwrap());
@@ -422,7 +429,7 @@ async fn a_conflict_is_not_taken_for_a_rival_and_neither_is_our_own_lost_put() {
 }
 
 /// Asks everything but for a listing of the records.
-async fn assert_unavailable(store: &Store) {
+pub async fn assert_unavailable(store: &Store) {
     let (put, get) = tokio::join!(put(store, 1), get(store, 1));
     for error in [put.unwrap_err(), get.unwrap_err()] {
         assert!(matches!(error, Error::Store { .. }) && !error.to_string().contains("secret"), "{error}");
@@ -508,7 +515,8 @@ async fn a_put_on_a_silent_connection_is_overtaken_and_a_silent_store_times_out(
 async fn urls_are_checked_and_a_delay_is_obeyed() {
     let dir = tempfile::tempdir().unwrap();
     let url = format!("file://{}", dir.path().display());
-    let wrong = ["/a/path", "file://relative/path", "gs://bucket", "s3://", "s3://b?what=1", &format!("{url}?delay=1")];
+    let wrong =
+        ["/a/path", "file://relative/path", "ftp://bucket", "s3://", "s3://b?what=1", &format!("{url}?delay=1")];
     wrong.iter().for_each(|url| assert!(matches!(Store::open(url), Err(Error::Config(_))), "{url}"));
 
     assert_eq!(Store::open(&url).unwrap().answer(Prepare).await, Done);
@@ -519,7 +527,7 @@ async fn urls_are_checked_and_a_delay_is_obeyed() {
 
 #[tokio::test]
 async fn a_renewed_hold_replaces_the_last_and_is_no_object() {
-    for Fixture { store, _dir, .. } in both().await {
+    for Fixture { store, _dir, .. } in every_kind().await {
         assert_eq!(store.answer(StoreRequest::ListHolds).await, StoreAnswer::Holds(vec![]));
         let first = ExportHold { job: JobId(7), export: u64::MAX, snapshot: 3, step: Step(12), bytes_read: 0 };
         let renewed = ExportHold { bytes_read: 1 << 40, ..first };

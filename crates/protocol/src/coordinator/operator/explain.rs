@@ -86,6 +86,9 @@ pub fn status(cx: &Context, view: &View) -> Status {
 
 /// What the job is waiting for, unless it has only just committed a step.
 pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
+    if let Some(why) = view.append_refusal {
+        return Some(Awaited::Ledger.said_as(format!("the ledger: {why}")));
+    }
     if view.is_ledger_silent {
         let hint = if cx.config.shared_ledger { "; is a majority of etcd up?" } else { "; is its disk full?" };
         return Some(Awaited::Ledger.said_as(format!("the ledger, which doesn't answer{hint}")));

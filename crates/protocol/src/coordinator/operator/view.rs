@@ -23,6 +23,7 @@ pub struct View<'a> {
     pub role: RoleView<'a>,
     /// A read or an append has gone unanswered for unusually long.
     pub is_ledger_silent: bool,
+    pub append_refusal: Option<&'a str>,
 }
 
 #[derive(Clone, Copy)]

@@ -1,8 +1,9 @@
-//! Keeps requests to S3 valid on a machine whose clock is wrong.
+//! Keeps requests to S3 valid on a machine whose clock is wrong, or that doesn't know the bucket's region.
 //!
 //! S3 refuses a signature whose time is 15 minutes off, and the S3 client can sign only with this machine's time. So
 //! after such a refusal, each request is signed again with the server's time. The client also judges by this machine's
-//! clock how long a role's keys last, so it is built anew when the server says that they have expired.
+//! clock how long a role's keys last, so it is built anew when the server says that they have expired, and
+//! when it names another region.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
@@ -19,7 +20,7 @@ use hyper::header::{AUTHORIZATION, DATE};
 use object_store::aws::AwsCredentialProvider;
 use object_store::client::HttpRequest;
 
-use super::backend::Answer;
+use crate::store::backend::Answer;
 
 /// With a smaller difference between the clocks, the client's own signature is left alone.
 const HARMLESS_SKEW_S: i64 = 60;
@@ -31,6 +32,8 @@ pub struct Signing {
     skew_s: AtomicI64,
     has_expired_keys: AtomicBool,
     keys: Mutex<Option<AwsCredentialProvider>>,
+    /// The bucket's region, if a refusal has named it.
+    region: Mutex<Option<String>>,
 }
 
 impl Signing {
@@ -41,6 +44,19 @@ impl Signing {
 
     pub fn has_expired_keys(&self) -> bool {
         self.has_expired_keys.load(Relaxed)
+    }
+
+    pub fn note_region(&self, refusal: &HeaderMap) {
+        // It becomes part of a host's name.
+        let is_plain = |region: &&str| region.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
+        let named = refusal.get("x-amz-bucket-region").and_then(|region| region.to_str().ok());
+        if let Some(region) = named.filter(|region| !region.is_empty()).filter(is_plain) {
+            *crate::lock(&self.region) = Some(region.into());
+        }
+    }
+
+    pub fn region(&self) -> Option<String> {
+        crate::lock(&self.region).clone()
     }
 
     /// Learns from a refusal, and says whether the same request may now succeed.
