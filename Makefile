@@ -84,6 +84,14 @@ test-alone: test-tools
 attacks: test-tools
 	$(BIN)/python tests/attacks/run.py --jobs $(SCENARIO_JOBS) $(ARGS)
 
+.PHONY: test-minio
+# A job on another maker's S3 server, which `micromamba` installs.
+test-minio: build .venv/test.installed .venv/minio.installed .tools/minio/bin/minio
+	$(BIN)/pytest -n 2 tests/minio/test_minio.py
+
+.tools/minio/bin/minio:
+	micromamba create --quiet --yes --prefix $(CURDIR)/.tools/minio --channel conda-forge minio-server
+
 .PHONY: promises
 # The check of the promises, in about ten minutes, as root. For example ARGS='--seed 5', or ARGS=--self-test.
 promises: build tools network-tools s3-server

@@ -113,3 +113,20 @@ def test_the_ledger_does_not_grow_with_the_age_of_the_job(cluster):
         ask(revision=500)
     assert "compacted" in refusal.value.read().decode()
     stop_and_check(cluster)
+
+
+def test_a_full_etcd_is_named_with_the_remedy_and_the_job_goes_on_after_it(cluster):
+    cluster.coordinator(etcd=(etcd := cluster.etcd(1)), patience=30)
+    chronicle.start(cluster, 2, 1)
+
+    def ask(path, **fields):
+        with urllib.request.urlopen(f"{etcd}/v3/maintenance/{path}", json.dumps(fields).encode()) as answer:
+            return json.load(answer)
+
+    alarm = {"memberID": ask("status")["header"]["member_id"], "alarm": "NOSPACE"}
+    ask("alarm", action="ACTIVATE", **alarm)
+    full = cluster.wait_status(lambda status: "quota is full" in (status["waiting_for"] or ""), "the reason")
+    assert "etcdctl alarm disarm" in full["waiting_for"]
+    ask("alarm", action="DEACTIVATE", **alarm)
+    step_on(cluster)
+    stop_and_check(cluster)

@@ -79,7 +79,12 @@ impl ProfileKeys {
                 let until = left.map(|left| Instant::now() + left.saturating_sub(MARGIN).max(SHORTEST_USE));
                 Ok(Known { keys: Some(Arc::new(keys)), until })
             }
-            Err(CredentialsError::CredentialsNotLoaded(_)) => Ok(Known { keys: None, until: None }),
+            // A named profile with neither keys nor a region is misspelt, and the machine's role may be another account's.
+            Err(CredentialsError::CredentialsNotLoaded(_))
+                if self.profile.0.is_none() || self.profile.region().is_some() =>
+            {
+                Ok(Known { keys: None, until: None })
+            }
             Err(error) => {
                 let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
                 let causes: Vec<_> = causes.map(ToString::to_string).collect();
