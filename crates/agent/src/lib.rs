@@ -14,6 +14,7 @@ mod disk_writer;
 mod environment;
 mod event_sender;
 pub mod fetch;
+mod kept_slices;
 mod launcher;
 mod locals;
 mod message;

@@ -23,6 +23,7 @@ pub mod loss;
 pub mod membership;
 pub mod message;
 pub mod mismatch;
+pub mod non_finite;
 mod notice;
 pub mod piece;
 pub mod plan;
