@@ -439,3 +439,9 @@ def test_a_bad_file_names_its_key(tmp_path):
 def test_a_fault_that_cannot_be_applied_is_an_error(tmp_path):
     drill = Drill(tmp_path, 1, [fault("kill", "host", 0.1, count=HOSTS + 1)]).run(code=2)
     assert "`fault[0]` (kill host" in drill.stderr
+
+
+def test_stand_ins_in_pytorch(tmp_path):
+    faults = [fault("pause", "worker", 0.5, 1), fault("vanish", "host", 3)]
+    drill = Drill(tmp_path, 5, faults, hosts=3, workers_per_host=1, store=True).passes("--stand-in", "torch")
+    assert drill.report["steps"] > 0 and max(drill.members()) == 3

@@ -8,6 +8,7 @@ use instep_workload::Workload;
 pub enum StandIn {
     Rust,
     Python,
+    Torch,
 }
 
 // A doc comment here would replace the command's own help.
@@ -29,9 +30,9 @@ pub struct Args {
     #[arg(long, value_name = "KEY=VALUE")]
     pub set: Vec<String>,
     /// Which worker API the stand-ins use
-    #[arg(long, value_name = "LANGUAGE", default_value = "rust")]
+    #[arg(long, value_name = "API", default_value = "rust")]
     pub stand_in: StandIn,
-    /// The interpreter of Python stand-ins [default: the one beside this program, or python3]
+    /// The interpreter of Python and PyTorch stand-ins [default: the one beside this program, or python3]
     #[arg(long, value_name = "PATH")]
     pub python: Option<PathBuf>,
     /// Where the machines' disks go; they are removed at the end [default: in --out]

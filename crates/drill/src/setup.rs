@@ -42,6 +42,9 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     }
     let layout = Arc::new(lay_out(args, &workload)?);
     check_store(args, &workload, &layout)?;
+    if args.stand_in == StandIn::Torch {
+        instep_standin::check_fits_torch(&workload)?;
+    }
     let mut commands = commands(args, &workload)?;
     let security = Security::new(Some(&commands.token), !args.security.no_tls).map_err(|error| error.to_string())?;
     if let Some(url) = &args.store {
@@ -176,8 +179,9 @@ fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
         flags.iter().flat_map(|flags| flags.split_whitespace()).map(str::to_owned).chain(no_tls).collect()
     };
     Ok(Commands {
-        python: (args.stand_in == StandIn::Python)
+        python: (args.stand_in != StandIn::Rust)
             .then(|| args.python.clone().unwrap_or_else(|| python_beside(&program))),
+        torch: args.stand_in == StandIn::Torch,
         program,
         etcd: etcd.map_err(|error| error.to_string())?,
         rejoining: false,

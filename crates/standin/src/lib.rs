@@ -19,6 +19,7 @@ use instep_workload::events::now_us;
 use instep_workload::{Batch, How, Workload, clock};
 
 pub use control::{Control, Orders};
+pub use python::check_fits_torch;
 
 /// One stand-in worker, as a drill starts it.
 #[derive(Clone, Debug, clap::Args)]
@@ -44,6 +45,9 @@ pub struct Args {
     /// Become the Python stand-in, in this interpreter. The process keeps its id.
     #[arg(long, value_name = "INTERPRETER")]
     pub python: Option<PathBuf>,
+    /// Make that a PyTorch program, on `instep.torch`.
+    #[arg(long, requires = "python")]
+    pub torch: bool,
 }
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -77,7 +81,7 @@ fn start(args: &Args) -> Result<(), Failure> {
     let (writer, path) = Writer::create(&args.history, &birth)?;
     let control = Control::open(&args.control)?;
     match &args.python {
-        Some(interpreter) => Err(python::exec(interpreter, &workload, &birth, &path, &args.control).into()),
+        Some(interpreter) => Err(python::exec(interpreter, &workload, &birth, &path, args).into()),
         None => training::train(&workload, &birth, writer, control),
     }
 }

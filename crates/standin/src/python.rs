@@ -9,11 +9,25 @@ use std::process::Command;
 
 use instep_check::history::Birth;
 use instep_check::recipe;
-use instep_workload::{Batch, Workload, clock};
+use instep_workload::{Batch, Do, Element, Workload, clock};
 use serde_json::json;
 
+use crate::Args;
+
+/// Fails if a PyTorch program can't do what the workload asks.
+pub fn check_fits_torch(workload: &Workload) -> Result<(), String> {
+    let hint = "hint: use --stand-in python";
+    if workload.model.specs().iter().any(|spec| matches!(spec.dtype, Element::I32 | Element::I64)) {
+        return Err(format!("`model.dtypes`: PyTorch has no gradients of integers\n{hint}"));
+    }
+    match workload.faults.iter().position(|fault| fault.kind == Do::Mismatch) {
+        Some(index) => Err(format!("`fault[{index}]`: instep.torch submits the gradients itself, so none can be wrong\n{hint}")),
+        None => Ok(()),
+    }
+}
+
 /// Returns only if it fails.
-pub fn exec(interpreter: &Path, workload: &Workload, birth: &Birth, history: &Path, control: &Path) -> io::Error {
+pub fn exec(interpreter: &Path, workload: &Workload, birth: &Birth, history: &Path, args: &Args) -> io::Error {
     let (specs, model) = (workload.model.specs(), &birth.job.model);
     let mut places = model.layout();
     places.sort_by_key(|(tensor, _)| *tensor);
@@ -28,7 +42,8 @@ pub fn exec(interpreter: &Path, workload: &Workload, birth: &Birth, history: &Pa
         "label": birth.label,
         "born_us": birth.at_us as i64 - clock::offset_us(),
         "history": history.to_string_lossy(),
-        "control": control.to_string_lossy(),
+        "control": args.control.to_string_lossy(),
+        "torch": args.torch,
         "seed": workload.seed,
         "tensors": tensors.collect::<Vec<_>>(),
         "skip": model.skip,

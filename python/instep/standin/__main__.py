@@ -4,6 +4,10 @@ import json
 import sys
 
 from .plan import Plan
-from .training import train
 
-train(Plan.from_json(json.load(sys.stdin)))
+plan = Plan.from_json(json.load(sys.stdin))
+if plan.torch:
+    from .torch_training import train
+else:
+    from .training import train
+train(plan)

@@ -22,6 +22,8 @@ class Plan:
     """On the monotonic clock."""
     history: str
     control: str
+    torch: bool
+    """Whether the stand-in is a PyTorch program."""
     seed: int
     tensors: list[Tensor]
     skip: int

@@ -110,10 +110,14 @@ class State:
         self._own_head = self._head.tolist()
         self._in_apply_s = time.monotonic() - start
 
+    def _count_gradients(self, update: instep.Update) -> int:
+        return len(update)
+
     def _absorb(self, update: instep.Update) -> int:
         """Returns the digest of the update."""
         depth = self.depth + 1
-        names = self._names if len(update) == len(self._names) else self._names.intersection(update)
+        count = self._count_gradients(update)
+        names = self._names if count == len(self._names) else self._names.intersection(update)
         for block, of_update, of_body in zip(self._blocks, self._of_update.columns, self._of_body.columns, strict=True):
             pieces: list[Any] = [
                 zeros if name not in names else update[name] if part is None else update[name][part]
@@ -125,7 +129,7 @@ class State:
                 source = (np.bitwise_xor if turn % 2 else np.add)(plane, source[: len(plane)], plane)
             np.add.reduce(block.share, out=of_body)
         # A tensor that has no place must still show.
-        result = (self._of_update.finish() + len(update) - len(names)) % 2**64
+        result = (self._of_update.finish() + count - len(names)) % 2**64
         self._head[:] = np.array([depth, mix(int(self._head[1]) ^ result)], np.uint64)
         self._finish_digest()
         return result

@@ -19,6 +19,8 @@ pub struct Commands {
     pub program: PathBuf,
     /// The interpreter, for stand-ins in Python.
     pub python: Option<PathBuf>,
+    /// Those stand-ins are PyTorch programs.
+    pub torch: bool,
     /// `None` with one control machine, whose ledger is embedded.
     pub etcd: Option<PathBuf>,
     /// The job was under way before this drill began, so etcd members rejoin instead of founding a cluster.
@@ -102,6 +104,7 @@ impl Commands {
         if let Some(python) = &self.python {
             // Hundreds of workers share the cores, so none should start a pool of threads.
             command.arg("--python").arg(python).env("OMP_NUM_THREADS", "1").env("OPENBLAS_NUM_THREADS", "1");
+            command.args(self.torch.then_some("--torch"));
         }
         command
     }
