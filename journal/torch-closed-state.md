@@ -48,8 +48,13 @@ They can't be saved: a worker that is killed just after its evaluation leaves th
 Dropping them would lose `update_bn` in silence. So they are refused. That costs programs like the DCGAN tutorial one line.
 
 ## Frozen parameters
-None of 600 random programs that freeze and thaw gave a wrong result. One of them runs every epoch's loop and is refused all the same (seed 5011 of `tests/test_torch_freezing_fuzz.py`, which fails for it).
-It sets a flag after `join`, reverses that in step 1, and is resumed inside its first loop. That process can't tell the line from one that is meant for its next step. Setting the flag before `join` mends it.
+None of 600 random programs that freeze and thaw gave a wrong result. One of them runs every epoch's loop and was refused all the same (seed 5011 of `tests/test_torch_freezing_fuzz.py`).
+It sets a flag after `join`, reverses that in step 1, and is resumed inside its first loop. That process could not tell the line from one that is meant for its next step.
+
+Each step now submits its loop's `until`, and the state has the flags with which that loop began. A process that resumes in a loop with the same `until` may set those flags again.
+
+Seed 5011 itself stays refused, since its first run ends with `until=1` and its second goes on with `until=2`. A program with epochs of one step, which thaws before its second epoch and skips finished ones, makes exactly the
+same calls in both runs. The first wants step 2 frozen and the second wants it thawed, so no design can accept both. The same holds for loops without an `until`. Setting the flag before `join` mends either.
 
 ## Costs
 CPU time of a whole step for a Llama with 399 tiny tensors, in ms. Each is the median and the range of three runs on a very busy machine, so only large differences count.

@@ -443,5 +443,6 @@ def test_a_fault_that_cannot_be_applied_is_an_error(tmp_path):
 
 def test_stand_ins_in_pytorch(tmp_path):
     faults = [fault("pause", "worker", 0.5, 1), fault("vanish", "host", 3)]
-    drill = Drill(tmp_path, 5, faults, hosts=3, workers_per_host=1, store=True).passes("--stand-in", "torch")
+    drill = Drill(tmp_path, 5, faults, hosts=3, workers_per_host=1, store=True)
+    drill.passes("--stand-in", "torch", "--set", 'model.dtypes=["f32", "bf16"]')
     assert drill.report["steps"] > 0 and max(drill.members()) == 3

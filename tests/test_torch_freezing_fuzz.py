@@ -107,3 +107,11 @@ def test_a_random_program_is_exact_or_refused(cluster, seed):
         assert program.loops != "all" and "run the loop of every epoch" in str(error), program
     else:
         assert result == Run(program).plain(), program
+
+
+@pytest.mark.parametrize("flag", [False, True])
+def test_a_flag_that_is_set_after_join_and_reversed_in_a_step_survives_a_kill_in_that_loop(cluster, flag):
+    in_step = dict.fromkeys(range(1, STEPS + 1)) | {1: not flag}
+    program = Program(None, flag, [None] * EPOCHS, in_step, "all", stop=1, is_killed=True, refused_step=0)
+    run_here(cluster, Run(program).in_a_job, {"killed_in": 2})
+    assert run_here(cluster, Run(program).in_a_job) == Run(program).plain()

@@ -6,7 +6,7 @@ from instep import _native
 from instep._replica import Replica
 from instep._tensors import from_torch
 from instep.torch._training import Training
-from instep.torch._wire import GRADIENT, LEFT, USED
+from instep.torch._wire import GRADIENT, LEFT, LOOP, USED
 
 
 class _Update(dict):
@@ -37,7 +37,7 @@ class Worker:
             parameters = self._training.parameters
             update = _Update({GRADIENT + name: from_torch(each.grad, name) for name, each in parameters.items()})
             update[USED] = np.array([[row == 0] * len(parameters) for row in range(3)], np.int32)
-            update[LEFT] = np.zeros(1, np.int32)
+            update[LEFT] = update[LOOP] = np.zeros(1, np.int32)
             update.step = self._applied = self._applied + 1
             self._replica.apply(update)
         return self.snapshot()

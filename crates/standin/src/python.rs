@@ -21,7 +21,9 @@ pub fn check_fits_torch(workload: &Workload) -> Result<(), String> {
         return Err(format!("`model.dtypes`: PyTorch has no gradients of integers\n{hint}"));
     }
     match workload.faults.iter().position(|fault| fault.kind == Do::Mismatch) {
-        Some(index) => Err(format!("`fault[{index}]`: instep.torch submits the gradients itself, so none can be wrong\n{hint}")),
+        Some(index) => {
+            Err(format!("`fault[{index}]`: instep.torch submits the gradients itself, so none can be wrong\n{hint}"))
+        }
         None => Ok(()),
     }
 }

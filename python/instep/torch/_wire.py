@@ -16,6 +16,8 @@ CHANGED = "torch/changed"
 """One flag a buffer: some worker's forward pass changed it."""
 LEFT = "torch/left"
 """The codes of `Leftovers.end_step`. Steps of format 4 lack it."""
+LOOP = "torch/loop"
+"""See `Freezing.loop_to_submit`. Steps of format 4 lack it."""
 AMENDMENT = "torch/amendment"
 """Only in a step that changes what the job saves. See `_amendments.py`."""
 
