@@ -35,6 +35,8 @@ pub enum Event {
         shard: u32,
         hash: u64,
     },
+    /// A member has passed on a shard of so many bytes.
+    Passed(AttemptId, u64),
     Links(AttemptId, LinkReport),
     PeerTrouble(AttemptId, HostId),
     Overflow(AttemptId, Arc<Signature>),

@@ -1,5 +1,7 @@
 //! `instep status` as one screen: why the job isn't moving first, then its pace, its hosts and its epochs.
 
+mod learners;
+
 use std::collections::BTreeMap;
 
 use instep_coordinator::Figures;
@@ -77,6 +79,9 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     let most = status.max_workers.map(|most| format!(", at most {most}")).unwrap_or_default();
     let (members, learners) = (count(status.members.len(), "member"), count(status.learners.len(), "learner"));
     row("workers", format!("{members} (at least {}{most}) and {learners}", status.min_workers));
+    if let Some(text) = learners::summary(status) {
+        row("catching up", text);
+    }
 
     if let Some(figures) = figures {
         let Figures { steps_per_s, samples_per_s, goodput, mean, .. } = figures;
@@ -156,6 +161,7 @@ fn activity(host: &HostStatus) -> String {
     });
     doing
         .chain(host.workers.is_empty().then(|| "none".into()))
+        .chain(host.catching_up.as_ref().map(learners::of_host))
         .chain(silence)
         .chain(disk)
         .chain(unreached)

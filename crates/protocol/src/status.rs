@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::job_state::EpochNote;
 use crate::message::Awaited;
+use crate::transfer::CatchingUp;
 use crate::{Epoch, Generation, Rank, Step, Term};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -117,6 +118,7 @@ pub struct HostStatus {
     /// The names of the hosts that it can't reach, if that keeps its workers out of the job.
     pub cannot_reach: Vec<String>,
     pub workers: Vec<(String, WorkerState)>,
+    pub catching_up: Option<CatchingUp>,
     pub network: NetworkCounts,
 }
 

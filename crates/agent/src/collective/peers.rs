@@ -7,13 +7,13 @@ use bytes::Bytes;
 use instep_net::{Frame, Listener, Reader, Security, Writer};
 use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
-use instep_protocol::piece::{Buffer, PieceKey};
-use instep_storage::Disk;
+use instep_protocol::piece::Buffer;
 use tokio::time::timeout;
 
 use super::flow::Flow;
 use super::inbox::{Inbox, Input};
-use crate::disk_scheduler::DiskScheduler;
+use crate::event_sender::{Event, EventSender};
+use crate::fetch::PieceServer;
 use crate::message::{Purpose, ShardHead, ToPeer};
 use crate::result_buffers::ResultBuffers;
 
@@ -26,8 +26,8 @@ pub struct Server {
     pub me: HostId,
     pub inbox: Inbox,
     pub result_buffers: Arc<ResultBuffers>,
-    pub disk: Arc<Disk>,
-    pub scheduler: Arc<DiskScheduler>,
+    pub event_sender: EventSender,
+    pub pieces: PieceServer,
 }
 
 impl Server {
@@ -38,7 +38,7 @@ impl Server {
             tokio::spawn(async move {
                 match timeout(DIAL, reader.recv()).await {
                     Ok(Ok((Purpose::Exchange { from, to }, _))) if to == server.me => server.listen(from, reader).await,
-                    Ok(Ok((Purpose::Fetch, _))) => server.serve(reader, writer).await,
+                    Ok(Ok((Purpose::Fetch, _))) => server.pieces.serve(reader, writer).await,
                     Ok(Ok((Purpose::Probe, _))) => answer_probe(server.me, writer).await,
                     _ => {}
                 }
@@ -61,26 +61,8 @@ impl Server {
         let buffer = Buffer::Round { step: head.step, attempt: head.attempt, round: head.round };
         let parts =
             self.result_buffers.is_wanted(buffer).then(|| self.result_buffers.round(buffer, head.extent)).flatten();
-        parts.and_then(|parts| parts.fill(head.shard as usize, head.index, &[bytes]));
-    }
-
-    async fn read(&self, key: PieceKey) -> Option<Bytes> {
-        match self.result_buffers.piece(key) {
-            Some(shard) => Some(shard),
-            None => self.scheduler.clone().read(self.disk.clone(), key).await,
-        }
-    }
-
-    async fn serve(&self, mut reader: Reader, mut writer: Writer) {
-        writer.give_up_after(IDLE);
-        while let Ok(Ok((key, _))) = timeout(IDLE, reader.recv::<PieceKey>()).await {
-            let Ok(piece) = timeout(IDLE, self.read(key)).await else { return };
-            // Making a frame hashes its payload.
-            let answer = tokio::task::spawn_blocking(move || Frame::new(&piece.is_some(), piece.unwrap_or_default()));
-            let Ok(answer) = answer.await else { return };
-            if writer.send(answer).await.is_err() {
-                return;
-            }
+        if let Some(part) = parts.and_then(|parts| parts.fill(head.shard as usize, head.index, &[bytes])) {
+            self.event_sender.post(Event::Passed(head.attempt, part.bytes.len() as u64));
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A download that fails keeps what it has, and the next try fetches only the rest.
 
+mod server;
 mod sources;
 
 use std::sync::{Arc, Mutex};
@@ -16,6 +17,7 @@ use instep_protocol::saved::AgreedStep;
 use instep_protocol::transfer::{FailureKind, FetchFailure, Flow};
 use instep_storage::{Disk, Store};
 
+pub(crate) use self::server::PieceServer;
 use self::sources::Memory;
 use crate::disk_scheduler::DiskScheduler;
 use crate::lock;

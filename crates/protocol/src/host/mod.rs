@@ -29,6 +29,7 @@ use self::context::Context;
 use self::departure::{Departure, LINGER_ALONE};
 use self::integrity::result_hashes::ResultHashes;
 use self::integrity::{archive, failed_replays};
+pub use self::learning::listener::Listener;
 use self::learning::supply::Supply;
 use self::learning::trial_read::TrialRead;
 use self::persist::copying::Copying;
@@ -710,6 +711,14 @@ impl Host {
         self.tend_workers();
     }
 
+    /// A member has passed on a shard of so many bytes, which is now in its buffer.
+    pub fn handle_passed(&mut self, now: Time, attempt: AttemptId, bytes: u64) {
+        self.cx.now = self.clock.advance(now);
+        if self.supply.handle_passed(self.cx.now, attempt, bytes) {
+            self.tend_workers();
+        }
+    }
+
     /// Whether the pieces of this copy are still awaited. A second fetch of them may end after the first has succeeded.
     pub fn is_fetching_copy(&self, id: CopyId) -> bool {
         self.copying.is_fetching(id)
@@ -795,6 +804,7 @@ impl Host {
             moved: self.cx.activity.moved(),
             saving: self.cx.saving_progress(),
             downloading: self.supply.image_progress(&self.cx),
+            catching_up: self.supply.catching_up,
             advancing: self.write_failures.advancing(&self.cx),
             ..Heartbeat::default()
         };

@@ -106,7 +106,7 @@ impl Links {
         let Some((team, exchange)) = part else { return };
 
         let is_member = |peer: &HostId| team.membership.host(*peer).is_some();
-        let is_needed = |peer: &HostId| is_member(peer) || team.listeners.iter().any(|host| host.id == *peer);
+        let is_needed = |peer: &HostId| is_member(peer) || team.listeners.iter().any(|it| it.host.id == *peer);
         // A host that was out may have been cut off, and its old connections would then sit out TCP's backoff.
         let dropped = self.connections.extract_if(.., |peer, _| last.is_none() || !is_needed(peer));
         self.actions.extend(dropped.map(|(peer, _)| LinkAction::HangUp(peer)));

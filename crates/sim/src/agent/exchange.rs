@@ -140,8 +140,10 @@ impl Agent {
                 let range = extent.shard(shard);
                 let piece = Piece { bytes: bytes.into(), len: range.end - range.start };
                 shards.push(piece.clone());
-                let passed = PassedShard { round: buffer, number: shard, count: extent.shards, piece };
-                pass_on(world, self.machine, exchanging.team.listeners.iter().map(|host| host.id), &passed);
+                let passed =
+                    PassedShard { round: buffer, number: shard, count: extent.shards, piece, was_asked_for: false };
+                let listeners = exchanging.team.listeners.iter().filter(|it| it.takes(first_shard + shard));
+                pass_on(world, self.machine, listeners.map(|it| it.host.id), &passed);
                 if last {
                     self.buffers.insert(buffer, Held::new(std::mem::take(shards)));
                 }

@@ -18,6 +18,7 @@ pub struct PassedShard {
     /// How many the round has.
     pub count: u32,
     pub piece: Piece,
+    pub was_asked_for: bool,
 }
 
 pub fn pass_on(world: &mut World, from: usize, listeners: impl IntoIterator<Item = HostId>, shard: &PassedShard) {
@@ -48,20 +49,25 @@ impl Agent {
             let Some(held) = self.buffers.get(&round) else { continue };
             world.count("rounds fetched from a member's memory");
             for (number, piece) in (0..).zip(&held.pieces) {
-                let shard = PassedShard { round, number, count: extent.shards, piece: piece.clone() };
+                let shard =
+                    PassedShard { round, number, count: extent.shards, piece: piece.clone(), was_asked_for: true };
                 pass_on(world, self.machine, [asker], &shard);
             }
         }
     }
 
-    pub(super) fn receive_passed(&mut self, shard: PassedShard) {
+    pub(super) fn receive_passed(&mut self, world: &World, shard: PassedShard) {
         if !self.keep.covers(shard.round) {
             return;
         }
+        let bytes = shard.piece.len;
         let shards = self.passed.entry(shard.round).or_default();
         shards.insert(shard.number, shard.piece);
         if shards.len() == shard.count as usize {
             self.buffers.insert(shard.round, Held::new(std::mem::take(shards).into_values().collect()));
+        }
+        if let (Buffer::Round { attempt, .. }, false) = (shard.round, shard.was_asked_for) {
+            self.host.handle_passed(world.now, attempt, bytes);
         }
     }
 }

@@ -344,6 +344,7 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             address: info.address.clone(),
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
+            catching_up: peer.beat.catching_up.filter(|_| cx.fleet.is_heard(cx.now, info.id)),
             cannot_reach: cannot_reach(cx, leader, info.id),
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],

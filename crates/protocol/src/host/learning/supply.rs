@@ -1,9 +1,12 @@
 //! What learners catch up from: a snapshot and steps of the log, fetched once for the whole host.
 
+mod progress;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::live::{LiveSteps, PASSING};
 use crate::clock::ms;
 use crate::host::{Action, Context, Keep, Wanted};
 use crate::job_state::JobState;
@@ -12,13 +15,11 @@ use crate::membership::HostInfo;
 use crate::message::ToLeader;
 use crate::piece::{Location, Replicas};
 use crate::saved::{AgreedStep, Manifest};
-use crate::transfer::{FetchFailure, Flow, Progress};
+use crate::transfer::{CatchingUp, FetchFailure, Flow, Progress, RateMeter};
 use crate::{AttemptId, Step, Time};
 
 /// A worker this many steps behind a snapshot loads it instead of replaying, unless it is gaining on the job.
 pub const WORTH_LOADING: u64 = 32;
-/// How long after a step is agreed the shards that were passed on may still arrive. After that, members are asked.
-const PASSING: Duration = ms(50);
 /// The pause after an unsaved step was not found. It grows while members are asked in vain.
 const LOOK_AGAIN: Duration = ms(2);
 /// A step that no worker here may apply yet is fetched once it has waited this long for its commit.
@@ -88,12 +89,24 @@ pub struct Supply {
     progressed: Time,
     /// The oldest state that the leader is asked to keep the log for.
     pub lease: Option<Step>,
+    live: LiveSteps,
+    /// All bytes that members have passed on to this host.
+    passed_bytes: u64,
+    meter: RateMeter,
+    pub catching_up: Option<CatchingUp>,
 }
 
 impl Supply {
     /// This host took part in the step, and has its results.
     pub fn hold(&mut self, commit: Arc<AgreedStep>) {
+        self.live.hold(commit.clone());
         self.steps.insert(commit.step, (commit, true));
+    }
+
+    /// A shard has been passed on to this host. Returns whether that completes an agreed step.
+    pub fn handle_passed(&mut self, now: Time, attempt: AttemptId, bytes: u64) -> bool {
+        self.passed_bytes = self.passed_bytes.wrapping_add(bytes);
+        self.live.handle_passed(now, attempt, bytes)
     }
 
     /// The attempts of the steps after `committed` whose results are here.
@@ -136,6 +149,7 @@ impl Supply {
 
     /// Lets go of whatever a new leader's history doesn't share with the last one's.
     pub fn keep_shared(&mut self, shared: Shared) {
+        self.live.retain(|step| shared.includes(Some(step)));
         self.steps.retain(|step, _| shared.includes(Some(*step)));
         self.interrupted.retain(|step, _| shared.includes(Some(*step)));
         self.gaps.retain(|step| shared.includes(Some(*step)));
@@ -191,6 +205,9 @@ impl Supply {
     }
 
     fn need_step(&mut self, cx: &mut Context, step: Arc<AgreedStep>) {
+        if self.live.is_arriving(cx, step.step) {
+            return;
+        }
         let is_saved = step.step <= cx.committed.step;
         // Only a step that has failed waits. Another worker may be replaying the part of the log that is there.
         let has_just_failed = self.interrupted.contains_key(&step.step) && cx.now < self.retry_at;
@@ -232,6 +249,7 @@ impl Supply {
 
     /// An attempt has begun.
     pub fn follow_record(&mut self, cx: &Context) {
+        self.live.follow_record(cx);
         if self.newest.0 != cx.job.last_agreed {
             self.newest = (cx.job.last_agreed, cx.now);
         }
@@ -344,6 +362,8 @@ impl Supply {
         }
         let mut asked = std::mem::take(&mut self.asked);
         let oldest = asked.first().copied();
+        self.live.trim(cx, oldest.unwrap_or(cx.released()));
+        self.measure(cx, oldest);
         let wanted =
             oldest.filter(|oldest| *oldest < cx.committed.step || self.image.as_ref().is_some_and(|(_, here)| !here));
         if wanted.is_none() {
@@ -368,6 +388,7 @@ impl Supply {
         let uncommitted = (cx.committed.step.0..cx.job.agreed.0).rev();
         let uncommitted = uncommitted.map_while(|before| cx.job.step(Step(before + 1)));
         let attempts = self.steps.values().map(|(step, _)| step).chain(uncommitted).map(|step| step.attempt);
+        let attempts = attempts.chain(self.live.attempts());
         let keep = Keep {
             attempts: attempts.chain(self.interrupted.values().copied()).collect::<BTreeSet<_>>().into_iter().collect(),
             open: cx.job.attempt,

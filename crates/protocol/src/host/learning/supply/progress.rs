@@ -1,0 +1,37 @@
+//! How far the host's learners are behind the job, and how fast they gain on it.
+
+use super::Supply;
+use crate::Step;
+use crate::host::Context;
+use crate::transfer::{CatchingUp, Flow, RateMeter};
+
+impl Supply {
+    /// `oldest` is the state of the worker that is furthest behind, once it has loaded any snapshot.
+    pub(super) fn measure(&mut self, cx: &Context, oldest: Option<Step>) {
+        let image_bytes = self.image_progress(cx).map(|it| it.total - it.done);
+        // A spare is a step behind for a moment after each agreement.
+        let is_behind = |oldest: &Step| image_bytes.is_some() || oldest.next() < cx.released();
+        let Some(oldest) = oldest.filter(is_behind) else {
+            (self.meter, self.catching_up) = (RateMeter::default(), None);
+            return;
+        };
+        let is_fetching = image_bytes.is_some() || self.steps.values().any(|(_, here)| !here);
+        let counter = cx.activity.moved()[Flow::Fetch].wrapping_add(self.passed_bytes);
+        self.meter.observe(cx.now, counter, is_fetching || self.live.is_arriving(cx, oldest.next()));
+        self.catching_up = Some(self.way_from(cx, oldest, image_bytes.unwrap_or(0)));
+    }
+
+    /// What is left for a worker that has the state after `state`, once it has got `image_bytes` more of a snapshot.
+    pub(super) fn way_from(&self, cx: &Context, state: Step, image_bytes: u64) -> CatchingUp {
+        let (job, step_bytes) = (&cx.job, cx.job.step_bytes().unwrap_or(0));
+        let steps_behind = job.agreed.0.saturating_sub(state.0);
+        let log_bytes = steps_behind.saturating_mul(step_bytes).saturating_sub(self.live.bytes_after(state));
+        let results_rate = step_bytes.saturating_mul(1_000).checked_div(job.typical_ms.into());
+        CatchingUp {
+            bytes_left: log_bytes.saturating_add(image_bytes),
+            steps_behind,
+            bytes_per_s: self.meter.bytes_per_s(),
+            results_bytes_per_s: results_rate.filter(|_| job.can_step() && !job.finished).unwrap_or(0),
+        }
+    }
+}
