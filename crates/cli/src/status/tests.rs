@@ -8,6 +8,7 @@ use super::*;
 
 fn fleet(hosts: usize, each: usize) -> Status {
     let host = |host| HostStatus {
+        catching_up: None,
         id: format!("{host:016x}"),
         name: format!("spot-{host}"),
         address: format!("10.0.1.{host}:7100"),

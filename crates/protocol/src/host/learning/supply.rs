@@ -168,17 +168,18 @@ impl Supply {
             let shortcut = cx.job.finished
                 || self.has_gap(state, newest.step)
                 || (may_skip && newest.step.0.saturating_sub(state.0) > WORTH_LOADING);
-            (state > cx.committed.step || cx.committed.replays_from(state)) && !(shortcut && newest.step > state)
+            let has_next = state > cx.committed.step
+                || cx.committed.replays_from(state)
+                || self.live.get(state.next()).is_some_and(|_| self.misses < MISSES_AT_MEMBERS);
+            has_next && !(shortcut && newest.step > state)
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
         self.asked.insert(from);
         self.blocked.extend(state.filter(|state| replays.is_none() && self.has_gap(*state, newest.step)));
         let released = cx.released();
         for step in (1..=depth(&cx.job)).map(|ahead| Step(from.0.saturating_add(ahead))) {
-            let is_saved = step <= cx.committed.step;
-            let known =
-                if is_saved { cx.committed.logged(step) } else { cx.job.step(step).filter(|_| step <= released) };
-            let Some(known) = known.cloned() else { break };
+            let known = if step <= cx.committed.step { cx.committed.logged(step) } else { cx.job.step(step) };
+            let Some(known) = known.or(self.live.get(step)).filter(|_| step <= released).cloned() else { break };
             self.need_step(cx, known);
         }
         match replays {
@@ -208,7 +209,7 @@ impl Supply {
         if self.live.is_arriving(cx, step.step) {
             return;
         }
-        let is_saved = step.step <= cx.committed.step;
+        let is_saved = step.step <= cx.committed.step && cx.committed.logged(step.step).is_some();
         // Only a step that has failed waits. Another worker may be replaying the part of the log that is there.
         let has_just_failed = self.interrupted.contains_key(&step.step) && cx.now < self.retry_at;
         if self.steps.contains_key(&step.step) || if is_saved { has_just_failed } else { cx.now < self.look_again_at } {
