@@ -1,6 +1,6 @@
 # L16: A replay of the very last step is not checked
 
-**Status:** partly fixed. No fix is possible for all of the rest. Three attempts to narrow it further were undone.
+**Status:** fixed for a step with several members. What is left is a limit: a fault that repeats itself, and a job of one worker.
 
 **How it showed.** Every machine dies just after a step is applied, before the hash of its result is saved. A lone worker replays that step to another result, and is believed.
 That takes an `apply` which gives the same bits for all earlier steps of the log and others for this one, or a fault of the machine in just that step. No step and no sample is lost.
@@ -19,18 +19,22 @@ The worker is now told to load the state again (`nor_does_it_end_its_loop_with_t
 A spare with a notice was released at the end of its loop without waiting for a saved hash, and returned as `"finished"` even if it had drifted. An independent review found that. Telling it to reload came too late, since the notice releases it first.
 Now a worker that leaves with a replay that nothing has checked ends as `"preempted"` (`a_spare_whose_host_gets_a_notice_does_not_end_its_loop_with_a_state_that_has_drifted`, which fails without the fix). That costs a sound spare the outcome `"finished"`, and takes a new message from the agent.
 
-**One case with a spare is left.** If no member has reported any hash, a lone spare's result is saved as a lone worker's replay is, and the argument below applies.
-An attempt made such a worker load the state and replay the step again, as a sole survivor does. The script then passed, since its fault strikes only once. But nothing checks the second replay either, so one unchecked result only takes the place of another.
-It also made sound workers drop their state, which the simulator's checker forbids, and at least 11 other scripts failed. So it was undone. Replaying until two results agree was not tried. It would find a passing fault, but not a lasting one.
+**A lone replay is repeated until two results agree.** If no member had reported any hash, a lone spare's result was saved unchecked. Now nothing rests on one worker's replay of a step that had several
+members, unless a member, another worker's replay or an earlier replay has the same hash (`coordinator/integrity/lone_replay.rs`). The leader waits two seconds for another worker, and has the host read the saved data.
+It then puts the hash in the ledger, and that entry makes the worker load the state again. So a replay can't confirm itself, whoever leads. If the saved data can't be read, the worker is believed, as a sole survivor is.
 
-It was tried again once [a host had the whole log in hand](log-lost-during-a-replay.md) before any replay: `sole_voter` held every lone replay in doubt. The spare's script then passed. About a hundred related scripts were run, and two failed:
-`it_ends_with_the_job_although_the_members_die_at_the_last_step` and `a_lone_host_that_restarts_loads_the_state_although_a_record_waits_for_the_others`. In both the checker stopped the run because a sound worker reloaded, which is its rule for progress.
-So it was not kept. Going on would take an excuse for that reload in `oracle/receipts.rs`, with a second reader. A lone worker that restarts after such a loss would then load the state twice, and only a passing fault would be found.
+The same rule covers the replay of a sole survivor. A sound survivor whose replay drifted used to be believed, against its own right result.
 
-**Why no fix is possible.** Let `apply` compute the last step, show its result to the user, as by logging the loss, and let the power fail before it returns. The result has been seen, and the runtime has had no turn
+Two earlier attempts ordered a single further replay. That only put one unchecked result in the place of another, so they were undone.
+
+It costs a sound lone worker two seconds and a second load, and only if no hash of the result was saved or reported. A survivor that had drifted now replays twice. So does a sound one that had hashed only a share, if the leader
+changes during its replay. The simulator's checker excuses one such load of a sound worker for each result.
+
+**What is left.** A job of one worker computes every step once. Its replay of the last step is as well checked as each step that it takes, and repeating only that one would make every restart load the state twice.
+
+No design can find a fault that repeats itself. Let `apply` compute the last step, show its result to the user, as by logging the loss, and let the power fail before it returns. The result has been seen, and the runtime has had no turn
 to hash it. The disks are then the same whether that `apply` was `f`, or a `g` that equals `f` on all earlier steps. A restart with `f` must go on in the first case and be refused in the second.
-Under `advance` the whole loop sees the result before anything is saved, which is its purpose. Replaying the step twice doesn't help, since `f` agrees with itself in both cases. A second replay would find a passing fault of the machine, which is how the script below
-makes its other result, but a lone worker may have the same fault unseen in any step that it takes next. A hash on the host's own disk
+Under `advance` the whole loop sees the result before anything is saved, which is its purpose. Replaying the step twice doesn't help, since `f` agrees with itself in both cases. A hash on the host's own disk
 comes after `apply` too, and a job with a store may neither wait for those disks nor count on them.
 
 **Attempts.** Both tried for less: that no worker has a receipt before the result's hash is saved. Hosts withheld the news of a commit until a record had that hash, the leader saved each hash at once, and `commit` waited for that.
@@ -46,8 +50,8 @@ The script below failed in both attempts. The limit that ends the hangs also giv
 So the second attempt kept no promise that could be stated, and was undone too. Saving each hash at once without any wait made five scripts fail.
 
 **Test.** `the_record_that_commits_an_applied_step_has_the_hash_of_its_result` in `crates/sim/tests/scripts/result_hashes.rs`, which fails without the fix.
-`a_replay_of_the_very_last_step_must_give_the_result_that_the_members_had` in `crates/sim/tests/scripts/limits.rs` is expected to fail. So is
-`a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash` in `unconfirmed_results.rs`.
+`a_replay_of_the_very_last_step_must_give_the_result_that_the_members_had` in `crates/sim/tests/scripts/limits.rs` shows the limit for a job of one worker, and is expected to fail.
+`a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash` in `unconfirmed_results.rs` failed until lone replays were repeated. The two scripts after it let a later replay drift, also across a takeover.
 
 **Cost.** Under `advance`, one more commit record in a step whose hash arrives while its record is on the way to the store.
 

@@ -140,6 +140,14 @@ impl Contest {
     }
 }
 
+/// A worker's hash of the whole state, after it has replayed the last agreed step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replay {
+    pub worker: WorkerId,
+    pub hash: u64,
+}
+
 /// For each job, the step of the newest piece on any disk that has lost its commit record. Pieces that name no job are
 /// under `None`, and may be of any.
 pub type LaterPieces = BTreeMap<Option<JobId>, Step>;
@@ -161,6 +169,8 @@ pub enum Cause {
     BrokenLink(String),
     /// Only one of the last step's members has hashed its result, which is treated as disputed.
     Unconfirmed,
+    /// Nothing confirms this replay, so its worker does it again. See [`JobState::dropped_replays`].
+    LoneReplay(Replay),
 }
 
 /// Whether workers have disagreed about the result of the last agreed step.
@@ -190,6 +200,7 @@ impl fmt::Display for Cause {
             Self::Unconfirmed => {
                 f.write_str("only one member has hashed the last step's result, so it replays that step")
             }
+            Self::LoneReplay(_) => f.write_str("nothing confirms a lone replay of the last step, so it is repeated"),
             Self::Settlement => f.write_str("the members with a wrong result are removed"),
             Self::Trouble(why) | Self::Abort(why) | Self::BrokenLink(why) => f.write_str(why),
         }
@@ -280,6 +291,10 @@ pub struct JobState {
     /// It outlives the leader and the hosts that know of it, until a dispute takes its place, another step is agreed or an
     /// operator decides. Unlike a dispute, it makes no worker drop its state.
     pub contest: Option<Arc<Contest>>,
+    /// The replays of the last agreed step whose workers were told to load the state again. Any that follows is another
+    /// computation, so it is confirmed if it has one of these hashes.
+    #[serde(default)]
+    pub dropped_replays: Vec<Replay>,
     pub stopped: bool,
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
@@ -365,6 +380,11 @@ impl JobState {
         is_undecided && self.hash_after(self.agreed).is_none()
     }
 
+    /// How often this worker has been told to repeat its replay of the last agreed step.
+    pub fn repeats_of(&self, worker: WorkerId) -> usize {
+        self.dropped_replays.iter().filter(|replay| replay.worker == worker).count()
+    }
+
     /// Whether spares are to hash the result of the last agreed step, since no other member ever can.
     pub fn is_checked_by_spares(&self) -> bool {
         let is_alone = self.limits.max_workers == 1 && self.veteran_count() == 1;
@@ -377,10 +397,10 @@ impl JobState {
         self.history.iter().rfind(|note| note.epoch == step.epoch).is_none_or(|note| note.members > 1)
     }
 
-    /// Whether workers that replay the last agreed step are to hash its result, since only one of its members is left.
-    /// That member would otherwise have to replay the step itself.
+    /// Whether workers that replay the last agreed step are to hash its result, since one of its members at most is left.
+    /// That member, one that is admitted again, or the first worker to replay the step would otherwise have to load the state again.
     pub fn wants_second_opinion(&self) -> bool {
-        self.veteran_count() == 1
+        self.veteran_count() <= 1
             && self.dispute == Dispute::None
             && self.hash_after(self.agreed).is_none()
             && !self.has_changed_state()
@@ -547,6 +567,7 @@ impl JobState {
         self.cursor = step.cursor.clone();
         self.pending.push_back(step.clone());
         (self.dispute, self.contest) = (Dispute::None, None);
+        self.dropped_replays.clear();
         self.newcomers.clear();
         self.assignment.by_rank.clear();
         (self.finished, self.closed, self.deserted) = (false, false, false);
@@ -571,6 +592,7 @@ impl JobState {
         match cause {
             Some(Cause::Dispute) => (self.dispute, self.contest) = (Dispute::Open, None),
             Some(Cause::Unconfirmed) => self.dispute = Dispute::Unconfirmed,
+            Some(Cause::LoneReplay(replay)) => self.dropped_replays.push(replay),
             Some(Cause::Settlement) => (self.dispute, self.contest) = (Dispute::Settled, None),
             _ => {}
         }

@@ -397,7 +397,7 @@ impl Host {
                 }
             }
             ToHost::HashResult(attempt) => self.result_hashes.handle_request(&mut self.cx, &self.workers, attempt),
-            ToHost::TrialRead(attempt) => self.trial_read.handle_request(self.cx.now, attempt),
+            ToHost::TrialRead(attempt) => self.trial_read.handle_request(&self.cx, attempt),
             ToHost::SnapshotFailed { is_unproved } => {
                 self.pass_on(&ToWorker::SnapshotFailed { is_unproved }, Worker::waits_for_commit)
             }

@@ -9,6 +9,7 @@ use super::{CopyError, CopyId, Heartbeat, Inventory, PieceList, Reachable, Repor
 use crate::AttemptId;
 use crate::audit::Audit;
 use crate::commit::{RecordId, ResultHash};
+use crate::job_state::Replay;
 use crate::piece::ObjectName;
 use crate::tensor::Signature;
 use crate::transfer::{Failure, FetchFailure};
@@ -66,7 +67,7 @@ pub enum ToLeader {
         attempt: AttemptId,
         audit: Audit,
         /// The whole hashes of spares that have replayed it, after they had passed the saved hash before it.
-        replays: BTreeSet<u64>,
+        replays: BTreeSet<Replay>,
         /// What a leader has said in `ToHost::ResultCovered`.
         sum: Option<u64>,
     },

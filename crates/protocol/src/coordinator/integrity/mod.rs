@@ -3,6 +3,7 @@
 pub mod archive_copies;
 pub mod changed_state;
 pub mod healing;
+mod lone_replay;
 pub mod newest_hash;
 pub mod replays;
 pub mod result_hash;

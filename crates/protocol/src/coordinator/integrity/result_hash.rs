@@ -10,6 +10,7 @@
 //! | the same, with one veteran at most | a majority decides, or else they are a [`Contest`] until a trial read allows a dispute |
 //! | of the only veteran, of a step with several members | see [`super::unconfirmed_result`] |
 //! | of members that are gone, and a lone replay gives another | the same for the worker that replayed |
+//! | are missing or disputed, and one worker has replayed the step | see [`super::lone_replay`] |
 //! | of the step's only member | it is known, unless there is a dispute |
 //! | the same under `--max-workers 1`, while a spare follows | it waits a while for that spare's hash |
 //! | of that member and of every spare differ | a dispute, if the saved data can rebuild the state |
@@ -17,6 +18,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::lone_replay::LoneReplay;
 use super::returning_members::ReturningMembers;
 use super::second_opinion;
 use super::tie::TieRead;
@@ -29,7 +31,7 @@ use crate::coordinator::durability::{Protection, ReportedHashes};
 use crate::coordinator::shared::lateness::usual_lateness;
 use crate::coordinator::shared::moving::FailedDownloads;
 use crate::coordinator::shared::names::some_of;
-use crate::job_state::{Cause, Contest, Dispute, JobState};
+use crate::job_state::{Cause, Contest, Dispute, JobState, Replay};
 use crate::message::{Awaited, Holdup, ToHost};
 use crate::{AttemptId, HostId, Time, WorkerId};
 
@@ -49,6 +51,9 @@ pub struct ResultHashes {
     first_sum: Option<u64>,
     /// Of workers that have replayed the step.
     replays: BTreeSet<u64>,
+    /// Those of them that were reported to this leader, with their workers.
+    reported_replays: BTreeSet<Replay>,
+    lone_replay: LoneReplay,
     /// The attempt that was open when they were last added up, unless some have arrived since.
     added_in: Option<AttemptId>,
     /// It stays when members go, since a lone member's hash counts only while it is one.
@@ -63,7 +68,9 @@ pub struct ResultHashes {
     second_opinion: Option<second_opinion::Wait>,
     tie_read: TieRead,
     /// The sole voter's hash of the whole state. Its report after `apply` may have been of a share only.
-    sole_hash: Option<u64>,
+    sole_hash: Option<(WorkerId, u64)>,
+    /// The same, if that worker has only replayed the step. It drops that state once there is a dispute.
+    contradicted_replay: Option<u64>,
     /// The saved data can't rebuild the result, so one member's hash has to do.
     is_one_hash_enough: bool,
     /// The disks that are here have lacked a piece while it was last believed. Those that have the piece may come back.
@@ -92,7 +99,7 @@ impl ResultHashes {
         cx: &mut Context,
         attempt: AttemptId,
         audit: Audit,
-        replays: BTreeSet<u64>,
+        replays: BTreeSet<Replay>,
         sum: Option<u64>,
     ) {
         if attempt != cx.job.last_agreed {
@@ -105,7 +112,8 @@ impl ResultHashes {
         let was_complete = self.coverage.is_complete();
         self.coverage.add(&audit);
         self.audit.merge(audit);
-        self.replays.extend(replays);
+        self.replays.extend(replays.iter().map(|replay| replay.hash));
+        self.reported_replays.extend(replays);
         self.added_in = None;
         self.first_sum = self.first_sum.or(sum);
         if !was_complete
@@ -265,7 +273,64 @@ impl ResultHashes {
         if self.replays.is_empty() || job.dispute != Dispute::None || !job.had_several_members() {
             return None;
         }
-        self.audit.sum().into_iter().chain(self.sole_hash).find(|hash| self.replays.contains(hash))
+        // The sole voter may have replayed the step since it computed it, and must not confirm itself.
+        let sole_hash = self.sole_hash.filter(|(worker, hash)| self.has_another_replayed(*worker, *hash));
+        self.audit.sum().filter(|hash| self.replays.contains(hash)).or(sole_hash.map(|(_, hash)| hash))
+    }
+
+    fn has_another_replayed(&self, worker: WorkerId, hash: u64) -> bool {
+        self.reported_replays.iter().any(|other| other.worker != worker && other.hash == hash)
+    }
+
+    /// The replay on which alone `audit` would settle the newest result, if no other computation has its hash.
+    fn unrepeated_replay(&mut self, cx: &Context, audit: &Audit) -> Option<Replay> {
+        let job = &cx.job;
+        if job.veteran_count() >= 2 || !self.lone_replay.is_checked(job) || self.is_unchecked(job) {
+            return None;
+        }
+        let worker = audit.sole_voter(job)?;
+        let replay = Replay { worker, hash: audit.get(worker)?.whole()? };
+        let is_replay = job.must_replay() || !self.has_computed(job, worker);
+        (is_replay && !self.is_confirmed(cx, replay)).then_some(replay)
+    }
+
+    /// Whether the newest result's hash is known, or another computation than this replay has given the same.
+    fn is_confirmed(&mut self, cx: &Context, Replay { worker, hash }: Replay) -> bool {
+        let has_it = |audit: &Audit, other| audit.get(other).and_then(Hashes::whole) == Some(hash);
+        self.known(cx).is_some()
+            || cx.job.dropped_replays.iter().any(|dropped| dropped.hash == hash)
+            || self.audit.sum() == Some(hash)
+            || self.audit.workers().any(|member| has_it(&self.audit, member))
+            || self.sole_hash.is_some_and(|(_, computed)| computed == hash)
+            || (cx.job.must_replay() && self.contradicted_replay == Some(hash))
+            || self.later.workers().any(|other| other != worker && has_it(&self.later, other))
+            || self.has_another_replayed(worker, hash)
+    }
+
+    /// The lone replay that its worker is to do again now. This must follow [`Self::handle_tick`].
+    pub fn replay_to_repeat(&self, cx: &Context) -> Option<Replay> {
+        self.lone_replay.doubt(&cx.job).filter(|doubt| doubt.is_replay_due(cx)).map(|doubt| doubt.replay)
+    }
+
+    /// The worker on whose word alone `audit` would settle the newest result, if it has computed the step or
+    /// contradicts those who have.
+    fn unconfirmed_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {
+        let job = &cx.job;
+        if audit.len() >= 2 && job.veteran_count() >= 2 {
+            return None;
+        }
+        self.follow(job);
+        self.note_later_hashes(job, audit);
+        if self.known(cx).is_some() || !self.needs_second_hash(job) {
+            return None;
+        }
+        let worker = audit.sole_voter(job)?;
+        let hashes = *audit.get(worker)?;
+        let is_contradicted = |own| self.audit.sum().is_some_and(|of_members| of_members != own);
+        let is_in_doubt = self.has_computed(job, worker) || hashes.whole().is_some_and(is_contradicted);
+        let mut all = self.audit.clone();
+        all.add(worker, hashes);
+        (is_in_doubt && all.confirmed_without(&[]).is_none()).then_some(worker)
     }
 
     /// Whether the worker took part in the newest step.
@@ -288,6 +353,7 @@ impl ResultHashes {
     pub fn handle_trial_read_done(&mut self, host: HostId, attempt: AttemptId) {
         if attempt == self.attempt {
             self.tie_read.handle_done(host);
+            self.lone_replay.handle_trial_read_done(host);
         }
         if let Some(read) = self.trial_read.as_mut().filter(|read| read.worker.host == host && attempt == self.attempt)
         {
@@ -297,12 +363,15 @@ impl ResultHashes {
 
     /// The worker whose host is reading the saved data.
     pub fn awaited_reader(&self, job: &JobState) -> Option<WorkerId> {
-        self.trial_read.as_ref().filter(|_| self.needs_second_hash(job)).map(|read| read.worker)
+        let survivor = self.trial_read.as_ref().filter(|_| self.needs_second_hash(job)).map(|read| read.worker);
+        survivor.or(self.lone_replay.doubt(job).map(|doubt| doubt.replay.worker))
     }
 
     /// The wait for another worker's hash, once the trial read has left nothing else to wait for.
     pub fn awaited_opinion(&self, cx: &Context) -> Option<&second_opinion::Wait> {
-        self.second_opinion.as_ref().filter(|wait| self.is_ready_to_replay(&cx.job) && !wait.is_over(cx.now))
+        let wait =
+            self.second_opinion.as_ref().filter(|wait| self.is_ready_to_replay(&cx.job) && !wait.is_over(cx.now));
+        wait.or_else(|| self.lone_replay.doubt(&cx.job)?.awaited_opinion(cx))
     }
 
     fn is_ready_to_replay(&self, job: &JobState) -> bool {
@@ -327,6 +396,10 @@ impl ResultHashes {
 
     /// Drives the trial read, and believes a single hash once it is clear that no replay is possible.
     pub fn handle_tick(&mut self, cx: &mut Context, downloads: &FailedDownloads) {
+        if self.lone_replay.doubt(&cx.job).map(|doubt| doubt.replay).is_some_and(|it| self.is_confirmed(cx, it)) {
+            self.lone_replay = LoneReplay::None;
+        }
+        self.lone_replay.handle_tick(cx, downloads);
         if self.is_unchecked(&cx.job) {
             self.returning.handle_tick(cx);
             self.has_lacked_piece |= awaits_snapshot(cx);
@@ -513,27 +586,15 @@ impl ReportedHashes for ResultHashes {
     }
 
     fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {
-        let job = &cx.job;
-        if audit.len() >= 2 && job.veteran_count() >= 2 {
-            return None;
-        }
-        self.follow(job);
-        self.note_later_hashes(job, audit);
-        if self.known(cx).is_some() || !self.needs_second_hash(job) {
-            return None;
-        }
-        let worker = audit.sole_voter(job)?;
-        let hashes = *audit.get(worker)?;
-        // A worker that has only replayed the step is believed, unless a member's hash is known to differ from its own.
-        let is_contradicted = |own| self.audit.sum().is_some_and(|of_members| of_members != own);
-        let is_in_doubt = self.has_computed(job, worker) || hashes.whole().is_some_and(is_contradicted);
-        let mut all = self.audit.clone();
-        all.add(worker, hashes);
-        (is_in_doubt && all.confirmed_without(&[]).is_none()).then_some(worker)
+        self.unconfirmed_voter(cx, audit).or_else(|| Some(self.unrepeated_replay(cx, audit)?.worker))
     }
 
     fn poll_unconfirmed(&mut self, cx: &Context, audit: &Audit) -> bool {
-        let Some(worker) = self.sole_voter(cx, audit) else { return false };
+        let Some(worker) = self.unconfirmed_voter(cx, audit) else {
+            let Some(replay) = self.unrepeated_replay(cx, audit) else { return false };
+            self.lone_replay.begin(cx, replay);
+            return true;
+        };
         if self.trial_read.as_ref().is_none_or(|read| read.worker != worker) {
             self.trial_read = Some(TrialRead::new(cx.now, worker));
         }
@@ -541,8 +602,10 @@ impl ReportedHashes for ResultHashes {
         let mut hash = audit.get(worker).and_then(Hashes::whole);
         if !self.has_computed(&cx.job, worker) {
             // A replay must not confirm itself. It was not reported if the members had gone by then.
-            self.replays.extend(hash.take());
+            self.contradicted_replay = hash.take();
+            self.replays.extend(self.contradicted_replay);
         }
+        let hash = hash.map(|hash| (worker, hash));
         if std::mem::replace(&mut self.sole_hash, hash) != hash {
             self.added_in = None;
         }

@@ -64,6 +64,9 @@ impl Leader {
         if self.result_hashes.is_replay_due(cx) {
             return Some(Body::Retry { cause: self.result_hashes.cause_of_replay(), proposal: None });
         }
+        if let Some(replay) = self.result_hashes.replay_to_repeat(cx) {
+            return Some(Body::Retry { cause: Cause::LoneReplay(replay), proposal: None });
+        }
         if let Some(reserve) = cx.fleet.awake(cx.now).find_map(|(_, it)| it.reserve.as_ref()?.if_news_to(&cx.job)) {
             return Some(Body::Reserve(reserve));
         }

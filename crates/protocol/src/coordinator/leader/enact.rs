@@ -73,7 +73,9 @@ impl Leader {
         }
         // The workers that a snapshot was ordered from are about to drop their states.
         let must_replay = cx.job.must_replay();
-        if !std::mem::replace(&mut self.must_replay, must_replay) && must_replay && self.is_saving_newest(cx) {
+        let is_ordered = !std::mem::replace(&mut self.must_replay, must_replay) && must_replay;
+        let is_repeated = matches!(entry.body, Body::Retry { cause: Cause::LoneReplay(_), .. });
+        if (is_ordered || is_repeated) && self.is_saving_newest(cx) {
             self.snapshots.cancel(cx);
         }
         if cx.job.attempt == cx.job.head {

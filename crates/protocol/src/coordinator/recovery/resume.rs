@@ -53,6 +53,7 @@ pub fn resume(
         state.farewells.clear();
         (state.finished, state.closed, state.deserted) = (false, false, false);
         (state.dispute, state.contest) = (Dispute::None, None);
+        state.dropped_replays.clear();
         state.agreed = agreed;
         state.last_agreed = steps.last().map_or(position.attempt, |last| last.attempt);
         state.cursor = steps.last().map_or(position.cursor, |last| last.cursor.clone());

@@ -30,16 +30,19 @@ pub struct TrialRead {
     /// The steps up to that one, if there are any.
     copy: Option<LogCopy>,
     is_answered: bool,
+    /// A replay was ordered before the request came, so the request is for a further one.
+    is_for_repeat: bool,
     /// What was read for the last replay that was ordered. It outlasts the request.
     in_hand: Option<Pinned>,
 }
 
 impl TrialRead {
-    pub fn handle_request(&mut self, now: Time, attempt: AttemptId) {
+    pub fn handle_request(&mut self, cx: &Context, attempt: AttemptId) {
         if self.request.is_none_or(|(earlier, _)| earlier != attempt) {
             self.forget_request();
         }
-        (self.request, self.is_answered) = (Some((attempt, now)), false);
+        (self.request, self.is_answered) = (Some((attempt, cx.now)), false);
+        self.is_for_repeat = cx.job.must_replay();
     }
 
     fn forget_request(&mut self) {
@@ -63,13 +66,15 @@ impl TrialRead {
             Some((attempt, _)) if attempt != cx.job.last_agreed || cx.job.hash_after(cx.job.agreed).is_some() => {
                 self.forget_request();
             }
-            Some((attempt, asked)) if cx.since(asked) < REQUEST_LASTS && !cx.job.must_replay() => {
+            Some((attempt, asked))
+                if cx.since(asked) < REQUEST_LASTS && (self.is_for_repeat || !cx.job.must_replay()) =>
+            {
                 self.read(cx, supply, attempt);
             }
             Some(_) => self.reached = None,
         }
         let read = self.kept_after.map(|after| Pinned { after, last: cx.job.agreed });
-        if cx.job.must_replay() {
+        if cx.job.must_replay() || !cx.job.dropped_replays.is_empty() {
             self.in_hand = read.or(self.in_hand);
         }
         supply.pin(read.or(self.in_hand));

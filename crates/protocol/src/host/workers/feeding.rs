@@ -64,6 +64,14 @@ impl Worker {
         has_computed && (is_veteran || self.waits_at(cx).is_some())
     }
 
+    /// The hash of its state, if that is of a lone replay which it has been told to repeat.
+    fn dropped_replay(&self, cx: &Context, serial: Serial) -> Option<u64> {
+        let (job, id) = (&cx.job, WorkerId { host: cx.id(), serial });
+        let dropped = job.dropped_replays.iter().rfind(|replay| replay.worker == id)?;
+        let is_that_state = self.sent == Some(job.agreed) && self.repeats < job.repeats_of(id);
+        (is_that_state && job.hash_after(job.agreed).is_none()).then_some(dropped.hash)
+    }
+
     /// Whether it is to hash its state at the newest step, whatever that costs.
     fn must_hash(&self, cx: &Context, serial: Serial, step: Step) -> bool {
         let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
@@ -100,6 +108,7 @@ impl Worker {
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, format, saved, hash_now, reports, rounds });
+        self.repeats = cx.job.repeats_of(WorkerId { host: cx.id(), serial });
         self.computed = took_part.then_some(attempt);
         self.opinion = if reports { Opinion::Asked(attempt) } else { Opinion::NotAsked };
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
@@ -137,9 +146,10 @@ impl Host {
                 worker.end(cx, serial, Ending::Preempted);
             }
         }
-        if worker.opened.is_none() && worker.must_replay(cx, serial) {
+        let dropped_replay = worker.dropped_replay(cx, serial);
+        if worker.opened.is_none() && (dropped_replay.is_some() || worker.must_replay(cx, serial)) {
             // It stays a member, or a spare with another program could take its place and be believed.
-            worker.handle_tie(cx.job.agreed, result_hashes.whole_hash_of(cx, serial));
+            worker.handle_tie(cx.job.agreed, dropped_replay.or(result_hashes.whole_hash_of(cx, serial)));
             cx.tell(serial, ToWorker::Unconfirmed);
             cx.tell(serial, ToWorker::Drifted);
         }

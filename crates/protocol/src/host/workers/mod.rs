@@ -69,6 +69,8 @@ pub struct Worker {
     /// Its state is the result of this attempt, and was so while none of that step's members was left and there was no
     /// dispute. A dispute that begins then may be about this state, whether or not its hash was reported.
     outlived_members: Option<AttemptId>,
+    /// What `JobState::repeats_of` said when it was last given a step.
+    repeats: usize,
     checks: StateChecks,
     catch_up: CatchUp,
     aborts: Aborts,
@@ -364,7 +366,7 @@ impl Host {
             }
             ToAgent::Replayed { attempt, hash } => {
                 worker.opinion.handle_hash(attempt);
-                self.result_hashes.handle_replayed(cx, attempt, hash);
+                self.result_hashes.handle_replayed(cx, serial, attempt, hash);
             }
             ToAgent::Flush => {
                 worker.is_flushing = worker.given > Some(worker.confirmed);
