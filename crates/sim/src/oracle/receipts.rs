@@ -351,7 +351,9 @@ impl Oracle {
                 self.records.has_new_term_after(had.step, term)
                     || (!is_checked && self.take_unknown_result(now, worker, had.attempt))
             });
+            let members = self.attempts[&had.attempt].members.len();
             let has_cause = is_unchecked
+                || (!took_part && self.records.take_lone_replay(had.attempt, worker, members))
                 || self.records.is_dropped(had.attempt, had.step)
                 || self.take_tie(worker, had.step)
                 || (took_part && self.is_unconfirmed(had))

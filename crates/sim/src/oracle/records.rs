@@ -75,6 +75,12 @@ pub struct Records {
     undecided_results: FxHashSet<AttemptId>,
     /// Those of whose results a leader has said that it has only one member's hash, after it had waited for another.
     unconfirmed_results: FxHashSet<AttemptId>,
+    /// Those whose replay this worker was told to repeat, after a wait for another worker, while a ledger had no hash of the
+    /// result and one veteran at most.
+    /// With each, whether that ledger had forgotten how many members the step had.
+    lone_replays: FxHashMap<(AttemptId, WorkerId), bool>,
+    /// Those for which that has excused the load of a sound worker. Any later sound replay agrees with the one that it dropped.
+    repeated_results: FxHashSet<AttemptId>,
     /// When each was first the last agreed attempt in a ledger.
     agreed_at: FxHashMap<AttemptId, Time>,
     /// Those after which a ledger has had this newcomer, only one veteran, and no hash of the result; and since when.
@@ -157,6 +163,16 @@ impl Records {
             if state.cause == Some(Cause::Unconfirmed) && now >= agreed_at + SECOND_WORKER_AWAITED {
                 self.unconfirmed_results.insert(state.last_agreed);
             }
+            if let Some(Cause::LoneReplay(replay)) = state.cause
+                && !has_hash
+                && !has_snapshot
+                && veterans < 2
+                && now >= agreed_at + SECOND_WORKER_AWAITED
+            {
+                let epoch = state.step(state.agreed).map(|step| step.epoch);
+                let is_forgotten = state.history.iter().all(|note| Some(note.epoch) != epoch);
+                self.lone_replays.insert((state.last_agreed, replay.worker), is_forgotten);
+            }
         }
     }
 
@@ -166,6 +182,12 @@ impl Records {
 
     pub fn has_unconfirmed_result(&self, attempt: AttemptId) -> bool {
         self.unconfirmed_results.contains(&attempt)
+    }
+
+    /// Whether this worker was told to repeat a lone replay of the attempt, and is the first sound one to do so.
+    pub fn take_lone_replay(&mut self, attempt: AttemptId, worker: WorkerId, members: usize) -> bool {
+        let is_due = self.lone_replays.get(&(attempt, worker)).is_some_and(|is_forgotten| members > 1 || *is_forgotten);
+        is_due && self.repeated_results.insert(attempt)
     }
 
     pub fn admitted_without_hash_at(&self, attempt: AttemptId, worker: WorkerId) -> Option<Time> {

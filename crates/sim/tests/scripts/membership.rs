@@ -266,8 +266,11 @@ fn a_learner_that_nothing_can_check_loads_the_state_again_without_waiting_for_a_
 
 #[test]
 fn a_sound_learner_succeeds_the_last_members_without_a_reload_if_it_has_just_hashed() {
-    for (state_bytes, is_reported, reloads) in [(2 << 20, false, 0), (15 << 30, false, 1), (15 << 30, true, 0)] {
-        Setup { hosts: 2, spares: 1, store: true, state_bytes, ..Setup::default() }.play(|job| {
+    let (small, large) = (2 << 20, 15 << 30);
+    // A lone spare that no member's hash confirms loads the state once more, to get a second result.
+    let cases = [(small, false, 2, 0), (small, false, 1, 1), (large, false, 1, 2), (large, true, 1, 0)];
+    for (state_bytes, is_reported, spares, reloads) in cases {
+        Setup { hosts: 2, spares, store: true, state_bytes, ..Setup::default() }.play(|job| {
             job.run_until_committed(20);
             let hashes =
                 job.hold(|request| matches!(request, Request::ToCoordinator { message: ToLeader::Hashed { .. }, .. }));
@@ -311,19 +314,24 @@ fn an_evicted_worker_that_has_ignored_the_end_is_told_again() {
 /// No hash of the newest result is saved, so only the replay of that step can check the learner's state.
 #[test]
 fn a_learner_that_replays_the_newest_step_after_the_members_have_died_keeps_its_state() {
-    let setup = Setup { hosts: 2, spares: 1, store: true, state_bytes: 15 << 30, ..Setup::default() };
-    Setup { finish: Finish::Commit, steady: true, ..setup }.play(|job| {
-        job.run_until("the spare follows", |job| job.applied_on(2).iter().any(|step| step.0 > 5));
-        let pause = job.pause_worker(2, 0);
-        job.run_steps(10);
-        assert!(job.ledger().hash_after(job.ledger().agreed).is_none());
-        (0..2).for_each(|host| job.kill_host(host));
-        let loads = job.count("snapshots loaded");
-        job.run_until("the members have left", |job| job.ledger().membership.is_empty());
-        job.run_for(ms(100));
-        job.end(pause);
-        job.run_steps(3);
-        assert_eq!(job.count("snapshots loaded"), loads);
-        job.settle();
-    });
+    let setup = Setup { hosts: 2, store: true, state_bytes: 15 << 30, ..Setup::default() };
+    // Two spares confirm each other. A lone one has to replay twice.
+    for (spares, reloads) in [(2, 0), (1, 1)] {
+        Setup { finish: Finish::Commit, steady: true, spares, ..setup }.play(|job| {
+            job.run_until("the spares follow", |job| {
+                (2..2 + spares).all(|host| job.applied_on(host).iter().any(|step| step.0 > 5))
+            });
+            let pauses = Vec::from_iter((2..2 + spares).map(|host| job.pause_worker(host, 0)));
+            job.run_steps(10);
+            assert!(job.ledger().hash_after(job.ledger().agreed).is_none());
+            (0..2).for_each(|host| job.kill_host(host));
+            let loads = job.count("snapshots loaded");
+            job.run_until("the members have left", |job| job.ledger().membership.is_empty());
+            job.run_for(ms(100));
+            pauses.into_iter().for_each(|pause| job.end(pause));
+            job.run_steps(3);
+            assert_eq!(job.count("snapshots loaded"), loads + reloads);
+            job.settle();
+        });
+    }
 }

@@ -463,9 +463,7 @@ fn so_is_a_worker_that_starts_only_then() {
     }
 }
 
-/// An open bug: journal/bugs/l16-result-of-the-last-step.md.
 #[test]
-#[should_panic(expected = "is not the state after step 6")]
 fn a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash() {
     Setup { spares: 1, last_step: Some(6), timings: 1, ..with_store(2) }.play(|job| {
         job.run_until_committed(5);
@@ -474,6 +472,50 @@ fn a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash() 
         apply_with_hashes_of(job, 0, false);
         (0..2).for_each(|host| job.kill_host(host));
         job.run_for(secs(10));
+        assert_eq!((job.snapshot(), job.count("drifts healed")), (Some(6), 1));
+    });
+}
+
+/// Has the worker of this host get another result in its next replay of step 6.
+fn drift_in_next_replay(job: &mut Script, host: usize) {
+    job.run_until("all but the last step are replayed", |job| job.applied_on(host) == [Step(5)]);
+    job.make_drift(host, 0);
+}
+
+#[test]
+fn a_lone_replay_is_repeated_until_two_results_agree_whichever_of_them_drifts() {
+    for (drifts_first, last_step) in [(true, None), (false, None), (false, Some(6))] {
+        for kills_leader in [false, true] {
+            Setup { spares: 1, last_step, ..with_store(2) }.play(|job| {
+                job.run_until_committed(5);
+                job.run_into_next_step();
+                if drifts_first {
+                    job.make_drift(2, 0);
+                }
+                apply_with_hashes_of(job, 0, false);
+                (0..2).for_each(|host| job.kill_host(host));
+                job.run_until("the replay is to be repeated", |job| !job.ledger().dropped_replays.is_empty());
+                if kills_leader {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                }
+                if !drifts_first {
+                    drift_in_next_replay(job, 2);
+                }
+                job.run_until("the job goes on", |job| job.committed() >= 9 || job.snapshot() == Some(6));
+                assert_eq!(job.count("drifts healed"), 1);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_sound_survivor_that_drifts_in_its_replay_is_not_believed() {
+    with_store(2).play(|job| {
+        apply_unconfirmed(job, false);
+        kill_the_others(job, 2);
+        drift_in_next_replay(job, 0);
+        expect_healing(job);
     });
 }
 
@@ -1476,12 +1518,14 @@ fn former_members_that_return_in_a_flush_are_not_awaited_for_hashes_that_they_ca
     });
 }
 
-/// An open bug: journal/bugs/readmitted-survivor-gets-no-second-opinion.md.
 #[test]
-#[should_panic(expected = "the survivor has replayed")]
 fn a_spare_confirms_the_result_of_a_survivor_that_was_removed_and_admitted_again() {
     Setup { store: false, copies: 2, finish: Finish::Advance, compute: ms(10), ..with_store(3) }.play(|job| {
         job.run_until_committed(5);
+        // The cuts must come before any host has voted for the open step.
+        let agreed = job.ledger().agreed;
+        job.run_until("another step is agreed", |job| job.ledger().agreed > agreed);
+        job.run_into_next_step();
         job.cut_towards_host(1);
         let cut = job.cut_towards_host(2);
         job.run_until("the first is alone", |job| job.ledger().membership.len() == 1);
