@@ -7,12 +7,12 @@ use instep_protocol::commit::RecordId;
 use instep_protocol::host::{Link, NonFinitePart, Wanted, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
-use instep_protocol::message::{CopyId, LinkReport, Sink, ToHost};
-use instep_protocol::piece::ObjectName;
+use instep_protocol::message::{CopyId, LinkReport, Sink, Ticket, ToHost};
+use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::tensor::Signature;
 use instep_protocol::transfer::{Failure, FetchFailure};
 use instep_protocol::{AttemptId, HostId, Serial};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::locals::Local;
 use crate::saver::Piece;
@@ -50,6 +50,8 @@ pub enum Event {
     StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),
     Fetched(tokio::task::Id, Wanted, Result<(), FetchFailure>),
+    /// A follower asks for a piece. The answer is whether it should wait for it.
+    Follower(Ticket, PieceKey, oneshot::Sender<bool>),
     CopyFetched(CopyId, Result<Vec<Piece>, String>),
     Starting(u32),
     FirstSlot(u32),

@@ -1,5 +1,7 @@
 //! What hosts say to each other.
 
+use instep_protocol::message::Ticket;
+use instep_protocol::piece::PieceKey;
 use instep_protocol::saved::Extent;
 use instep_protocol::{AttemptId, HostId, Step};
 use instep_reduce::LinkMessage;
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub enum Purpose {
     /// `to` guards against an address that another host has taken over.
     Exchange { from: HostId, to: HostId },
-    /// Each `PieceKey` that follows is answered with whether it is here, and its bytes.
+    /// Each [`PieceRequest`] that follows gets a [`PieceAnswer`].
     Fetch,
     /// Answered with the host's id.
     Probe,
@@ -32,4 +34,20 @@ pub struct ShardHead {
     /// Its number in the round, and in the attempt.
     pub shard: u32,
     pub index: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PieceRequest {
+    pub key: PieceKey,
+    /// A follower's, if it asks its relay.
+    pub ticket: Option<Ticket>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum PieceAnswer {
+    /// The piece is the frame's payload.
+    Found,
+    Absent,
+    /// The relay is downloading the piece itself. Another answer follows.
+    Coming,
 }

@@ -11,7 +11,7 @@ use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::saved::part_hash;
 use instep_protocol::transfer::{Failure, Flow};
 use instep_storage::Store;
-use instep_worker::shm::{Arena, SLICES};
+use instep_worker::shm::{Arena, FROZEN, SLICES};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -34,7 +34,7 @@ pub struct Piece {
 impl Piece {
     /// A slice in a worker's arena, whose memory is given back when every sink is done with it.
     pub fn lent(key: PieceKey, arena: Arc<Arena>, place: u64, len: u64, hash: u64) -> Option<Self> {
-        arena.memory().get(place, len).filter(|_| SLICES.contains(&place))?;
+        arena.memory().get(place, len).filter(|_| (SLICES.start..FROZEN.end).contains(&place))?;
         Some(Self { key, bytes: Bytes::from_owner(Lent { arena, place, len }), hash: Some(hash) })
     }
 }

@@ -151,6 +151,8 @@ pub struct SnapshotTask {
     pub duty: Option<Duty>,
     /// It waits for the copying too.
     pub hold: bool,
+    /// The slices are for joiners, and may be needed for longer than any number of snapshots.
+    pub is_frozen: bool,
 }
 
 /// The slices that a worker has copied.

@@ -26,6 +26,8 @@ pub enum Rarity {
     ManySteps,
     /// More disks may be lost than the copies allow for. Otherwise 1 run in 4.
     Reckless,
+    /// Learners join from the members' memory. Otherwise 1 run in 3.
+    FrozenStates,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -105,6 +107,8 @@ pub struct Scenario {
     pub renames: bool,
     /// One tensor is large enough to be worth a round of its own, of two shards.
     pub ballast: bool,
+    /// Learners join from the members' memory, as they would if steps were large.
+    pub prefers_frozen_states: bool,
     /// The state's words, and how many bytes each is said to have. Large ones make several slices, and tiny ones make
     /// the log outgrow the state.
     pub words: u64,
@@ -171,6 +175,7 @@ impl Scenario {
             tensors: rng.u32(1..=4),
             renames,
             ballast: ballast && !marathon,
+            prefers_frozen_states: steps % 3 == 1 || mix.always_has(Rarity::FrozenStates),
             words: rng.u64(1..=5),
             word_bytes: if huge {
                 3 << 30

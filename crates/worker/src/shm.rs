@@ -26,6 +26,8 @@ pub const HEAP_BYTES: u64 = 1 << 40;
 /// After the header come the queue of submissions, their tensors, and slices of the state on their way to disk.
 const QUEUE: Range<u64> = 4096..ARENA_TENSORS.start;
 pub const SLICES: Range<u64> = ARENA_TENSORS.end..2 * ARENA_TENSORS.end;
+/// Where slices for joiners go.
+pub const FROZEN: Range<u64> = SLICES.end..3 * ARENA_TENSORS.end;
 
 /// Mappings are placed upwards from here, far from the addresses that anything else is given. The kernel would place
 /// them downwards, and the part of each that outlives it would then leave a gap that is just too small for the next.
@@ -191,19 +193,19 @@ impl Drop for Arena {
     fn drop(&mut self) {
         // Children that the worker has forked may keep the file long after its death.
         if self.is_original {
-            self.memory.discard(0, SLICES.end);
+            self.memory.discard(0, FROZEN.end);
         }
     }
 }
 
 impl Arena {
     pub fn create() -> io::Result<Self> {
-        Mapping::create("instep-arena", SLICES.end).map(|memory| Self { memory, is_original: true })
+        Mapping::create("instep-arena", FROZEN.end).map(|memory| Self { memory, is_original: true })
     }
 
     pub(crate) fn open(file: OwnedFd) -> io::Result<Self> {
         let mapping = Mapping::open(file, true)?;
-        if mapping.len == SLICES.end {
+        if mapping.len == FROZEN.end {
             Ok(Self { memory: mapping, is_original: false })
         } else {
             Err(io::ErrorKind::InvalidData.into())

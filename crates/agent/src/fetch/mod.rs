@@ -1,4 +1,4 @@
-//! Getting pieces back from wherever they are: this host's disk, their replica hosts, or the store.
+//! Getting pieces back from wherever they are: this host's disk, its relays, their replica hosts, or the store.
 //!
 //! A download that fails keeps what it has, and the next try fetches only the rest.
 
@@ -12,10 +12,12 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_net::Security;
 use instep_protocol::membership::HostInfo;
+use instep_protocol::message::RelayList;
 use instep_protocol::piece::{Location, PieceKey};
 use instep_protocol::saved::AgreedStep;
 use instep_protocol::transfer::{FailureKind, FetchFailure, Flow};
 use instep_storage::{Disk, Store};
+use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::server::PieceServer;
 use self::sources::Memory;
@@ -27,6 +29,17 @@ use crate::traffic::Traffic;
 
 /// Pieces of one step or snapshot that are fetched at a time.
 const PARALLEL: usize = 8;
+/// The same for all of a host's downloads together. It bounds its requests and connections at the store and at any other host.
+const MOST_REQUESTS: usize = 16;
+
+/// Waiting pieces get their turns in order, so the oldest step arrives first.
+struct Turns(Semaphore);
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self(Semaphore::new(MOST_REQUESTS))
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct Fetcher {
@@ -35,6 +48,10 @@ pub struct Fetcher {
     pub store: Option<Store>,
     /// Hosts that may be asked; the first on each disk is.
     pub peers: Arc<Vec<HostInfo>>,
+    pub(crate) relays: Arc<RelayList>,
+    /// Notified after each piece of a download.
+    pub(crate) arrivals: Arc<Notify>,
+    turns: Arc<Turns>,
     scheduler: Arc<DiskScheduler>,
     traffic: Traffic,
     memory: Arc<Mutex<Memory>>,
@@ -164,9 +181,12 @@ impl Fetcher {
                 && let Some(piece) = rest.next()
             {
                 under_way.push(async {
+                    let turn = self.turns.0.acquire().await;
                     let bytes = self.piece(piece).await;
+                    drop(turn);
                     let named = |cause| FetchFailure { what: describe(piece.key), piece: Some(piece.key), ..cause };
                     take(piece.key, bytes.map_err(named)?).await;
+                    self.arrivals.notify_waiters();
                     Ok(())
                 });
             }

@@ -20,10 +20,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Fetcher;
 use crate::collective::peers::DIAL;
 use crate::lock;
-use crate::message::Purpose;
+use crate::message::{PieceAnswer, PieceRequest, Purpose};
 
 /// How often a request that is under way is looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A host that has left a request unanswered is asked last for this long, unless it sends something.
+const ASKED_LAST_FOR: Duration = Duration::from_secs(10);
 
 /// What the downloads of one host remember between pieces.
 pub struct Memory {
@@ -32,6 +34,10 @@ pub struct Memory {
     idle: HashMap<String, Vec<(Reader, Writer)>>,
     /// When each host, or under `None` a disk here, last gave a byte.
     last_moved: HashMap<Option<HostId>, Instant>,
+    /// When each host last left a request unanswered.
+    fell_silent: HashMap<HostId, Instant>,
+    /// For each relay, a token that is shared by the pieces which it was asked for first.
+    relay_loads: HashMap<HostId, Arc<()>>,
     timings: HashMap<(Option<HostId>, Kind), Timing>,
     /// Pieces that have arrived damaged. Reading them over and over is not progress.
     pub distrusted: HashSet<PieceKey>,
@@ -39,8 +45,8 @@ pub struct Memory {
 
 impl Default for Memory {
     fn default() -> Self {
-        let (idle, last_moved, timings, distrusted) = Default::default();
-        Self { origin: Instant::now(), idle, last_moved, timings, distrusted }
+        let (idle, last_moved, fell_silent, relay_loads, timings, distrusted) = Default::default();
+        Self { origin: Instant::now(), idle, last_moved, fell_silent, relay_loads, timings, distrusted }
     }
 }
 
@@ -54,13 +60,14 @@ impl Memory {
 #[derive(Clone, Copy)]
 enum Source<'a> {
     Disk(&'a Arc<Disk>),
+    Relay(&'a HostInfo),
     Host(&'a HostInfo),
     Store(&'a Store),
 }
 
 impl Source<'_> {
     fn host(self) -> Option<HostId> {
-        if let Self::Host(host) = self { Some(host.id) } else { None }
+        if let Self::Host(host) | Self::Relay(host) = self { Some(host.id) } else { None }
     }
 }
 
@@ -85,7 +92,8 @@ impl Fetcher {
     /// Asks one source after another, without waiting for a silent one to fail. The error doesn't name the piece.
     pub(super) async fn piece(&self, location: &Location) -> Result<Bytes, FetchFailure> {
         let request = |source| Request { fetcher: self, location, source, last_moved: Mutex::new(None) };
-        let requests: Vec<Request> = self.sources(location).into_iter().map(request).collect();
+        let (relays, _load) = self.relays_by_load();
+        let requests: Vec<Request> = self.sources(location, relays).into_iter().map(request).collect();
         let is_sound = |bytes: &Bytes| {
             bytes.len() as u64 == location.len
                 && location.hash.is_none_or(|hash| part_hash(location.key.index.into(), bytes) == hash)
@@ -103,21 +111,34 @@ impl Fetcher {
             };
             let answer = tokio::select! {
                 answer = asked.next() => answer,
-                () = falls_silent => continue,
+                () = falls_silent => {
+                    let host = newest.and_then(|request| request.source.host());
+                    lock(&self.memory).fell_silent.extend(host.map(|host| (host, Instant::now())));
+                    continue;
+                }
             };
             match answer {
                 None => return Err(failure),
                 Some((_, Reply::Found(bytes))) if is_sound(&bytes) => return Ok(bytes),
                 Some((_, Reply::Found(_) | Reply::Damaged)) => drop(lock(&self.memory).distrusted.insert(location.key)),
-                Some((_, Reply::Absent)) => {}
+                Some((_, Reply::Absent) | (Source::Relay(_), Reply::Failed(_))) => {}
                 Some((Source::Host(host), Reply::Failed(_))) => failure.silent.push(host.id),
                 Some((_, Reply::Failed(error))) => failure.error = Some(error),
             }
         }
     }
 
-    /// The disks here, the piece's replica hosts in a random rotation, and then the store.
-    fn sources<'a>(&'a self, location: &Location) -> Vec<Source<'a>> {
+    /// The relay with the fewest pieces under way comes first, so a slow one gets few. The token counts one more for it.
+    fn relays_by_load(&self) -> (Vec<&HostInfo>, Option<Arc<()>>) {
+        let loads = &mut lock(&self.memory).relay_loads;
+        let mut relays = Vec::from_iter(&self.relays.hosts);
+        relays.sort_by_key(|relay| loads.get(&relay.id).map_or(1, Arc::strong_count));
+        let load = relays.first().map(|relay| loads.entry(relay.id).or_default().clone());
+        (relays, load)
+    }
+
+    /// The disks here, the relays, the piece's replica hosts in a random rotation, and then the store.
+    fn sources<'a>(&'a self, location: &Location, relays: Vec<&'a HostInfo>) -> Vec<Source<'a>> {
         // A replica host that has restarted has another id and perhaps another address, but the same disk.
         let is_replica = |peer: &&HostInfo| location.replicas.iter().any(|replica| replica.disk == peer.id.disk);
         let mut hosts: Vec<&HostInfo> = self.peers.iter().filter(is_replica).collect();
@@ -128,7 +149,12 @@ impl Fetcher {
         hosts.retain(|host| seen.insert(host.id));
         let disks = self.disks.iter().filter(|_| location.is_saved()).map(Source::Disk);
         let store = self.store.iter().filter(|_| location.is_saved()).map(Source::Store);
-        disks.chain(hosts.into_iter().map(Source::Host)).chain(store).collect()
+        let others = relays.into_iter().map(Source::Relay).chain(hosts.into_iter().map(Source::Host));
+        let mut sources = Vec::from_iter(disks.chain(others).chain(store));
+        let memory = lock(&self.memory);
+        let fell_silent = |source: &Source| memory.fell_silent.get(&source.host()?).copied();
+        sources.sort_by_cached_key(|source| fell_silent(source).is_some_and(|at| at.elapsed() < ASKED_LAST_FOR));
+        sources
     }
 }
 
@@ -142,7 +168,7 @@ impl Request<'_> {
                 };
                 self.unless_stalled(read).await
             }
-            Source::Host(host) => self.ask(&host.address).await,
+            Source::Host(host) | Source::Relay(host) => self.ask(&host.address).await,
             Source::Store(store) => {
                 let (traffic, is_counted) = (self.fetcher.traffic.clone(), self.is_counted());
                 let store = store.metered(move |bytes| traffic.add(Flow::Fetch, if is_counted { bytes } else { 0 }));
@@ -159,9 +185,16 @@ impl Request<'_> {
         !lock(&self.fetcher.memory).distrusted.contains(&self.location.key)
     }
 
+    fn heard(&self) {
+        *lock(&self.last_moved) = Some(Instant::now());
+        if let Some(host) = self.source.host() {
+            lock(&self.fetcher.memory).fell_silent.remove(&host);
+        }
+    }
+
     fn moved(&self, bytes: usize) {
         if bytes > 0 {
-            *lock(&self.last_moved) = Some(Instant::now());
+            self.heard();
             lock(&self.fetcher.memory).last_moved.insert(self.source.host(), Instant::now());
             self.fetcher.traffic.add(Flow::Fetch, if self.is_counted() { bytes as u64 } else { 0 });
         }
@@ -169,6 +202,13 @@ impl Request<'_> {
 
     fn source_last_moved(&self) -> Option<Instant> {
         lock(&self.fetcher.memory).last_moved.get(&self.source.host()).copied()
+    }
+
+    /// All other hosts share this host's link, where a first byte may queue behind any of their pieces.
+    fn path_last_moved(&self) -> Option<Instant> {
+        let memory = lock(&self.fetcher.memory);
+        let alike = memory.last_moved.iter().filter(|(host, _)| host.is_some() == self.source.host().is_some());
+        alike.map(|(_, at)| *at).max()
     }
 
     /// Returns when it is time to ask the next source as well.
@@ -180,7 +220,8 @@ impl Request<'_> {
                 piece_bytes: self.location.len,
                 waited: began.elapsed(),
                 piece_silence: lock(&self.last_moved).map(|at| at.elapsed()),
-                source_silence: self.source_last_moved().map(|at| at.elapsed()),
+                is_relay: matches!(self.source, Source::Relay(_)),
+                source_silence: self.path_last_moved().map(|at| at.elapsed()),
             };
             if asked.wants_next_source() {
                 return;
@@ -253,13 +294,18 @@ impl Request<'_> {
     }
 
     async fn exchange(&self, reader: &mut Reader, writer: &mut Writer) -> Result<Reply, instep_net::Error> {
-        writer.send(Frame::of(&self.location.key)).await?;
+        let ticket = self.fetcher.relays.ticket.filter(|_| matches!(self.source, Source::Relay(_)));
+        writer.send(Frame::of(&PieceRequest { key: self.location.key, ticket })).await?;
         let mut counted = 0;
         loop {
-            if let Ok(answer) = timeout(LOOK_EVERY, reader.recv::<bool>()).await {
-                let (is_found, bytes) = answer?;
+            if let Ok(answer) = timeout(LOOK_EVERY, reader.recv()).await {
+                let (answer, bytes) = answer?;
                 self.moved(bytes.len().saturating_sub(counted));
-                return Ok(if is_found { Reply::Found(bytes) } else { Reply::Absent });
+                match answer {
+                    PieceAnswer::Found => return Ok(Reply::Found(bytes)),
+                    PieceAnswer::Absent => return Ok(Reply::Absent),
+                    PieceAnswer::Coming => self.heard(),
+                }
             }
             self.moved(reader.payload_so_far().saturating_sub(counted));
             counted = reader.payload_so_far();

@@ -30,6 +30,7 @@ use self::context::Context;
 use self::departure::{Departure, LINGER_ALONE};
 use self::integrity::result_hashes::ResultHashes;
 use self::integrity::{archive, failed_replays};
+use self::learning::donor::Donor;
 pub use self::learning::listener::Listener;
 use self::learning::supply::Supply;
 use self::learning::trial_read::TrialRead;
@@ -99,6 +100,7 @@ pub struct Host {
     first_try: workers::first_try::FirstTry,
     leaving: bool,
     supply: Supply,
+    donor: Donor,
     trial_read: TrialRead,
     result_hashes: ResultHashes,
     saving: Option<Saving>,
@@ -168,6 +170,7 @@ impl Host {
             first_try: Default::default(),
             leaving: false,
             supply: Supply::default(),
+            donor: Donor::default(),
             trial_read: TrialRead::default(),
             result_hashes: ResultHashes::default(),
             saving: None,
@@ -418,6 +421,7 @@ impl Host {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
                 self.must_reach.push(peer);
             }
+            ToHost::Join(message) => self.handle_join_message(message),
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
             ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) => {}
@@ -493,6 +497,7 @@ impl Host {
         self.cx.starting_leader = None;
         self.cx.reported_finish = None;
         self.result_hashes.handle_new_link();
+        self.release_frozen_states();
         self.cx.out.push_back(Action::UseStore(store));
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.job.epoch());
@@ -721,14 +726,6 @@ impl Host {
         self.cx.now = self.clock.advance(now);
         self.supply.handle_fetched(&mut self.cx, what, outcome);
         self.tend_workers();
-    }
-
-    /// A member has passed on a shard of so many bytes, which is now in its buffer.
-    pub fn handle_passed(&mut self, now: Time, attempt: AttemptId, bytes: u64) {
-        self.cx.now = self.clock.advance(now);
-        if self.supply.handle_passed(self.cx.now, attempt, bytes) {
-            self.tend_workers();
-        }
     }
 
     /// Whether the pieces of this copy are still awaited. A second fetch of them may end after the first has succeeded.

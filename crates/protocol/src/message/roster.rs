@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::JoinRequests;
 use crate::cursor::Pace;
 use crate::loss::ReplayLimit;
 use crate::membership::Member;
@@ -58,6 +59,7 @@ pub struct Roster {
     pub coming: u32,
     /// A learner is so nearly caught up that the host should be sent results as they are made.
     pub listening: bool,
+    pub join_requests: JoinRequests,
     /// If the job has no state yet: a worker that could give it one, and the size of that state.
     pub founder: Option<(Serial, u64)>,
     /// Workers that are no members and wait for the commit or the snapshot of their state, each with the last step in it.

@@ -124,6 +124,7 @@ pub enum ToHost {
     /// Offer no candidates until this peer answers or is no longer a member.
     MustReach(HostInfo),
     Directory(Vec<HostInfo>),
+    Join(super::JoinMessage),
     Inquiry(Inquiry),
     /// Answered with `ToLeader::Pieces`.
     ListPieces,

@@ -63,6 +63,8 @@ pub enum ToLeader {
     StoreFull,
     /// The host has no workers left, and will go when dismissed.
     Goodbye,
+    /// These slices of the frozen state with this id are in the host's memory.
+    Frozen(u64, crate::local::Copied),
     /// Hashes of a committed attempt's result, from workers that took part in it.
     Hashed {
         attempt: AttemptId,

@@ -15,6 +15,7 @@
 mod activity;
 mod failure;
 mod latency;
+mod lingering;
 mod puts;
 mod rate;
 mod slowing;
@@ -26,6 +27,7 @@ use std::time::Duration;
 pub use self::activity::{Activity, Backlog, Flow, Moved, Progress};
 pub use self::failure::{Failure, FailureKind, FetchFailure};
 pub use self::latency::Latency;
+pub use self::lingering::{MOST_LINGERING_BYTES, time_to_linger};
 pub use self::puts::{PutWatch, Puts, is_straggler};
 pub use self::rate::{CatchingUp, RateMeter};
 pub use self::slowing::{Retries, Throttle, backoff};

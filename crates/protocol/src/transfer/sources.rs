@@ -20,8 +20,10 @@ pub struct Asked {
     pub waited: Duration,
     /// The time since the last byte of this piece, if any has arrived.
     pub piece_silence: Option<Duration>,
-    /// The same for all pieces from this source.
+    /// The same for all pieces that come the same way: from other hosts, or from this host's disk.
     pub source_silence: Option<Duration>,
+    /// A relay is waited for longer. In a herd all hosts are busy, and the next source may be the store.
+    pub is_relay: bool,
 }
 
 impl Asked {
@@ -29,6 +31,7 @@ impl Asked {
         let first_byte = FIRST_BYTE.0 + ms(self.piece_bytes / FIRST_BYTE.1);
         match (self.piece_silence, self.source_silence) {
             (Some(silence), _) => silence >= GAP,
+            (None, _) if self.is_relay => self.waited >= GAP,
             (None, Some(silence)) if silence < first_byte => self.waited >= first_byte * BUSY_FACTOR,
             (None, _) => self.waited >= first_byte,
         }
@@ -52,6 +55,7 @@ mod tests {
         for (waited, piece, source, wants) in rows {
             let asked = Asked {
                 piece_bytes: 1,
+                is_relay: false,
                 waited: ms(waited),
                 piece_silence: piece.map(ms),
                 source_silence: source.map(ms),

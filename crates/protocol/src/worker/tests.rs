@@ -247,6 +247,7 @@ fn committed(step: u64) -> ToWorker<Key> {
 
 fn chore(step: u64) -> ToWorker<Key> {
     ToWorker::SnapshotTask(SnapshotTask {
+        is_frozen: false,
         snapshot: 0,
         step: Step(step),
         count: 1,

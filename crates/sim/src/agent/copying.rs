@@ -57,7 +57,7 @@ impl Agent {
         self.receive_copy(world, number, Some(Vec::new()));
     }
 
-    fn piece_in_memory(&self, key: PieceKey) -> Option<Piece> {
+    pub(super) fn piece_in_memory(&self, key: PieceKey) -> Option<Piece> {
         self.slices.get(&key).cloned().or_else(|| self.shard_in_memory(key))
     }
 

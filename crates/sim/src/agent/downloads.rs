@@ -1,7 +1,11 @@
 //! The agent's downloads of snapshots and steps, a piece at a time. One that fails keeps the pieces that it has.
 
+use std::collections::{BTreeMap, VecDeque};
+
+use instep_protocol::HostId;
 use instep_protocol::host::Wanted;
 use instep_protocol::membership::HostInfo;
+use instep_protocol::message::{RelayList, Ticket};
 use instep_protocol::piece::{Buffer, Location, PieceKey};
 use instep_protocol::saved::part_hash;
 use instep_protocol::transfer::{Failure, FailureKind, FetchFailure, Flow, Retries};
@@ -17,6 +21,10 @@ pub struct Download {
     what: Wanted,
     locations: Vec<Location>,
     peers: Vec<HostInfo>,
+    /// The hosts whose memory is yet to be asked: relays, with this host's ticket, and then donors.
+    pub(super) memories: VecDeque<(HostId, Option<Ticket>)>,
+    /// The pieces that those have, each with its machine.
+    offered: BTreeMap<PieceKey, (Piece, usize)>,
     /// The number of the piece that is being read.
     next: usize,
     retries: Retries,
@@ -24,8 +32,30 @@ pub struct Download {
 }
 
 impl Download {
-    pub fn new(what: Wanted, locations: Vec<Location>, peers: Vec<HostInfo>) -> Self {
-        Self { what, locations, peers, next: 0, retries: Retries::default(), has_progressed: false }
+    pub fn new(what: Wanted, locations: Vec<Location>, peers: Vec<HostInfo>, relays: RelayList) -> Self {
+        let donors = peers.iter().filter(|_| !locations.iter().any(Location::is_saved)).map(|it| (it.id, None));
+        let memories = relays.hosts.iter().map(|it| (it.id, relays.ticket)).chain(donors).collect();
+        Self {
+            what,
+            locations,
+            peers,
+            memories,
+            offered: BTreeMap::new(),
+            next: 0,
+            retries: Retries::default(),
+            has_progressed: false,
+        }
+    }
+
+    /// Returns whether the piece that is being read is among these, and sound.
+    pub(super) fn take_offered(&mut self, machine: usize, pieces: Vec<(PieceKey, Piece)>) -> bool {
+        let hashes = BTreeMap::from_iter(self.locations.iter().map(|it| (it.key, it.hash)));
+        for (key, piece) in pieces {
+            if hashes[&key].is_none_or(|hash| hash == part_hash(key.index.into(), &piece.bytes)) {
+                self.offered.insert(key, (piece, machine));
+            }
+        }
+        self.offered.contains_key(&self.locations[self.next].key)
     }
 
     /// The buffer with which its pieces are kept or dropped.
@@ -70,7 +100,8 @@ impl Agent {
                 _ => failure.silent.push(peer.id),
             }
         }
-        let Some(store) = self.store else { return Err(failure) };
+        let Some(store) = self.store.filter(|_| location.is_saved()) else { return Err(failure) };
+        world.tally.add("bytes that hosts asked the store for", location.len);
         if let Err(error) = world.serve_read(store) {
             return Err(FetchFailure { error: Some(error), ..failure });
         }
@@ -99,7 +130,15 @@ impl Agent {
             let lacking = unchecked.find(|index| !arrived.contains_key(&download.locations[*index].key));
             let Some(next) = lacking else { return self.finish_download(world, download) };
             download.next = next;
-            match self.find(world, &download.locations[next], &download.peers) {
+            let key = download.locations[next].key;
+            let offered = download.offered.remove(&key).map(|(piece, it)| (piece, Some(Remote::Machine(it))));
+            let is_on_disk = world.storage.disks[self.machine].contents.pieces.contains_key(&key);
+            if offered.is_none() && !is_on_disk && !download.memories.is_empty() {
+                let rest = download.locations[next..].iter().map(|it| it.key);
+                let keys = rest.filter(|key| !arrived.contains_key(key)).collect();
+                return self.ask_memory(world, download, keys);
+            }
+            match offered.map_or_else(|| self.find(world, &download.locations[next], &download.peers), Ok) {
                 Ok((piece, Some(remote))) if world.lines.thin(remote.route(), world.now).is_some() => {
                     let bytes = piece.len;
                     return self.begin_transfer(world, Cargo::Piece(download, piece), remote, bytes);

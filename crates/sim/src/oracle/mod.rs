@@ -120,6 +120,8 @@ pub struct Oracle {
     pub initial_states: Vec<State>,
     /// Every snapshot that a commit record has named.
     manifests: Vec<Arc<Manifest>>,
+    /// The attempts whose results have been offered to joiners as frozen states.
+    pub frozen: Vec<AttemptId>,
     /// The ids of those that a record on a disk has named.
     synced_snapshots: FxHashSet<u64>,
     /// Every object that one has named.

@@ -288,6 +288,11 @@ impl Script {
         self.cluster.world.machines[host].process
     }
 
+    /// How many slices this host keeps in its memory.
+    pub fn kept_slices(&self, host: usize) -> usize {
+        self.process_of(host).and_then(|pid| self.cluster.agents[pid].as_ref()).map_or(0, |agent| agent.kept_slices())
+    }
+
     /// The last step that each running worker of this host has applied.
     pub fn applied_on(&self, host: usize) -> Vec<Step> {
         let workers = self.workers_of(host).into_iter().filter_map(|pid| self.cluster.workers[pid].as_ref());

@@ -69,6 +69,8 @@ pub struct Setup {
     pub state_bytes: u64,
     /// How long a leader with a strange ledger watches the store before it takes over.
     pub takeover_wait: Duration,
+    /// Learners join from the members' memory, as they would if steps were large.
+    pub prefers_frozen_states: bool,
     /// The script begins with nothing started and no job created.
     pub cold: bool,
     /// No step or message takes ten times its usual time, and no loop leaves in the middle of a step, as one now and then
@@ -104,6 +106,7 @@ impl Default for Setup {
             disk_delay: Duration::ZERO,
             state_bytes: 2 << 20,
             takeover_wait: secs(3),
+            prefers_frozen_states: false,
             cold: false,
             steady: false,
             timings: 4,
@@ -199,6 +202,7 @@ impl Setup {
             tensors: 2,
             renames: false,
             ballast: false,
+            prefers_frozen_states: self.prefers_frozen_states,
             words: WORDS,
             word_bytes: (self.state_bytes / WORDS).max(8),
             // The nemesis never runs. This only has the hosts dial a rival coordinator too.

@@ -34,6 +34,7 @@ impl Leader {
                 }
                 self.timing.handle_agreed(cx, step, self.negotiation.as_mut());
                 self.culprits.handle_commit();
+                self.joining.handle_agreed(cx);
                 // Those who leave are still listed only if all do.
                 let do_all_leave = self.negotiation.as_ref().is_some_and(|it| !it.leaving.is_empty());
                 if do_all_leave || cx.job.is_over() {

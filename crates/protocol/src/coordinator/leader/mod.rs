@@ -19,6 +19,7 @@ use super::integrity::replays::Replays;
 use super::integrity::result_hash::ResultHashes;
 use super::membership::admission::Admission;
 use super::membership::failure_detector::FailureDetector;
+use super::membership::joining::Joining;
 use super::operator::view::LeaderView;
 use super::shared::lateness::lateness;
 use super::shared::members;
@@ -60,6 +61,7 @@ pub struct Leader {
     pub detector: FailureDetector,
     pub retry_policy: RetryPolicy,
     pub admission: Admission,
+    joining: Joining,
     pub snapshots: Snapshots,
     last_snapshot: LastSnapshot,
     early_leavers: EarlyLeavers,
@@ -92,6 +94,7 @@ impl Leader {
             replays: Replays::default(),
             retry_policy: RetryPolicy::default(),
             admission: Admission::default(),
+            joining: Joining::default(),
             failed_downloads: FailedDownloads::default(),
             snapshots: Snapshots::new(cx),
             last_snapshot: LastSnapshot::default(),
@@ -159,7 +162,10 @@ impl Leader {
                 self.replays.handle_roster(host, &roster);
                 let changed_after = roster.changed_state_after;
                 let is_program_wrong = roster.wrong_program_after == changed_after;
+                let before = peer.roster.as_ref().map(|it| it.join_requests).unwrap_or_default();
+                let requests = roster.join_requests;
                 peer.take_roster(cx.now, *roster);
+                self.joining.handle_requests(cx, host, before, requests);
                 if let Some(attempt) = changed_after {
                     self.changed_state.handle_report(cx, attempt, is_program_wrong);
                 }
@@ -168,6 +174,7 @@ impl Leader {
             ToLeader::Evaluate(serial, request) => {
                 self.evaluations.handle_request(cx, crate::WorkerId { host, serial }, request)
             }
+            ToLeader::Frozen(id, copied) => self.joining.handle_frozen(cx, host, id, copied),
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),
             ToLeader::Report(attempt, report) if attempt == cx.job.attempt => self.handle_report(cx, host, report),
@@ -237,6 +244,7 @@ impl Leader {
                 negotiation.cancel_plan(cx);
             }
         }
+        self.joining.handle_tick(cx);
         self.durability.handle_tick(cx, &mut self.snapshots);
         if self.result_hashes.withdraw_belief(cx) && self.is_saving_newest(cx) {
             self.snapshots.cancel(cx);

@@ -24,6 +24,9 @@ const JOIN_EVERY: Duration = ms(500);
 const OPERATOR_WAIT: Duration = ms(2_000);
 /// How long no member's host may be able to save anything before a learner is admitted for that alone.
 const WRITER_WAIT: Duration = ms(2_000);
+/// A member's host passes a step on to a few listeners, or to as many as so many bytes allow. More would hold its own sums up.
+const FEW_LISTENERS: u64 = 4;
+const PASSED_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub struct Admission {
@@ -350,10 +353,17 @@ fn add_surplus(cx: &Context, proposal: &mut Proposal) {
     proposal.leave.extend(members.into_iter().skip(most).map(|(_, worker)| worker));
 }
 
-/// The hosts that follow the next attempt without being members of it.
+/// The hosts that follow the next attempt without being members of it. If there are too many, the present ones stay.
 pub fn listeners(cx: &Context) -> Vec<HostInfo> {
     let asking = cx.fleet.awake(cx.now).filter(|(_, roster)| roster.listening).map(|(peer, _)| peer.info());
-    asking.filter(|host| cx.job.membership.host(host.id).is_none()).cloned().collect()
+    let mut hosts = Vec::from_iter(asking.filter(|host| cx.job.membership.host(host.id).is_none()));
+    let each = (PASSED_BYTES / cx.job.step_bytes().unwrap_or(0).max(1)).max(FEW_LISTENERS) as usize;
+    let most = each.saturating_mul(cx.job.membership.hosts.len());
+    if hosts.len() > most {
+        let present = BTreeSet::from_iter(cx.job.listeners.iter().map(|host| host.id));
+        hosts.sort_by_key(|host| !present.contains(&host.id));
+    }
+    hosts.into_iter().take(most).cloned().collect()
 }
 
 /// The workers that an operator means by a worker string, or by a host's name, id or address.

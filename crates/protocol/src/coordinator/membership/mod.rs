@@ -6,6 +6,7 @@ pub mod failure_detector;
 pub mod failure_timeout;
 pub mod first_step;
 mod gathering;
+pub mod joining;
 pub mod link_reports;
 pub mod removal_log;
 pub mod stragglers;

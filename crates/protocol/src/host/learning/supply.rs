@@ -1,18 +1,22 @@
 //! What learners catch up from: a snapshot and steps of the log, fetched once for the whole host.
 
+mod from_members;
 mod progress;
+mod relaying;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::from_members::FromMembers;
+use self::relaying::Relaying;
 use super::live::{LiveSteps, PASSING};
 use crate::clock::ms;
 use crate::host::{Action, Context, Keep, Wanted};
 use crate::job_state::JobState;
 use crate::lineage::Shared;
 use crate::membership::HostInfo;
-use crate::message::ToLeader;
+use crate::message::{JoinRequests, RelayList, ToLeader};
 use crate::piece::{Location, Replicas};
 use crate::saved::{AgreedStep, Manifest};
 use crate::transfer::{CatchingUp, FetchFailure, Flow, Progress, RateMeter};
@@ -90,6 +94,8 @@ pub struct Supply {
     /// The oldest state that the leader is asked to keep the log for.
     pub lease: Option<Step>,
     live: LiveSteps,
+    from_members: FromMembers,
+    relaying: Relaying,
     /// All bytes that members have passed on to this host.
     passed_bytes: u64,
     meter: RateMeter,
@@ -149,6 +155,7 @@ impl Supply {
 
     /// Lets go of whatever a new leader's history doesn't share with the last one's.
     pub fn keep_shared(&mut self, shared: Shared) {
+        self.keep_frozen_if(|step| shared.includes(Some(step)));
         self.live.retain(|step| shared.includes(Some(step)));
         self.steps.retain(|step, _| shared.includes(Some(*step)));
         self.interrupted.retain(|step, _| shared.includes(Some(*step)));
@@ -168,20 +175,15 @@ impl Supply {
             let shortcut = cx.job.finished
                 || self.has_gap(state, newest.step)
                 || (may_skip && newest.step.0.saturating_sub(state.0) > WORTH_LOADING);
-            let has_next = state > cx.committed.step
-                || cx.committed.replays_from(state)
-                || self.live.get(state.next()).is_some_and(|_| self.misses < MISSES_AT_MEMBERS);
+            let has_next =
+                state > cx.committed.step || cx.committed.replays_from(state) || self.has_live_step_after(state);
             has_next && !(shortcut && newest.step > state)
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
         self.asked.insert(from);
         self.blocked.extend(state.filter(|state| replays.is_none() && self.has_gap(*state, newest.step)));
         let released = cx.released();
-        for step in (1..=depth(&cx.job)).map(|ahead| Step(from.0.saturating_add(ahead))) {
-            let known = if step <= cx.committed.step { cx.committed.logged(step) } else { cx.job.step(step) };
-            let Some(known) = known.or(self.live.get(step)).filter(|_| step <= released).cloned() else { break };
-            self.need_step(cx, known);
-        }
+        self.need_steps_after(cx, from);
         match replays {
             Some(state) if state >= released => None,
             // A starting leader may give up a step that arrived after this host told it what it holds.
@@ -197,6 +199,29 @@ impl Supply {
         }
     }
 
+    fn need_steps_after(&mut self, cx: &mut Context, from: Step) {
+        let released = cx.released();
+        for step in (1..=depth(&cx.job)).map(|ahead| Step(from.0.saturating_add(ahead))) {
+            let known = if step <= cx.committed.step { cx.committed.logged(step) } else { cx.job.step(step) };
+            let Some(known) = known.or(self.live.get(step)).filter(|_| step <= released).cloned() else { break };
+            self.need_step(cx, known);
+        }
+    }
+
+    /// Whether the step after this state has come from the members, or is coming, as far as is known.
+    fn has_live_step_after(&self, state: Step) -> bool {
+        self.live.get(state.next()).is_some() && self.misses < MISSES_AT_MEMBERS
+    }
+
+    /// Whether the host needs the results as they are made, however far its workers are behind.
+    pub fn needs_live_steps(&self) -> bool {
+        self.from_members.is_active()
+    }
+
+    pub fn join_requests(&self) -> JoinRequests {
+        JoinRequests { relays: self.relaying.request(), frozen: self.from_members.usage() }
+    }
+
     /// Fetches the step after `state` if its commit is long in coming, so that this host could save it.
     pub fn fetch_unsaved(&mut self, cx: &mut Context, state: Step) {
         let is_stalled = self.has_job_stalled(cx);
@@ -206,7 +231,8 @@ impl Supply {
     }
 
     fn need_step(&mut self, cx: &mut Context, step: Arc<AgreedStep>) {
-        if self.live.is_arriving(cx, step.step) {
+        let awaits_relays = self.relaying.request().is_some() && step.step <= cx.committed.step;
+        if awaits_relays || self.live.is_arriving(cx, step.step) {
             return;
         }
         let is_saved = step.step <= cx.committed.step && cx.committed.logged(step.step).is_some();
@@ -227,7 +253,7 @@ impl Supply {
             let replicas: Replicas = peers.iter().map(|peer| peer.id).collect();
             pieces.extend(step.shards().map(|shard| Location::in_memory(shard.key, shard.len, replicas.clone())));
         }
-        cx.out.push_back(Action::Fetch { what: Wanted::Step(step), pieces, peers });
+        cx.out.push_back(Action::Fetch { what: Wanted::Step(step), pieces, peers, relays: RelayList::default() });
     }
 
     /// A few of the members' hosts. If there is no other, or they don't help, also those that the leader has named.
@@ -279,10 +305,11 @@ impl Supply {
                 self.image = (cx.now >= self.retry_at).then(|| (newest.clone(), false));
                 (self.image_failure, self.image_start) = (None, cx.activity.moved()[Flow::Fetch]);
                 if self.image.is_some() {
-                    self.fetch(cx, Wanted::Snapshot(newest.clone()));
+                    self.relaying.ask_leader();
                 }
             }
         }
+        self.begin_image_if_due(cx);
         self.image.as_ref().map_or(newest.step, |(held, _)| held.step)
     }
 
@@ -296,6 +323,10 @@ impl Supply {
         let (manifest, _) = self.image.as_ref().filter(|(_, here)| !here)?;
         let done = cx.activity.moved()[Flow::Fetch].saturating_sub(self.image_start);
         Some(Progress { done: done.min(manifest.bytes), total: manifest.bytes })
+    }
+
+    fn image_bytes_left(&self, cx: &Context) -> Option<u64> {
+        self.image_progress(cx).map(|it| it.total - it.done)
     }
 
     /// Whether a replay from the state after `from` to that after `to` would need a step that could not be fetched.
@@ -320,7 +351,7 @@ impl Supply {
                 location.replicas.extend(others.collect::<Vec<_>>());
             }
         }
-        cx.out.push_back(Action::Fetch { what, pieces, peers });
+        cx.out.push_back(Action::Fetch { what, pieces, peers, relays: self.relaying.list.clone() });
     }
 
     /// Replaces what was pinned before.
@@ -343,7 +374,8 @@ impl Supply {
     /// are about to go.
     pub fn end_pass(&mut self, cx: &mut Context, starting: bool) {
         let last = cx.job.finished;
-        if starting && (self.image.is_some() || !self.prefetched || last) && cx.committed.snapshot.is_some() {
+        let prefetches = starting && self.from_members.frozen_id().is_none();
+        if prefetches && (self.image.is_some() || !self.prefetched || last) && cx.committed.snapshot.is_some() {
             self.prefetched = true;
             // An image that has arrived and been replaced would hold the log, although no worker is there to apply it.
             let is_replaced = |held: &Manifest| cx.committed.snapshot.as_ref().is_some_and(|it| it.step > held.step);
@@ -358,12 +390,17 @@ impl Supply {
         // the steps that follow it.
         let may_be_resumed = self.image_failure.is_some() && self.is_retrying(cx);
         let is_pinned = self.pinned.is_some() && self.image.as_ref().is_some_and(|(_, here)| *here);
-        if !std::mem::take(&mut self.image_needed) && !may_be_resumed && !is_pinned {
+        let is_behind = self.asked.first().is_some_and(|oldest| *oldest < cx.committed.step);
+        self.relaying.end_pass(cx, self.image_needed, is_behind || self.from_members.is_active());
+        let is_relayed = self.image.as_ref().is_some_and(|(image, here)| *here && self.relaying.keeps_image(cx, image));
+        let is_for_workers = std::mem::take(&mut self.image_needed) || may_be_resumed || is_pinned;
+        if !is_for_workers && !is_relayed {
             self.image = None;
         }
         let mut asked = std::mem::take(&mut self.asked);
         let oldest = asked.first().copied();
-        self.live.trim(cx, oldest.unwrap_or(cx.released()));
+        let last_unneeded = self.end_pass_from_members(cx, oldest, starting);
+        self.live.trim(cx, last_unneeded);
         self.measure(cx, oldest);
         let wanted =
             oldest.filter(|oldest| *oldest < cx.committed.step || self.image.as_ref().is_some_and(|(_, here)| !here));
@@ -372,13 +409,15 @@ impl Supply {
         }
         self.lease = wanted.filter(|_| !cx.activity.has_stalled(Flow::Fetch, self.progressed, cx.now));
         asked.append(&mut self.blocked);
-        asked.extend(self.image.as_ref().map(|(manifest, _)| manifest.step));
+        let image = self.image.as_ref().map(|(manifest, _)| &**manifest);
+        asked.extend(image.filter(|_| is_for_workers).map(|manifest| manifest.step));
         let reach = 2 * depth(&cx.job);
         let pinned = self.pinned;
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         let is_wanted = |step: &Step| {
             let nearest = asked.range(..*step).next_back();
             let is_asked = nearest.is_some_and(|from| step.0 <= from.0 + reach || step.0 + reach > cx.committed.step.0);
+            let is_asked = is_asked || self.relaying.keeps_step(cx, image, *step);
             // The leader may have any host save a step that is not committed yet.
             is_asked || *step > cx.committed.step || pinned.is_some_and(|it| it.after < *step && *step <= it.last)
         };
@@ -393,6 +432,7 @@ impl Supply {
         let keep = Keep {
             attempts: attempts.chain(self.interrupted.values().copied()).collect::<BTreeSet<_>>().into_iter().collect(),
             open: cx.job.attempt,
+            frozen: self.from_members.frozen_id(),
             snapshot: self.image.as_ref().map(|(manifest, _)| manifest.id),
         };
         if keep != self.kept {
@@ -402,6 +442,9 @@ impl Supply {
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, what: &Wanted, outcome: Result<(), FetchFailure>) {
+        if matches!(what, Wanted::Snapshot(manifest) if Some(manifest.id) == self.from_members.frozen_id()) {
+            return self.handle_frozen_fetched(cx, outcome);
+        }
         let here = match what {
             Wanted::Step(commit) => self
                 .steps
@@ -470,126 +513,4 @@ impl Supply {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::HostId;
-    use crate::commit::CommitRecord;
-    use crate::membership::{HostMembers, Membership};
-    use crate::saved::{Extent, Segment};
-
-    /// A host that knows of a snapshot, and of a log with these steps.
-    fn context(snapshot: &Arc<Manifest>, log: std::ops::Range<u64>, committed: u64) -> Context {
-        let segment = |step| {
-            let steps = vec![Arc::new(AgreedStep { step, ..AgreedStep::default() })];
-            Arc::new(Segment { steps, last: step, ..Segment::default() })
-        };
-        let (snapshot, log) = (Some(snapshot.clone()), log.map(Step).map(segment).collect());
-        let committed = Arc::new(CommitRecord { snapshot, log, step: Step(committed), ..CommitRecord::default() });
-        Context { committed, ..Context::default() }
-    }
-
-    #[test]
-    fn a_step_whose_record_awaits_its_commit_is_out_of_reach_once_it_is_released_or_missed_everywhere() {
-        let mut cx = context(&Arc::default(), 1..9, 8);
-        cx.job.commit = context(&Arc::default(), 18..21, 20).committed;
-        let mut supply = Supply::default();
-        let reach = |supply: &Supply, cx: &Context| [8, 16, 19, 21].map(|it| supply.is_out_of_reach(cx, Step(it)));
-        assert_eq!(reach(&supply, &cx), [false; 4]);
-        cx.now += STALLED;
-        assert_eq!(reach(&supply, &cx), [false, true, false, false]);
-        supply.misses = MISSES_EVERYWHERE;
-        assert_eq!(reach(&supply, &cx), [false, true, true, false]);
-    }
-
-    #[test]
-    fn workers_far_apart_in_the_log_each_fetch_their_steps_once() {
-        let mut cx = context(&Arc::default(), 1..101, 100);
-        let mut supply = Supply::default();
-        for _ in 0..3 {
-            supply.next(&mut cx, Some(Step(1)));
-            supply.next(&mut cx, Some(Step(50)));
-            supply.end_pass(&mut cx, false);
-        }
-        let fetches = cx.out.iter().filter(|action| matches!(action, Action::Fetch { .. })).count();
-        assert_eq!(fetches as u64, 2 * depth(&cx.job));
-    }
-
-    #[test]
-    fn members_are_asked_for_an_unsaved_step_once_its_shards_are_overdue() {
-        let mut cx = context(&Arc::default(), 0..0, 0);
-        let mut step = AgreedStep { step: Step(1), rounds: vec![Extent::new(8, 0)], ..AgreedStep::default() };
-        (step.attempt.index, step.finishes.advance) = (1, true);
-        let (step, member) = (Arc::new(step), HostId { disk: 7, boot: 0 });
-        let crews = vec![HostMembers { host: HostInfo { id: member, ..HostInfo::default() }, members: Vec::new() }];
-        cx.job.membership = Arc::new(Membership { hosts: crews.into(), ..Membership::default() });
-        (cx.job.agreed, cx.job.last_agreed, cx.job.pending) = (Step(1), step.attempt, [step.clone()].into());
-        let mut supply = Supply::default();
-        supply.follow_record(&cx);
-        for expected in [vec![], vec![member]] {
-            supply.next(&mut cx, Some(Step(0)));
-            let Some(Action::Fetch { pieces, .. }) = cx.out.pop_back() else { panic!("nothing is fetched") };
-            assert_eq!(Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.replicas)), expected);
-            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err(FetchFailure::absent("it")));
-            cx.now += PASSING;
-        }
-    }
-
-    #[test]
-    fn the_leader_is_asked_for_other_hosts_when_no_member_has_an_unsaved_step() {
-        let mut cx = Context { leader: Some(0), ..context(&Arc::default(), 0..0, 0) };
-        let (step, mut supply) = (Arc::new(AgreedStep { step: Step(1), ..AgreedStep::default() }), Supply::default());
-        for _ in 0..MISSES_AT_MEMBERS {
-            cx.now += PASSING;
-            supply.need_step(&mut cx, step.clone());
-            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err(FetchFailure::absent("it")));
-        }
-        assert!(matches!(cx.out.back(), Some(Action::Send(_, ToLeader::Missing { tries: 0, .. }))));
-    }
-
-    #[test]
-    fn a_snapshot_that_the_log_does_not_follow_is_loaded_only_once() {
-        let snapshot = Arc::new(Manifest { step: Step(3), ..Manifest::default() });
-        let mut cx = context(&snapshot, 0..0, 9);
-        let mut supply = Supply::default();
-        supply.next(&mut cx, None);
-        supply.handle_fetched(&mut cx, &Wanted::Snapshot(snapshot), Ok(()));
-        assert!(matches!(supply.next(&mut cx, None), Some(Feed::Load(_))));
-        assert!(supply.next(&mut cx, Some(Step(3))).is_none());
-    }
-
-    #[test]
-    fn no_step_is_downloaded_twice_while_a_lost_snapshot_and_a_log_with_a_gap_are_tried_in_turn() {
-        let snapshot = Arc::new(Manifest { step: Step(20), ..Manifest::default() });
-        let (mut cx, mut supply, mut arrived) = (context(&snapshot, 1..61, 60), Supply::default(), BTreeSet::new());
-        for _ in 0..10 {
-            cx.now += ms(1_000);
-            supply.next(&mut cx, Some(Step(1)));
-            supply.end_pass(&mut cx, false);
-            for action in std::mem::take(&mut cx.out) {
-                let Action::Fetch { what, .. } = action else { continue };
-                let outcome = match &what {
-                    Wanted::Step(wanted) if wanted.step != Step(2) => {
-                        assert!(arrived.insert(wanted.step), "step {} is downloaded again", wanted.step);
-                        Ok(())
-                    }
-                    _ => Err(FetchFailure::absent("it")),
-                };
-                supply.handle_fetched(&mut cx, &what, outcome);
-            }
-        }
-        assert!(arrived.contains(&Step(21)));
-    }
-
-    #[test]
-    fn a_snapshot_gets_a_worker_past_a_step_that_nobody_has() {
-        let snapshot = Arc::new(Manifest { step: Step(3), ..Manifest::default() });
-        let mut cx = context(&snapshot, 1..4, 3);
-        let (mut supply, lost) = (Supply::default(), Wanted::Step(cx.committed.logged(Step(2)).unwrap().clone()));
-        supply.next(&mut cx, Some(Step(1)));
-        supply.handle_fetched(&mut cx, &lost, Err(FetchFailure::absent("it")));
-        cx.now = ms(1_000);
-        supply.next(&mut cx, Some(Step(1)));
-        supply.handle_fetched(&mut cx, &Wanted::Snapshot(snapshot), Ok(()));
-        assert!(matches!(supply.next(&mut cx, Some(Step(1))), Some(Feed::Load(_))));
-    }
-}
+mod tests;

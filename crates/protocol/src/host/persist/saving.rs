@@ -60,7 +60,7 @@ impl Saving {
     fn begin(cx: &mut Context, workers: &BTreeMap<Serial, Worker>, order: Order) -> Self {
         let Order { snapshot, step, count, hold, .. } = order;
         let is_able = |serial: &Serial| workers.get(serial).is_some_and(|worker| worker.will_reach(cx, step));
-        let blank = SnapshotTask { snapshot, step, count, hold, copy: Vec::new(), duty: None };
+        let blank = SnapshotTask { snapshot, step, count, hold, copy: Vec::new(), duty: None, is_frozen: false };
         let mut chores: BTreeMap<Serial, SnapshotTask> = BTreeMap::new();
         let mut refusals = Vec::new();
         for &(serial, duty) in &order.hashers {

@@ -174,7 +174,12 @@ impl Host {
             // sent is given up, it must reload all the same.
             let is_busy =
                 worker.sent.is_some() && (worker.waits_for_commit() || worker.presence == Presence::RemovedInStep);
-            match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away && !is_busy) {
+            let next = if member {
+                supply.next_for(cx, worker.sent, may_skip)
+            } else {
+                supply.next_for_learner(cx, worker.sent, may_skip)
+            };
+            match next.filter(|_| has_room && !away && !is_busy) {
                 Some(Feed::Apply(commit)) if commit.step > worker.last_to_replay(cx, serial) => break,
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {
@@ -191,6 +196,7 @@ impl Host {
                     worker.last_sent = Some(AppliedStep { step, attempt, cursor, hash: Some(state_hash) });
                     worker.is_unjudged = true;
                     worker.checks.handle_loaded();
+                    supply.handle_load(&manifest);
                     worker.catch_up.handle_load(cx.now, &manifest);
                 }
                 None => break,

@@ -332,6 +332,9 @@ impl Host {
                     cx.tell(serial, ToWorker::KeptGivingUp { times });
                 }
             }
+            ToAgent::Copied { snapshot, place, copied } if self.donor.has_ordered(snapshot) => {
+                self.donor.handle_copied(cx, serial, snapshot, place, copied);
+            }
             ToAgent::Copied { snapshot, place, copied } => {
                 if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
                     saving.handle_copied(cx, serial, place, copied);

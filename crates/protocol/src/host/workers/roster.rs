@@ -154,7 +154,10 @@ impl Host {
             pace,
             has_returning_member: self.workers.values().any(is_returning),
             coming,
-            listening: crew.is_empty() && self.must_reach.is_empty() && learners().any(|(_, worker)| is_near(worker)),
+            listening: crew.is_empty()
+                && self.must_reach.is_empty()
+                && (self.supply.needs_live_steps() || learners().any(|(_, worker)| is_near(worker))),
+            join_requests: self.supply.join_requests(),
             founder: founder.map(|(serial, worker)| (*serial, worker.introduction.state_bytes)),
             stalled,
         }

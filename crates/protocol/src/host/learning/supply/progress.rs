@@ -8,7 +8,7 @@ use crate::transfer::{CatchingUp, Flow, RateMeter};
 impl Supply {
     /// `oldest` is the state of the worker that is furthest behind, once it has loaded any snapshot.
     pub(super) fn measure(&mut self, cx: &Context, oldest: Option<Step>) {
-        let image_bytes = self.image_progress(cx).map(|it| it.total - it.done);
+        let image_bytes = self.from_members.bytes_left(cx).or(self.image_bytes_left(cx));
         // A spare is a step behind for a moment after each agreement.
         let is_behind = |oldest: &Step| image_bytes.is_some() || oldest.next() < cx.released();
         let Some(oldest) = oldest.filter(is_behind) else {

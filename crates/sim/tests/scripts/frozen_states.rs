@@ -1,0 +1,90 @@
+//! Joiners that copy the state from the members' memory. See journal/joiners-from-memory.md.
+
+use instep_protocol::local::Finish;
+use instep_protocol::message::{JoinMessage, ToHost};
+use instep_sim::script::{Hold, Request, Script, Setup, secs};
+
+fn setup(hosts: usize, finish: Finish) -> Setup {
+    let state_bytes = 64 << 20;
+    Setup { hosts, late_hosts: 1, finish, state_bytes, prefers_frozen_states: true, steady: true, ..Setup::default() }
+}
+
+fn is_member(job: &Script, host: usize) -> bool {
+    job.ledger().membership.hosts.iter().any(|it| it.host.id.disk == job.disk_id(host))
+}
+
+/// Starts the host, and runs until the leader has offered it a frozen state.
+fn start_until_offer(job: &mut Script, host: usize) -> Hold {
+    job.run_steps(200);
+    job.start_host(host);
+    job.intercept("the offer", |request| {
+        matches!(request, Request::ToHost { message: ToHost::Join(JoinMessage::Offer(..)), .. })
+    })
+}
+
+#[test]
+fn a_joiner_skips_the_log_and_its_donors_then_free_their_slices() {
+    for (finish, store) in [(Finish::Commit, false), (Finish::Advance, false), (Finish::Advance, true)] {
+        Setup { store, workers_per_host: 2, timings: 2, ..setup(3, finish) }.play(|job| {
+            let offer = start_until_offer(job, 3);
+            assert!((0..3).all(|host| job.kept_slices(host) > 0));
+            job.release(offer);
+            job.expect_within(secs(1), "it is a member", |job| is_member(job, 3));
+            assert!(job.count("frozen states loaded") > 0 && !job.has_logged("runs again"));
+            assert!((0..3).all(|host| job.kept_slices(host) == 0));
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_a_drifted_member_is_never_loaded_and_outvotes_nobody() {
+    for hosts in [2, 3] {
+        Setup { store: true, ..setup(hosts, Finish::Advance) }.play(|job| {
+            job.run_steps(200);
+            job.start_host(hosts);
+            let order = job.intercept("the order to freeze", |request| {
+                matches!(request, Request::ToHost { host: 0, message: ToHost::Join(JoinMessage::Freeze(_)), .. })
+            });
+            job.make_drift(0, 0);
+            job.release(order);
+            job.run_until("the drift is healed", |job| job.count("drifts healed") > 0);
+            assert_eq!(job.count("frozen states loaded"), 0);
+            job.run_until_members(hosts + 1);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_frozen_state_is_not_loaded_before_the_next_step_is_agreed() {
+    Setup { min_workers: 2, ..setup(2, Finish::Advance) }.play(|job| {
+        let offer = start_until_offer(job, 2);
+        let pause = job.pause_worker(0, 0);
+        job.release(offer);
+        let step = job.ledger().agreed;
+        job.run_until("the job goes on", |job| job.ledger().agreed > step);
+        assert!(is_member(job, 2));
+        assert_eq!(job.count("frozen states loaded"), 0);
+        job.end(pause);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_joiner_gets_in_whatever_is_lost_while_it_copies() {
+    for fault in ["a donor", "all donors", "the leader", "its link"] {
+        Setup { store: true, coordinators: 2, timings: 2, ..setup(3, Finish::Advance) }.play(|job| {
+            let offer = start_until_offer(job, 3);
+            match fault {
+                "a donor" => job.power_off_host(0),
+                "all donors" => (0..3).for_each(|host| job.power_off_host(host)),
+                "the leader" => job.kill_coordinator(job.leader().unwrap()),
+                _ => job.reset_links(3),
+            }
+            job.release(offer);
+            job.expect_within(secs(15), "it is a member", |job| is_member(job, 3));
+            job.settle();
+        });
+    }
+}
