@@ -27,7 +27,8 @@ pub struct Question {
 #[derive(Default)]
 pub struct Answer {
     pieces: Vec<(PieceKey, Piece)>,
-    is_more_coming: bool,
+    /// The first piece that was asked for is still on its way to the relay.
+    is_awaited: bool,
 }
 
 impl Agent {
@@ -45,12 +46,13 @@ impl Agent {
 
     pub(super) fn answer_from_memory(&mut self, world: &mut World, question: Question) {
         let Question { asker, number, ticket, keys } = question;
-        let is_more_coming = ticket.is_some_and(|ticket| self.host.handle_follower(ticket, keys[0]));
-        let pieces = Vec::from_iter(keys.into_iter().map_while(|key| Some((key, self.in_memory(key)?))));
-        let hold = if pieces.is_empty() && is_more_coming { HOLD } else { Duration::ZERO };
+        let is_coming = ticket.is_some_and(|ticket| self.host.handle_follower(ticket, keys[0]));
+        let is_awaited = is_coming && self.in_memory(keys[0]).is_none();
+        let pieces = Vec::from_iter(keys.into_iter().filter_map(|key| Some((key, self.in_memory(key)?))));
+        let hold = if is_awaited { HOLD } else { Duration::ZERO };
         let delay = hold + world.dice.disks[self.machine].about(world.scenario.latency);
         if world.answers(self.machine, world.homes[asker.boot as Pid]) {
-            let answer = Answer { pieces, is_more_coming };
+            let answer = Answer { pieces, is_awaited };
             world.after(delay, Event::Agent(asker.boot as Pid, Input::Answer(number, answer)));
         }
     }
@@ -69,8 +71,7 @@ impl Agent {
     pub(super) fn receive_answer(&mut self, world: &mut World, number: u64, answer: Answer) {
         let Some(mut download) = self.asking.remove(&number) else { return };
         let machine = world.homes[download.memories[0].0.boot as Pid];
-        let is_awaited = answer.pieces.is_empty() && answer.is_more_coming;
-        if !download.take_offered(machine, answer.pieces) && !is_awaited {
+        if !download.take_offered(machine, answer.pieces) && !answer.is_awaited {
             download.memories.pop_front();
         }
         world.after(Duration::ZERO, Event::Agent(self.pid, Input::Fetched(Box::new(download))));

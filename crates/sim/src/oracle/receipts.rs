@@ -371,7 +371,7 @@ impl Oracle {
         };
         let attempt = self.manifests.iter().rev().map(|manifest| manifest.attempt).find(leads_to_it);
         // Only the agreement of the next step makes a frozen state as good as a snapshot.
-        let is_settled = |_: &AttemptId| self.agreed.values().any(|agreed| agreed.step == step.next());
+        let is_settled = |attempt: &AttemptId| self.records.has_agreed_successor(*attempt);
         let attempt = attempt.or_else(|| self.frozen.iter().rev().copied().find(leads_to_it).filter(is_settled));
         let is_known = attempt.is_some() || step == Step(0);
         demand!(is_known, Joiner, "{} loads a state that no record names for step {step}", name(&worker));

@@ -134,6 +134,10 @@ impl Records {
         stored.any(|it| it.id.generation >= record.last_loss && it.state > Some(record.step))
     }
 
+    pub fn has_agreed_successor(&self, attempt: AttemptId) -> bool {
+        self.origins.iter().any(|(next, origin)| origin.parent == attempt && self.agreed.contains(next))
+    }
+
     /// A ledger's entries add up to this.
     pub fn opens(&mut self, now: Time, state: &JobState) {
         if let Some(job) = state.job {

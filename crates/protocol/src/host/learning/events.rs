@@ -21,7 +21,13 @@ impl Host {
 
     /// A follower with this ticket asks for a piece. Returns whether it should wait, if the piece is not in its buffer yet.
     pub fn handle_follower(&mut self, ticket: Ticket, key: PieceKey) -> bool {
-        self.supply.handle_follower(&mut self.cx, ticket, key)
+        let actions = self.cx.out.len();
+        let is_coming = self.supply.handle_follower(&mut self.cx, ticket, key);
+        // The buffers of a fetch that has just begun must be kept.
+        if self.cx.out.len() > actions {
+            self.tend_workers();
+        }
+        is_coming
     }
 
     pub(in crate::host) fn handle_join_message(&mut self, message: JoinMessage) {
