@@ -107,6 +107,7 @@ impl Supply {
     pub fn next_for_learner(&mut self, cx: &mut Context, state: Option<Step>, may_skip: bool) -> Option<Feed> {
         if let Some(manifest) = self.frozen_for(cx, state) {
             self.from_members.last_use = (cx.now, manifest.step);
+            self.asked.insert(manifest.step);
             self.need_steps_after(cx, manifest.step);
             let is_here = self.from_members.download().is_some_and(|it| it.is_here);
             return (is_here && self.may_load(cx, &manifest)).then_some(Feed::Load(manifest));
