@@ -57,6 +57,7 @@ pub struct Options {
     pub listen: String,
     pub advertise: String,
     pub name: Option<String>,
+    pub zone: Option<String>,
     pub workers: u32,
     pub source: Source,
     /// The operator says that the program no longer changes the state after this step.
@@ -176,6 +177,8 @@ fn introduce(options: &Options, disk: &Disk, port: u16) -> HostInfo {
         id: HostId { disk: disk.id(), boot: random() as u32 },
         address: format!("{}:{port}", options.advertise),
         name: options.name.clone().unwrap_or_else(|| format!("{machine}:{port}")),
+        zone: options.zone.clone().unwrap_or_default(),
+        cores: std::thread::available_parallelism().map_or(1, |cores| cores.get().try_into().unwrap_or(u16::MAX)),
     }
 }
 

@@ -33,6 +33,9 @@ pub struct Args {
     /// What this host is called in messages.
     #[arg(long)]
     name: Option<String>,
+    /// This host's zone. Hosts of one zone sum among themselves first, so that few bytes cross between zones.
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    zone: Option<String>,
     /// How many times in a row a worker that fails is started again: at once, then after 1 s, 2 s and so on up to 30 s.
     #[arg(long, value_name = "N", default_value_t = 3)]
     restarts: u32,
@@ -113,7 +116,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Source::Launch { command: args.command, policy, adopt_settings: args.adopt_settings }
         }
     };
-    let (workers, name) = (args.workers, args.name);
+    let (workers, name, zone) = (args.workers, args.name, args.zone);
     let outcome = instep_agent::run(Options {
         coordinators,
         security,
@@ -121,6 +124,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         listen,
         advertise,
         name,
+        zone,
         workers,
         source,
         mended_after: args.mended.map(instep_protocol::Step),

@@ -108,7 +108,7 @@ impl Site {
             // The only job is named after the command that creates it.
             label: Some(JobId(1)),
         };
-        let machine = Host::new(HostInfo { id, address: format!("{name}:1"), name }, contents);
+        let machine = Host::new(HostInfo { id, address: format!("{name}:1"), name, ..HostInfo::default() }, contents);
         let (worker, unsynced, summed, results) = Default::default();
         Self { id, machine, worker, disk, unsynced, exchanging: None, summed, results, pace, flaw }
     }

@@ -7,6 +7,7 @@ use std::ops::{Deref, Range};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::cursor::Pace;
+use crate::slots::Slots;
 use crate::{Epoch, HostId, Serial, WorkerId};
 
 /// How to name and reach a host.
@@ -18,6 +19,12 @@ pub struct HostInfo {
     pub address: String,
     /// For people.
     pub name: String,
+    /// Hosts of one zone sum among themselves first. Those that name none are a zone too.
+    #[serde(default)]
+    pub zone: String,
+    /// How many cores it may use, or 0 if that is not known.
+    #[serde(default)]
+    pub cores: u16,
 }
 
 impl HostInfo {
@@ -160,6 +167,8 @@ impl Serialize for RankedHosts {
 pub struct Membership {
     pub epoch: Epoch,
     pub hosts: RankedHosts,
+    #[serde(default)]
+    pub slots: Slots,
 }
 
 impl Membership {
@@ -217,10 +226,11 @@ impl Membership {
             members.dedup_by_key(|member| member.serial);
         }
         crews.retain(|crew| !crew.members.is_empty());
-        // Ranks are summed host by host. Ordering hosts by size first gives two runs of the same fleet the same
+        // A few hosts are summed in rank order. Ordering hosts by size first gives two runs of the same fleet the same
         // brackets around the same ranks, and so the same bits, whichever host came up first.
         crews.sort_by(|a, b| a.order().cmp(&b.order()));
-        Self { epoch: self.epoch.next(), hosts: crews.into() }
+        let hosts = RankedHosts::from(crews);
+        Self { epoch: self.epoch.next(), slots: self.slots.carried_over(&self.hosts, &hosts), hosts }
     }
 }
 

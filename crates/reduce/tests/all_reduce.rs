@@ -61,6 +61,18 @@ proptest! {
     }
 
     #[test]
+    fn so_does_every_grid_with_any_slots_and_zones(hosts in 2..70usize, radix in 2..5usize, zones in 1..5usize, seed: u64) {
+        let rng = &mut Rng::with_seed(seed);
+        let mut job = Job { radix, zones: vec![Vec::new(); zones], ..random_job(hosts, 2, 12, rng) };
+        // Each zone is about a third of the one before.
+        (0..hosts).for_each(|host| job.zones[(1..zones).take_while(|_| rng.u8(..3) == 0).count()].push(host));
+        job.zones.retain(|zone| !zone.is_empty());
+        job.zones.iter_mut().for_each(|zone| rng.shuffle(zone));
+        rng.shuffle(&mut job.zones);
+        prop_assert!(randomly_cut(&job, 0, rng).run(rng) == expected(&job, 0));
+    }
+
+    #[test]
     fn weights_that_no_other_host_knows_give_the_bits_of_the_reference(hosts in 1..14usize, direct_up_to in 0..14usize, seed: u64) {
         let rng = &mut Rng::with_seed(seed);
         let workers: Vec<_> = (0..hosts).map(|_| rng.usize(1..4)).collect();
@@ -284,6 +296,26 @@ fn no_host_sends_much_more_than_twice_the_shard_or_talks_to_everyone() {
             assert!(host.sent_bytes <= (1 << 16) * 22 / 10, "{} bytes among {hosts}", host.sent_bytes);
             assert!(host.exchange.peers().len() <= most_peers && host.sent_messages <= 2 * most_peers);
         }
+    }
+}
+
+#[test]
+fn at_most_twice_the_gradients_leave_a_zone_and_a_small_zone_overloads_no_host() {
+    let fleets: [(&[usize], usize); 5] =
+        [(&[10, 11, 11], 25), (&[333, 334, 333], 25), (&[200, 40], 25), (&[100, 7, 30], 30), (&[100, 1, 50, 2, 3], 30)];
+    for (sizes, most_tenths) in fleets {
+        let (mut job, mut hosts) = (plain_job(sizes.iter().sum(), 36 * 2_160), 0..);
+        job.zones = sizes.iter().map(|size| hosts.by_ref().take(*size).collect()).collect();
+        let bytes = job.tensors[0].bytes() as usize;
+        let shards = if sizes[1] < 10 { 36 } else { 1 };
+        let mut fleet = Fleet::new(&job, Tuning { intake: 256, ..Tuning::default() }, 1, bytes as u64 / shards);
+        fleet.run(&mut Rng::with_seed(1));
+        for zone in &job.zones {
+            let exported: usize = zone.iter().map(|host| fleet.hosts[*host].exported_bytes).sum();
+            assert!((bytes..=2 * bytes).contains(&exported), "{exported} of {bytes} bytes leave a zone of {sizes:?}");
+        }
+        let most = fleet.hosts.iter().map(|host| host.sent_bytes).max().unwrap();
+        assert!(most <= bytes * most_tenths / 10, "a host of {sizes:?} sends {most} for {bytes} bytes");
     }
 }
 

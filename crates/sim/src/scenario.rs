@@ -100,6 +100,8 @@ pub struct Scenario {
     pub compute: Duration,
     pub latency: Duration,
     pub tuning: Tuning,
+    /// Machines are dealt out to so many zones in turn.
+    pub zones: usize,
     pub tensors: u32,
     /// One tensor has another name in every step.
     pub renames: bool,
@@ -162,9 +164,11 @@ impl Scenario {
             first_loop: (steps % 5 == 3).then_some(Step(steps / 2)),
             compute,
             latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
+            zones: if steps % 7 < 5 { 1 } else { steps as usize % 7 - 3 },
             tuning: Tuning {
                 direct_up_to: pick(rng, &[3, 48]),
                 intake: pick(rng, &[16, 4096]),
+                radix: 2,
                 links: 1,
                 window: rng.usize(1..4),
             },

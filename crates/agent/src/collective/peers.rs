@@ -98,7 +98,7 @@ mod tests {
                 }
             }
         });
-        let peer = |id| HostInfo { id, address: address.clone(), name: String::new() };
+        let peer = |id| HostInfo { id, address: address.clone(), ..HostInfo::default() };
         assert!(is_reachable(&peer(there), &security).await);
         assert!(!is_reachable(&peer(other), &security).await);
     }

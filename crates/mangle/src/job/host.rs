@@ -64,7 +64,12 @@ impl Agent {
     }
 
     fn boot(id: HostId, starting: u32, disk: Disk) -> Self {
-        let info = HostInfo { id, address: format!("host{}:1", id.disk), name: format!("host{}", id.disk) };
+        let info = HostInfo {
+            id,
+            address: format!("host{}:1", id.disk),
+            name: format!("host{}", id.disk),
+            ..HostInfo::default()
+        };
         let contents = DiskContents {
             record: disk.record.clone(),
             promised: disk.promised,

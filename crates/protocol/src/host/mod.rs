@@ -10,6 +10,7 @@ mod attempt;
 mod context;
 mod departure;
 mod evaluations;
+mod expected_peers;
 mod held_messages;
 mod integrity;
 mod learning;
@@ -121,6 +122,7 @@ pub struct Host {
     /// The inquiry that was last given a promise, until that promise is written.
     inquiry: Option<(Link, Inquiry)>,
     must_reach: Vec<HostInfo>,
+    expected_peers: expected_peers::ExpectedPeers,
     /// Since when some workers have been ready to join while others were still catching up.
     gathering: Option<Time>,
     /// The attempt of the step at which a worker last reached the end of its last loop, and exited.
@@ -184,6 +186,7 @@ impl Host {
             traces: Traces::default(),
             inquiry: None,
             must_reach: Vec::new(),
+            expected_peers: Default::default(),
             gathering: None,
             finished_by: None,
             closed_by: None,
@@ -613,6 +616,7 @@ impl Host {
         if let Some(over) = over {
             self.give_verdicts(&over);
         }
+        self.expected_peers.follow(&mut self.cx);
     }
 
     /// A shard of the open attempt is finished and in its buffer.

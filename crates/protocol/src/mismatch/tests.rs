@@ -11,10 +11,16 @@ use crate::tensor::{DType, Op};
 /// A job with one host for each letter. A small letter is a newcomer.
 pub fn record(members: &str) -> JobState {
     let crew = |disk| HostMembers {
-        host: HostInfo { id: HostId { disk, boot: 0 }, address: String::new(), name: format!("host-{disk}") },
+        host: HostInfo {
+            id: HostId { disk, boot: 0 },
+            address: String::new(),
+            name: format!("host-{disk}"),
+            ..HostInfo::default()
+        },
         members: vec![Member { serial: 1, pid: 0, batch: 1 }],
     };
-    let membership = Membership { epoch: Epoch(1), hosts: (0..members.len() as u32).map(crew).collect() };
+    let membership =
+        Membership { epoch: Epoch(1), hosts: (0..members.len() as u32).map(crew).collect(), ..Membership::default() };
     let letters = membership.workers().zip(members.chars());
     let newcomers = letters.filter(|(_, letter)| letter.is_lowercase()).map(|(worker, _)| worker).collect();
     JobState { membership: Arc::new(membership), newcomers, ..JobState::default() }

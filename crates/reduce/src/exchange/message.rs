@@ -19,7 +19,7 @@ pub struct ChunkHead {
     pub attempt: AttemptId,
     pub round: u32,
     pub shard: u32,
-    /// 0 within a group, or among all if there are no groups; 1 across groups.
+    /// Of the [grid](instep_protocol::grid), from 0.
     pub level: u8,
     pub kind: ChunkKind,
     pub summary: Summary,

@@ -15,7 +15,7 @@ use bytes::Bytes;
 
 pub use self::message::{Action, BadChunk, ChunkHead, ChunkKind, Done, Task};
 pub use self::overdue::Overdue;
-use self::plan::Circle;
+use self::plan::Circles;
 pub use self::plan::{Team, Tuning};
 use self::shard::{Actions, Shard};
 use crate::{Chunk, Layout};
@@ -26,14 +26,14 @@ pub type Place = (u32, u32);
 struct Round {
     /// `None` if the round was withdrawn.
     layout: Option<Arc<Layout>>,
-    /// The turn of its first shard: see [`Circle::cut`].
+    /// The turn of its first shard: see [`plan::Circle::cut`].
     turn: u64,
 }
 
 /// Events go in by `handle_*`. After each, call [`poll`](Self::poll) until it gives `None`.
 pub struct Exchange {
     team: Team,
-    circles: Arc<[Circle]>,
+    circles: Circles,
     rounds: Vec<Round>,
     /// The first shard that has not been started.
     next: Place,
@@ -51,7 +51,7 @@ impl Exchange {
     pub fn new(team: Team) -> Self {
         assert!(team.me < team.hosts && team.tuning.window > 0, "{team:?} can't exchange anything");
         Self {
-            circles: Circle::all_of(&team).into(),
+            circles: Circles::of(&team),
             team,
             rounds: Vec::new(),
             next: (0, 0),
@@ -168,22 +168,18 @@ impl Exchange {
 
     /// A third host that exchanges with both this one and `peer`. Successive `turn`s give different ones.
     pub fn relay_host(&self, peer: usize, turn: usize) -> Option<usize> {
-        let circle = self.circles.iter().find(|circle| circle.hosts.binary_search(&peer).is_ok())?;
-        let others = circle.hosts.len().checked_sub(2).filter(|others| *others > 0)?;
-        circle.others().filter(|host| *host != peer).nth((peer + turn) % others)
+        let hosts = self.circles.relay_hosts(peer);
+        Some(hosts[(peer + turn).checked_rem(hosts.len())?])
     }
 
     /// The hosts that this one may ever send to, in order. They are also those that may send to it.
     pub fn peers(&self) -> Vec<usize> {
-        let mut peers: Vec<_> = self.circles.iter().flat_map(Circle::others).collect();
-        peers.sort_unstable();
-        peers
+        self.circles.peers.clone()
     }
 
     /// Holds a chunk until its round is known, after the checks that can be made without it.
     fn keep(&mut self, from: usize, head: ChunkHead, payload: Bytes) -> Result<(), BadChunk> {
-        let circle = self.circles.get(usize::from(head.level));
-        if from == self.team.me || circle.is_none_or(|circle| circle.hosts.binary_search(&from).is_err()) {
+        if from == self.team.me || !self.circles.meets(from, head.level.into()) {
             return Err(BadChunk::WrongSender);
         }
         if self.early.contains_key(&(head, from)) {
@@ -215,8 +211,8 @@ impl Exchange {
     /// The state of an unfinished shard of a known round.
     fn open(&mut self, place: Place, layout: Arc<Layout>) -> (&mut Shard, &mut Actions) {
         let shard = self.shards.entry(place).or_insert_with(|| {
-            let turn = self.rounds[place.0 as usize].turn;
-            Shard::new(&self.team, self.circles.clone(), layout, place, turn.wrapping_add(place.1.into()))
+            let turn = self.rounds[place.0 as usize].turn.wrapping_add(place.1.into());
+            Shard::new(&self.team, self.circles.in_turn(turn), layout, place, turn)
         });
         (shard, &mut self.actions)
     }

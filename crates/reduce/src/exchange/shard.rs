@@ -124,7 +124,7 @@ impl Shard {
         let index = usize::from(head.level);
         let level = self.levels.get(index).ok_or(BadChunk::WrongSender)?;
         let circle = &self.circles[index];
-        let seat = circle.hosts.binary_search(&from).ok().filter(|&seat| seat != circle.my_seat);
+        let seat = circle.seat_of(from).filter(|&seat| seat != circle.my_seat);
         let seat = seat.ok_or(BadChunk::WrongSender)?;
         match head.kind {
             ChunkKind::Partial => {
@@ -169,7 +169,7 @@ impl Shard {
         let Level { cut, mine, partials, .. } = &mut self.levels[level];
         let (Some(inputs), Some(part)) = (partials.fill(seat, partial), *mine) else { return };
         let range = cut.part(part);
-        let is_last = level + 1 == self.circles.len();
+        let is_last = self.circles[level].is_last;
         let makes =
             if is_last { self.head(level, ChunkKind::Result) } else { self.head(level + 1, ChunkKind::Partial) };
         let work = Work::Merge { layout: self.layout.clone(), range, totals: self.totals, is_last };

@@ -44,12 +44,9 @@ impl Owner {
         let hosts = (0..=PEERS).map(|disk| HostMembers { host: info(disk), members: Vec::new() }).collect();
         let team = Team { membership: Arc::new(Membership { hosts, ..Membership::default() }), ..Team::default() };
         let mut exchange = Exchange::new(crate::Team {
-            attempt: AttemptId::default(),
-            hosts: team.membership.hosts.len(),
-            me: 0,
             members: 6,
             total_weight: 6,
-            tuning: Tuning::default(),
+            ..crate::Team::of(AttemptId::default(), &team, Tuning::default())
         });
         let tensor = Signature { name: "w".into(), dtype: DType::F32, shape: [4].into_iter().collect(), op: Op::Sum };
         exchange.handle_round(0, Arc::new(Layout::new(vec![Arc::new(tensor)])));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use instep_protocol::grid::Grid;
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, Rank};
 use instep_reduce::{
@@ -25,6 +26,9 @@ pub struct Job {
     pub inputs: Vec<Vec<Bytes>>,
     /// The step's samples, if the members have set weights of their own.
     pub samples: Option<u64>,
+    /// Each zone's hosts, by slot.
+    pub zones: Vec<Vec<usize>>,
+    pub radix: usize,
 }
 
 impl Job {
@@ -48,13 +52,29 @@ impl Job {
             Bytes::from(bytes).slice(skew..)
         };
         let inputs = (0..members).map(|_| tensors.iter().map(&mut input).collect()).collect();
-        Self { hosts, tensors, inputs, samples: None }
+        Self {
+            hosts,
+            tensors,
+            inputs,
+            samples: None,
+            zones: vec![(0..workers.len()).collect()],
+            radix: Tuning::default().radix,
+        }
     }
 
     pub fn team(&self, me: usize, tuning: Tuning) -> Team {
         let weights = self.hosts.iter().flatten().map(|member| member.weight.whole_part());
         let total_weight = self.samples.unwrap_or_else(|| weights.sum());
-        Team { attempt: ATTEMPT, hosts: self.hosts.len(), me, members: self.inputs.len() as u64, total_weight, tuning }
+        let grid = Arc::new(Grid::new(self.zones.clone(), Tuning { radix: self.radix, ..tuning }.shape()));
+        Team {
+            grid,
+            attempt: ATTEMPT,
+            hosts: self.hosts.len(),
+            me,
+            members: self.inputs.len() as u64,
+            total_weight,
+            tuning,
+        }
     }
 }
 
@@ -102,6 +122,8 @@ pub struct Host {
     pub non_finite: Vec<Rank>,
     pub sent_messages: usize,
     pub sent_bytes: usize,
+    /// Those of them that went to other zones.
+    pub exported_bytes: usize,
     peers: Vec<usize>,
     rounds_heard: usize,
     unfinished: usize,
@@ -133,6 +155,7 @@ impl<'a> Fleet<'a> {
                 non_finite: Vec::new(),
                 sent_messages: 0,
                 sent_bytes: 0,
+                exported_bytes: 0,
                 peers,
                 rounds_heard: 0,
                 unfinished: 0,
@@ -199,6 +222,8 @@ impl<'a> Fleet<'a> {
                 assert!(to.iter().all(|to| host.peers.contains(to)));
                 host.sent_messages += to.len();
                 host.sent_bytes += to.len() * payload.len();
+                let zone = self.job.zones.iter().find(|zone| zone.contains(&me)).unwrap();
+                host.exported_bytes += to.iter().filter(|to| !zone.contains(to)).count() * payload.len();
                 let skewed = Bytes::from([&[0], &payload[..]].concat()).slice(1..);
                 self.events.extend(to.into_iter().map(|to| (to, Event::Chunk(me, head, skewed.clone()))));
             }

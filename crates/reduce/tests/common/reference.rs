@@ -14,13 +14,51 @@ struct Term {
     weight: u64,
 }
 
-/// Terms by group, then by host, then by member.
-type Tree = Vec<Vec<Vec<Term>>>;
+/// The brackets around the hosts' sums.
+#[derive(Clone)]
+enum Order {
+    Host(usize),
+    Circle(Vec<Order>),
+}
+
+impl Order {
+    fn of(job: &Job, direct_up_to: usize) -> Self {
+        if job.zones.len() == 1 && job.hosts.len() <= direct_up_to {
+            return Self::Circle((0..job.hosts.len()).map(Self::Host).collect());
+        }
+        Self::Circle(job.zones.iter().map(|zone| Self::of_zone(zone, job.radix)).collect())
+    }
+
+    fn of_zone(hosts: &[usize], radix: usize) -> Self {
+        let (mut sums, mut level) = (Vec::from_iter(hosts.iter().copied().map(Self::Host)), 0);
+        while sums.len() > 1 {
+            let mut circles = Vec::from_iter(sums.chunks(radix).map(<[_]>::to_vec));
+            if level < 2 && circles.len() > 1 {
+                let left_over = circles.pop_if(|last| last.len() < radix).unwrap_or_default();
+                left_over.into_iter().zip((0..circles.len()).rev().cycle()).for_each(|(sum, to)| circles[to].push(sum));
+            }
+            (sums, level) = (circles.into_iter().map(Self::Circle).collect(), level + 1);
+        }
+        sums.remove(0)
+    }
+
+    fn fold<T>(&self, host: &impl Fn(usize) -> T, circle: &impl Fn(Vec<T>) -> T) -> T {
+        match self {
+            Self::Host(index) => host(*index),
+            Self::Circle(sums) => circle(sums.iter().map(|sum| sum.fold(host, circle)).collect()),
+        }
+    }
+}
+
+struct Tree<'a> {
+    order: &'a Order,
+    /// By host, then by member.
+    terms: Vec<Vec<Term>>,
+}
 
 /// Every tensor's result with its padding, end to end.
 pub fn expected(job: &Job, direct_up_to: usize) -> Vec<u8> {
-    let hosts = job.hosts.len();
-    let groups = if hosts <= direct_up_to { 1 } else { hosts.isqrt() };
+    let order = &Order::of(job, direct_up_to);
     let mut out = Vec::new();
     for (index, tensor) in job.tensors.iter().enumerate() {
         let size = tensor.dtype.size();
@@ -30,9 +68,8 @@ pub fn expected(job: &Job, direct_up_to: usize) -> Vec<u8> {
                 let bits = bytes.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
                 Term { bits, weight: if tensor.op == Op::SampleMean { member.weight.whole_part() } else { 1 } }
             };
-            let mut each = job.hosts.iter().map(|members| members.iter().map(term).collect());
-            let sizes = (0..groups).map(|group| hosts / groups + usize::from(group < hosts % groups));
-            let tree = sizes.map(|size| each.by_ref().take(size).collect()).collect();
+            let tree =
+                Tree { order, terms: job.hosts.iter().map(|members| members.iter().map(term).collect()).collect() };
             out.extend_from_slice(&element(tensor, &tree).to_le_bytes()[..size]);
         }
         out.resize(out.len().next_multiple_of(16), 0);
@@ -41,7 +78,7 @@ pub fn expected(job: &Job, direct_up_to: usize) -> Vec<u8> {
 }
 
 fn element(&Signature { dtype, op, .. }: &Signature, tree: &Tree) -> u64 {
-    let terms: Vec<Term> = tree.iter().flatten().flatten().copied().collect();
+    let terms: Vec<Term> = tree.terms.concat();
     let divisor = if op == Op::Sum { 1 } else { terms.iter().map(|term| term.weight).sum() };
     let floats = terms.iter().map(|term| to_float(dtype, term.bits));
     // Counts are halved until they add up to at most 1, or to a half if an f32 may round them.
@@ -86,14 +123,17 @@ fn mean<F>(tree: &Tree, value: impl Fn(u64) -> F, count: impl Fn(u64) -> F, divi
 where
     F: Add<Output = F> + Mul<Output = F> + Div<Output = F>,
 {
-    let host = |terms: &Vec<Term>| {
-        terms.iter().filter(|term| term.weight > 0).map(|term| value(term.bits) * count(term.weight)).reduce(F::add)
+    let host = |index: usize| {
+        tree.terms[index]
+            .iter()
+            .filter(|term| term.weight > 0)
+            .map(|term| value(term.bits) * count(term.weight))
+            .reduce(F::add)
     };
-    let group = |hosts: &Vec<Vec<Term>>| hosts.iter().filter_map(host).reduce(F::add);
-    tree.iter().filter_map(group).reduce(F::add).unwrap() / count(divisor)
+    tree.order.fold(&host, &|sums| sums.into_iter().flatten().reduce(F::add)).unwrap() / count(divisor)
 }
 
-/// Each host, each group and the whole job add their terms as they are. If that is not finite, a second sum stands in for
+/// Each host, each circle and the whole job add their terms as they are. If that is not finite, a second sum stands in for
 /// it, of terms that are divided by 2^20.
 fn sum<F>(tree: &Tree, value: impl Fn(u64) -> F) -> F
 where
@@ -104,9 +144,9 @@ where
         let (plain, scaled) = terms.into_iter().reduce(|left, right| (left.0 + right.0, left.1 + right.1)).unwrap();
         (plain, if plain.into().is_finite() { plain / scale } else { scaled })
     };
-    let host = |terms: &Vec<Term>| add(terms.iter().map(|term| (value(term.bits), value(term.bits) / scale)).collect());
-    let group = |hosts: &Vec<Vec<Term>>| add(hosts.iter().map(host).collect());
-    let (plain, scaled) = add(tree.iter().map(group).collect());
+    let host =
+        |index: usize| add(tree.terms[index].iter().map(|term| (value(term.bits), value(term.bits) / scale)).collect());
+    let (plain, scaled) = tree.order.fold(&host, &add);
     if plain.into().is_finite() { plain } else { scaled * scale }
 }
 

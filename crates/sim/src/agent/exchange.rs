@@ -42,14 +42,7 @@ impl Agent {
         self.begun = attempt;
         self.workers.values_mut().for_each(|worker| worker.read = 0);
         self.exchanging = team.map(|team| {
-            let exchange = Exchange::new(instep_reduce::Team {
-                attempt,
-                hosts: team.membership.hosts.len(),
-                me: team.me,
-                members: team.membership.len() as u64,
-                total_weight: team.total_samples,
-                tuning: world.scenario.tuning,
-            });
+            let exchange = Exchange::new(instep_reduce::Team::of(attempt, &team, world.scenario.tuning));
             Exchanging { team, exchange, rounds: BTreeMap::new(), shards: BTreeMap::new() }
         });
         self.peers.links.handle_attempt(self.exchanging.as_ref().map(|it| (&it.team, &it.exchange)));

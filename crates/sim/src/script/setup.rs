@@ -29,6 +29,8 @@ pub struct Setup {
     pub spares: usize,
     /// Hosts that are down until the script starts them, or settles.
     pub late_hosts: usize,
+    /// Hosts are dealt out to so many zones in turn.
+    pub zones: usize,
     /// How many workers each host runs.
     pub workers_per_host: u32,
     /// `--min-workers`.
@@ -84,6 +86,7 @@ impl Default for Setup {
             hosts: 3,
             spares: 0,
             late_hosts: 0,
+            zones: 1,
             workers_per_host: 1,
             min_workers: 1,
             coordinators: 1,
@@ -195,7 +198,8 @@ impl Setup {
             first_loop: self.first_loop.map(Step),
             compute: self.compute.mul_f64(perturbation.compute),
             latency: perturbation.latency,
-            tuning: instep_reduce::Tuning { direct_up_to: 48, intake: 4096, links: 1, window: 2 },
+            zones: self.zones,
+            tuning: instep_reduce::Tuning { direct_up_to: 48, radix: 6, intake: 4096, links: 1, window: 2 },
             tensors: 2,
             renames: false,
             ballast: false,

@@ -510,6 +510,21 @@ fn a_lone_replay_is_repeated_until_two_results_agree_whichever_of_them_drifts() 
 }
 
 #[test]
+fn it_is_repeated_from_the_hosts_own_copy_if_the_store_is_emptied_meanwhile() {
+    Setup { spares: 1, ..with_store(2) }.play(|job| {
+        apply_with_hashes_of(job, 0, false);
+        (0..2).for_each(|host| job.kill_host(host));
+        job.run_until("the replay is to be repeated", |job| !job.ledger().dropped_replays.is_empty());
+        drift_in_next_replay(job, 2);
+        let pause = job.pause_worker(2, 0);
+        job.damage_store(|store| store.objects.clear());
+        job.run_for(secs(90));
+        job.end(pause);
+        expect_healing(job);
+    });
+}
+
+#[test]
 fn a_sound_survivor_that_drifts_in_its_replay_is_not_believed() {
     with_store(2).play(|job| {
         apply_unconfirmed(job, false);

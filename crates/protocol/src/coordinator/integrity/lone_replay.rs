@@ -70,9 +70,11 @@ impl LoneReplay {
 
     pub fn handle_tick(&mut self, cx: &mut Context, downloads: &FailedDownloads) {
         let Self::InDoubt(doubt) = self else { return };
+        // A host that has read the saved data for an earlier replay still has it.
+        let is_lost = cx.job.dropped_replays.is_empty() && is_beyond_rebuilding(cx, downloads);
         if doubt.attempt != cx.job.attempt || !cx.fleet.is_heard(cx.now, doubt.replay.worker.host) {
             *self = Self::None;
-        } else if doubt.read.has_stalled(cx, downloads) || is_beyond_rebuilding(cx, downloads) {
+        } else if doubt.read.has_stalled(cx, downloads) || is_lost {
             *self = Self::Believed;
             cx.note(format!(
                 "warning: only one worker has replayed step {}, and the saved data can't be read to check its result",

@@ -93,7 +93,7 @@ mod tests {
         let host = |disk, address: &str| HostInfo {
             id: HostId { disk, boot: 0 },
             address: address.into(),
-            name: String::new(),
+            ..HostInfo::default()
         };
         let hosts = [host(0, "a:1"), host(1, "a:2"), host(2, "a:3"), host(3, "b:1")];
         let mut ring = Ring::new(hosts.iter(), 0);
