@@ -4,6 +4,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
+use instep_protocol::grid::{Grid, Shape};
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, Rank};
 use instep_reduce::{Action, Contributor, Exchange, Layout, SHARD_BYTES, Team, Tuning, sum_local};
@@ -32,12 +33,14 @@ fn measure(pool: &[u8], dtype: DType, op: Op, workers: usize, tensors: usize, by
     let layout = Arc::new(Layout::new(vec![signature; tensors]));
     let members: Vec<_> = (0..workers as u32).map(|rank| Contributor { rank: Rank(rank), weight: 8.into() }).collect();
     let (attempt, count) = (AttemptId::default(), workers as u64);
-    let team = Team { attempt, hosts: 1, me: 0, members: count, total_weight: 8 * count, tuning: Tuning::default() };
+    let grid = Arc::new(Grid::new(vec![vec![0]], Shape::default()));
+    let team =
+        Team { grid, attempt, hosts: 1, me: 0, members: count, total_weight: 8 * count, tuning: Tuning::default() };
     let (mut sums, mut finishes) = (Vec::new(), Vec::new());
     // Not a whole number of pages apart, as workers' tensors are not.
     for inputs in pool.chunks_exact(workers * (bytes as usize + 320)).cycle().take(REPEATS) {
         let source = |who, tensor| &inputs[who * (bytes as usize + 320) + layout.offset(tensor) as usize..];
-        let mut exchange = Exchange::new(team);
+        let mut exchange = Exchange::new(team.clone());
         exchange.handle_round(0, layout.clone());
         while let Some(action) = exchange.poll() {
             match action {

@@ -29,7 +29,13 @@ fn random_job(hosts: usize, most_workers: usize, longest: u64, rng: &mut Rng) ->
 }
 
 fn randomly_cut<'a>(job: &'a Job, direct_up_to: usize, rng: &mut Rng) -> Fleet<'a> {
-    let tuning = Tuning { direct_up_to, intake: rng.u64(..1000), links: rng.u64(1..8), window: rng.usize(1..10) };
+    let tuning = Tuning {
+        direct_up_to,
+        radix: job.radix,
+        intake: rng.u64(..1000),
+        links: rng.u64(1..8),
+        window: rng.usize(1..10),
+    };
     Fleet::new(job, tuning, 1 << rng.u32(..8), 16 << rng.u32(..10))
 }
 
