@@ -294,7 +294,7 @@ fn a_round_of_empty_tensors_finishes_with_no_messages() {
 
 #[test]
 fn no_host_sends_much_more_than_twice_the_shard_or_talks_to_everyone() {
-    for (hosts, most_peers) in [(32, 31), (61, 14), (200, 27)] {
+    for (hosts, most_peers) in [(32, 31), (61, 15), (200, 16), (1_000, 19)] {
         let job = plain_job(hosts, 1 << 14);
         let mut fleet = Fleet::new(&job, Tuning { intake: 256, ..Tuning::default() }, 1, SHARD_BYTES);
         fleet.run(&mut Rng::with_seed(1));
