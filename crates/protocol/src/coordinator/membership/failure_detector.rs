@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use super::failure_timeout::{FailureTimeout, PATIENCE};
 use super::first_step::{Activity, FirstStep, OVERDUE, Stall};
-use super::new_links::NewLinks;
 use super::stragglers::{LEAST_LAG, Runner, Stragglers};
 use crate::audit::{Duty, time_to_hash};
 use crate::clock::ms;
@@ -99,7 +98,6 @@ pub struct FailureDetector {
     reputations: BTreeMap<WorkerId, Reputation>,
     slow_samples: Vec<SlowSamples>,
     patience: FailureTimeout,
-    new_links: NewLinks,
     stragglers: Stragglers,
     first_step: FirstStep,
     /// The last agreed step, and since when the members could have been computing the next.
@@ -169,7 +167,6 @@ impl FailureDetector {
     /// A step is about to be agreed. A member that was late is forgiven once its work has made up for the others' wait.
     pub fn forgive_lateness(&mut self, cx: &Context) {
         let membership = &cx.job.membership;
-        self.new_links.handle_step(membership);
         let cost = lateness(cx) * membership.len() as u32;
         self.reputations.retain(|worker, reputation| {
             if reputation.slow && membership.contains(*worker) {
@@ -346,9 +343,7 @@ impl FailureDetector {
         for (crew, peer) in peers() {
             let earned = self.reputations.get(&whole(crew.host.id)).map(|reputation| reputation.patience);
             let (patience, silence) = (usual.max(earned.unwrap_or_default()), cx.since(peer.heard));
-            if silence > patience
-                && silence > patience + self.new_links.allowance(&cx.job.membership, crew.host.id, quiet)
-            {
+            if silence > patience {
                 proposal.leave.extend(crew.workers());
                 proposal.because(format!("{} was silent for {} ms", crew.host.name, silence.as_millis()));
                 blamed.push(whole(crew.host.id));

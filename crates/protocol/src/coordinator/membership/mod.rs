@@ -7,6 +7,5 @@ pub mod failure_timeout;
 pub mod first_step;
 mod gathering;
 pub mod link_reports;
-mod new_links;
 pub mod removal_log;
 pub mod stragglers;

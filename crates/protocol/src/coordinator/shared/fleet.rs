@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::failed_copies::FailedCopies;
+use super::new_links::NewLinks;
 use super::overload::Overload;
 use crate::clock::ms;
 use crate::commit::RecordId;
 use crate::coordinator::Action;
 use crate::job_state::JobState;
-use crate::membership::HostInfo;
+use crate::membership::{HostInfo, Membership};
 use crate::message::{Heartbeat, Hello, Reachable, Roster, Sink};
 use crate::piece::ObjectName;
 use crate::transfer::Activity;
@@ -152,6 +153,8 @@ pub struct Fleet {
     /// See [`Self::expect_only_pings`].
     expects_only_pings: bool,
     pub overload: Overload,
+    pub new_links: NewLinks,
+    slack_for_handshakes: Duration,
 }
 
 impl Fleet {
@@ -281,7 +284,14 @@ impl Fleet {
 
     /// What to add to any limit on a silence or a wait. See [`super::overload`].
     pub fn slack(&self) -> Duration {
-        self.overload.slack()
+        self.overload.slack() + self.slack_for_handshakes
+    }
+
+    /// See [`super::new_links`].
+    pub fn allow_for_handshakes(&mut self, now: Time, membership: &Membership) {
+        let limit = crate::message::Cadence::of(membership.hosts.len()).heartbeat * 5 / 2;
+        let silent = self.peers.iter().filter(|(_, peer)| now > peer.heard + limit).map(|(host, _)| *host);
+        self.slack_for_handshakes = self.new_links.slack(membership, silent);
     }
 
     fn moment(&self) -> Duration {

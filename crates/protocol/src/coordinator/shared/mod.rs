@@ -12,6 +12,7 @@ pub mod members;
 pub mod migration;
 pub mod moving;
 pub mod names;
+pub mod new_links;
 pub mod overload;
 pub mod quorum;
 pub mod room;

@@ -47,6 +47,7 @@ impl Timing {
         let Some(negotiation) = negotiation else { return };
         let (planned, trace) = (negotiation.is_planned(), negotiation.take_trace());
         let Negotiation { samples, membership, .. } = &*negotiation;
+        cx.fleet.new_links.handle_step(membership.clone());
         let times = Trace { step: step.step, began: before, committed: cx.now, ..trace };
         let (Some(&(_, first)), Some(&(straggler, last)), Some(&(_, voted))) =
             (times.closed.first(), times.closed.last(), times.voted.last())
