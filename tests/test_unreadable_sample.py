@@ -37,3 +37,10 @@ def test_no_sample_is_named_for_workers_that_a_mismatch_has_ended(cluster):
     host = cluster.host(submit_twice, restarts=2)
     assert host.wait() == 1 and host.output().count("MismatchError") == 3
     assert "the samples" not in host.output()
+
+
+def test_status_names_the_sample_after_the_hosts_have_gone(cluster):
+    cluster.coordinator(store=cluster.store())
+    assert cluster.host(train, 3, {"pace": {"batch": 4}}, restarts=2).wait() == 1
+    start, end = re.search(r"WARNING .* the samples \[(\d+)\.\.(\d+)", cluster.attempt("status").stdout).groups()
+    assert int(start) <= BAD < int(end) <= int(start) + 4

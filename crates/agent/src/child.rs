@@ -12,12 +12,14 @@ use instep_protocol::{Serial, Step};
 use instep_worker::status::{LoopPhase, StatusPage};
 use rustix::process::{Pid, Signal};
 
+use crate::limits::oom_kills;
+
 /// How often a host that is due to end looks for hung workers. Looks are counted, so a pause of the host counts once.
 pub const HANG_CHECK: Duration = Duration::from_secs(1);
 /// A worker with a shorter `timeout` still gets this long.
 const SHORTEST_HANG: Duration = Duration::from_secs(10);
-/// How long after a notice a program may take to join. It could only leave again.
-const LONGEST_START: Duration = Duration::from_secs(30);
+/// How long after a notice a program may take to join. It could only leave again, and the shortest notice is 30 s.
+const LONGEST_START: Duration = Duration::from_secs(20);
 
 /// A process that has joined the job.
 pub struct AttachedWorker {
@@ -131,12 +133,23 @@ pub struct Child {
     /// Oldest first. One that has exited is forgotten when another attaches, which may be its replacement.
     workers: Vec<AttachedWorker>,
     starting_since_notice: Duration,
+    /// [`oom_kills`] at its start.
+    earlier_oom_kills: Option<u64>,
 }
 
 impl Child {
     pub fn new(pid: Option<Pid>, slot: u32, restarts: u32) -> Self {
         let (workers, starting_since_notice) = Default::default();
-        Self { pid, slot, restarts, given_up: false, exit: None, workers, starting_since_notice }
+        Self {
+            pid,
+            slot,
+            restarts,
+            given_up: false,
+            exit: None,
+            workers,
+            starting_since_notice,
+            earlier_oom_kills: oom_kills(),
+        }
     }
 
     pub fn is_restart_futile(&self) -> bool {
@@ -178,20 +191,23 @@ impl Child {
         if self.workers.iter().any(|worker| !worker.has_exited && worker.pid != self.pid) {
             return None;
         }
-        let failed = Verdict::Failed(format!("failed with {exit}"));
+        let has_died_of =
+            |signal: Signal| [exit.signal(), exit.code().map(|code| code - 128)].contains(&Some(signal.as_raw()));
+        let has_died_of_notice = has_notice && has_died_of(Signal::TERM);
+        let may_lack_memory = has_died_of(Signal::KILL) && oom_kills() > self.earlier_oom_kills;
+        let hint = if may_lack_memory { ", probably because the machine or its cgroup ran out of memory" } else { "" };
+        let failed = Verdict::Failed(format!("failed with {exit}{hint}"));
         if self.workers.is_empty() {
             let was_ended_by_us = self.starting_since_notice >= LONGEST_START;
             return Some(match exit.success() {
                 true if !has_notice => Verdict::NeverJoined,
-                false if !was_ended_by_us => failed,
+                false if !was_ended_by_us && !has_died_of_notice => failed,
                 _ => Verdict::Done,
             });
         }
         let mut wrapped = self.workers.iter().filter(|worker| worker.pid != self.pid);
         let is_wrapper = self.workers.iter().all(|worker| worker.pid != self.pid);
         // A notice to every process ends a shell at once, while its worker finishes the step.
-        let term = Signal::TERM.as_raw();
-        let has_died_of_notice = has_notice && (exit.signal() == Some(term) || exit.code() == Some(128 + term));
         let is_child_fine = exit.success() || (is_wrapper && has_died_of_notice);
         let failed_worker = wrapped.find(|worker| !worker.status.has_ended_well());
         Some(if is_child_fine && failed_worker.is_none() {
@@ -254,7 +270,7 @@ impl Child {
 }
 
 /// Workers share the host's process group, so their descendants are found by their parents.
-fn kill_with_descendants(root: Pid) {
+pub fn kill_with_descendants(root: Pid) {
     let with_parent = |entry: std::fs::DirEntry| {
         let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
         let stat = std::fs::read_to_string(entry.path().join("stat")).ok()?;

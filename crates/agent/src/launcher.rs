@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
+use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use instep_protocol::Serial;
 use instep_protocol::host::Exit;
 use instep_worker::{AGENT_VARIABLE, LAUNCH_VARIABLE};
@@ -18,14 +21,21 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
 use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verdict, judge_by_anonymous_worker};
 use crate::event_sender::{Event, EventSender};
-use crate::{Error, Options, Source, failed_to};
+use crate::signals::{NoticeSignals, ignore_warnings};
+use crate::{Error, Options, Source, failed_to, limits};
 
 /// How long a host that is interrupted before step 1 waits for the leader to record that.
 const REPORT_WAIT: Duration = Duration::from_secs(5);
+/// A scheduler signals one process after another, so the host's notice may come this long after a worker has died of its own.
+const NOTICE_SPREAD: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Succeeded,
+    /// The host has left on a notice, before the end of the job.
+    Preempted,
+    /// The same, but a worker failed as it left.
+    FailedAfterNotice,
     /// A worker failed more often than it may be restarted, or its state kept drifting.
     Failed,
     /// A worker failed after its loop had changed the state. Running the same program again would hide that.
@@ -45,6 +55,8 @@ pub enum Tiding {
     /// The worker of this launch has taken part in committed steps for long enough.
     Healthy(u32),
     Job(JobStage),
+    /// A worker has been told to leave before the end of its loop.
+    LoopCutShort,
     /// The worker of this launch is given up. It is not restarted, and the run has failed.
     GivenUp {
         reason: &'static str,
@@ -83,6 +95,12 @@ struct Children<'a> {
     anonymous_workers: Vec<AttachedWorker>,
     /// The workers have been told to leave, and none is restarted.
     is_leaving: bool,
+    /// The host has had a notice, and nothing had failed until then.
+    has_notice: bool,
+    /// The worker that detached last had had a notice of its own.
+    had_last_worker_notice: bool,
+    /// The program may have had more to do, even if the job stands at the end of a loop.
+    is_cut_short: bool,
     outcome: Outcome,
 }
 
@@ -99,6 +117,9 @@ impl<'a> Children<'a> {
             joined_slots: BTreeSet::new(),
             anonymous_workers: Vec::new(),
             is_leaving: false,
+            has_notice: false,
+            had_last_worker_notice: false,
+            is_cut_short: false,
             outcome: Outcome::Succeeded,
         }
     }
@@ -116,12 +137,26 @@ impl<'a> Children<'a> {
             // python/instep/torch/_adoption.py reads it.
             process.env("INSTEP_ADOPT_SETTINGS", step.to_string());
         }
-        // SAFETY: between fork and exec this makes one system call, and allocates nothing.
-        unsafe { process.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        if let Some(threads) = limits::threads_per_worker(self.options.workers) {
+            process.env(limits::THREADS_VARIABLE, threads.to_string());
+        }
+        let prepare = || {
+            ignore_warnings();
+            Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)
+        };
+        // SAFETY: between fork and exec this only makes system calls, and allocates nothing.
+        unsafe { process.pre_exec(prepare) };
         let mut child = process.spawn().map_err(failed_to(format!("start {}", command[0].display())))?;
         let pid = child.id().and_then(|pid| Pid::from_raw(pid as i32));
         self.children.insert(launch, Child::new(pid, slot, restarts));
-        self.exits.spawn(async move { (launch, child.wait().await) });
+        pid.into_iter().for_each(limits::prefer_as_oom_victim);
+        self.exits.spawn(async move {
+            let exit = child.wait().await;
+            if exit.as_ref().is_ok_and(|exit| exit.signal() == Some(Signal::TERM.as_raw())) {
+                tokio::time::sleep(NOTICE_SPREAD).await;
+            }
+            (launch, exit)
+        });
         Ok(())
     }
 
@@ -149,6 +184,25 @@ impl<'a> Children<'a> {
         tracing::error!("{why}");
         if self.outcome == Outcome::Succeeded {
             self.outcome = Outcome::Failed;
+        }
+    }
+
+    fn handle_notice(&mut self, source: &str) {
+        tracing::info!("got notice; leaving at the next step boundary ({source})");
+        self.has_notice |= self.outcome == Outcome::Succeeded;
+        self.is_cut_short |= !self.children.values().any(Child::has_attached) && !self.children.is_empty();
+        self.event_sender.post(Event::Notice);
+        self.leave();
+    }
+
+    fn final_outcome(&self, stage: JobStage) -> Outcome {
+        let has_job_ended = matches!(stage, JobStage::Ended(end) if end.is_over || !self.is_cut_short);
+        match self.outcome {
+            Outcome::Succeeded if !has_job_ended && (self.has_notice || self.had_last_worker_notice) => {
+                Outcome::Preempted
+            }
+            Outcome::Failed if !has_job_ended && self.has_notice => Outcome::FailedAfterNotice,
+            outcome => outcome,
         }
     }
 
@@ -258,15 +312,17 @@ pub async fn supervise(
             _ => Ok(Outcome::Succeeded),
         };
     }
-    let listen = |kind| signal(kind).map_err(failed_to("listen for signals"));
-    let (mut terminate, mut interrupt) = (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
+    let is_ephemeral = matches!(options.source, Source::Attach { ephemeral: true, .. });
+    let mut notice_signals = NoticeSignals::listen(is_ephemeral).map_err(failed_to("listen for signals"))?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(failed_to("listen for signals"))?;
+    let providers_notice = OptionFuture::from(options.notices.as_ref().map(|notices| notices.wait())).fuse();
     let mut children = Children::new(options, socket, event_sender);
     event_sender.post(Event::Starting(options.workers));
     if let Source::Launch { command, .. } = &options.source {
         (0..options.workers).try_for_each(|slot| children.launch(command, slot, 0))?;
     }
-    let orphaned = orphaned(matches!(options.source, Source::Attach { ephemeral: true, .. }));
-    tokio::pin!(orphaned);
+    let orphaned = orphaned(is_ephemeral);
+    tokio::pin!(orphaned, providers_notice);
     let (mut attached, mut ever_attached) = (0u32, 0);
     let mut hang_checks = interval(HANG_CHECK);
     hang_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -282,6 +338,7 @@ pub async fn supervise(
                 }
                 Some(Tiding::Detached { had_notice }) => {
                     attached -= 1;
+                    children.had_last_worker_notice = had_notice;
                     if matches!(options.source, Source::Attach { .. }) && !children.is_leaving && !had_notice {
                         event_sender.post(Event::WorkerEnded);
                     }
@@ -292,6 +349,7 @@ pub async fn supervise(
                         child.restarts = 0;
                     }
                 }
+                Some(Tiding::LoopCutShort) => children.is_cut_short = true,
                 Some(Tiding::Job(new_stage)) => {
                     *stage = new_stage;
                     // The other hosts are about to leave, and take along the state that a restarted worker would load.
@@ -305,18 +363,20 @@ pub async fn supervise(
                         child.given_up = true;
                     }
                 }
-                Some(Tiding::Exit(Exit::Done)) => return Ok(children.outcome),
+                Some(Tiding::Exit(Exit::Done)) => return Ok(children.final_outcome(*stage)),
                 Some(Tiding::Exit(Exit::KeepDisk { why, is_failure })) => {
                     let error = Error::KeepDisk(options.dir.clone(), why);
                     if is_failure && children.outcome == Outcome::Succeeded {
                         return Err(error);
                     }
                     tracing::warn!("{error}");
-                    return Ok(children.outcome);
+                    return Ok(children.final_outcome(*stage));
                 }
                 Some(Tiding::Exit(Exit::TurnedAway(why))) => return Err(Error::TurnedAway(why)),
                 None => return Ok(Outcome::Failed),
             },
+            name = notice_signals.recv() => children.handle_notice(name),
+            Some(notice) = &mut providers_notice => children.handle_notice(&notice),
             Some(Ok((launch, status))) = children.exits.join_next() => {
                 let status = status.map_err(failed_to("wait for a worker"))?;
                 if let Some(child) = children.children.get_mut(&launch) {
@@ -335,11 +395,6 @@ pub async fn supervise(
                 }
             }
             () = sleep_until(next_restart.unwrap_or_else(Instant::now)), if next_restart.is_some() => {}
-            _ = terminate.recv() => {
-                tracing::info!("got notice; leaving at the next step boundary");
-                event_sender.post(Event::Notice);
-                children.leave();
-            }
             _ = interrupt.recv() => {
                 children.interrupt().await;
                 event_sender.post(Event::Interrupted);

@@ -13,12 +13,16 @@ mod disk_scheduler;
 mod disk_writer;
 mod event_sender;
 pub mod fetch;
+mod hangs;
 mod launcher;
+mod limits;
 mod locals;
 mod message;
+mod notices;
 mod restarts;
 mod result_buffers;
 mod saver;
+mod signals;
 mod traffic;
 mod worker_listener;
 
@@ -41,6 +45,7 @@ use self::control::Control;
 use self::launcher::JobStage;
 pub use self::launcher::Outcome;
 pub use self::message::{Purpose, ToPeer};
+pub use self::notices::Notices;
 pub use self::restarts::RestartPolicy;
 
 /// The longest that the exit waits for the disk, and for the agent's threads to let go of shared memory.
@@ -57,6 +62,8 @@ pub struct Options {
     pub name: Option<String>,
     pub workers: u32,
     pub source: Source,
+    /// Where to watch for a notice of preemption, besides signals.
+    pub notices: Option<Notices>,
     /// The operator says that the program no longer changes the state after this step.
     pub mended_after: Option<instep_protocol::Step>,
 }
@@ -124,12 +131,16 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     // Children die with the thread that started them, so that is this one, which lasts.
     let mut stage = JobStage::Other;
     let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &event_sender, heard, &mut stage));
-    if let (Ok(Outcome::Succeeded) | Err(Error::KeepDisk(..)), JobStage::Ended(end)) = (&outcome, stage) {
+    if let (Ok(Outcome::Succeeded | Outcome::Preempted) | Err(Error::KeepDisk(..)), JobStage::Ended(end)) =
+        (&outcome, stage)
+    {
         mark_end(disk, end.last);
     }
     data.shutdown_background();
-    let are_workers_gone =
-        matches!(outcome, Ok(Outcome::Succeeded | Outcome::Failed | Outcome::ChangedState) | Err(Error::KeepDisk(..)));
+    let are_workers_gone = match outcome {
+        Ok(outcome) => outcome != Outcome::Interrupted,
+        Err(ref error) => matches!(error, Error::KeepDisk(..)),
+    };
     if are_workers_gone && matches!(options.source, Source::Launch { .. }) {
         event_sender.post(event_sender::Event::Shutdown);
         free_shared_memory(heap, &control_thread);

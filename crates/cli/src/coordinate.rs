@@ -14,6 +14,9 @@ use instep_storage::{Disk, EtcdArgs, Ledger, Store};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::coordinator_exit::see_hosts_out;
+use crate::own_address::is_loopback_only_here;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Where hosts and operators reach this coordinator.
@@ -135,11 +138,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let etcd_thread = Builder::new_multi_thread().worker_threads(1).thread_name("instep-etcd").enable_all().build()?;
     let outcome = crate::block_on(async {
         let security = args.security.load()?;
-        let listener = Listener::bind(&args.listen, &security).await?;
+        let listen = match args.listen.rsplit_once(':') {
+            Some((host, port)) if security.has_token() && is_loopback_only_here(host) => format!("0.0.0.0:{port}"),
+            _ => args.listen.clone(),
+        };
+        let listener = Listener::bind(&listen, &security).await?;
         let bound = listener.local_addr();
         let host = match args.advertise {
             Some(host) => host,
-            None if bound.ip().is_unspecified() => rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            None if bound.ip().is_unspecified() && listen == args.listen => {
+                rustix::system::uname().nodename().to_string_lossy().into_owned()
+            }
             None => args.listen.rsplit_once(':').context("--listen needs HOST:PORT")?.0.into(),
         };
         let ledger = if args.etcd.etcd.is_empty() {
@@ -150,9 +159,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let shell = args.job.shell(&listener, format!("{host}:{}", bound.port()), ledger, None, &security)?;
         tracing::info!("listening on {bound}");
         let mut terminate = signal(SignalKind::terminate())?;
+        // Schedulers warn every process with these, and the hosts then need their leader.
+        let _ignored = [signal(SignalKind::user_defined1())?, signal(SignalKind::user_defined2())?];
+        let event_sender = shell.event_sender();
+        let may_exit = async {
+            terminate.recv().await;
+            see_hosts_out(&event_sender).await;
+        };
         tokio::select! {
             error = shell.run(listener) => Err(error.into()),
-            _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+            () = may_exit => Ok(ExitCode::SUCCESS),
         }
     });
     etcd_thread.shutdown_background();

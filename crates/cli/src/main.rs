@@ -18,13 +18,16 @@ macro_rules! eprintln {
 
 mod address;
 mod coordinate;
+mod coordinator_exit;
 mod decide;
 mod export;
+mod first_process;
 mod forecasts;
 mod local_job;
 mod log_queue;
 mod logs;
 mod operate;
+mod own_address;
 mod run;
 mod status;
 
@@ -74,7 +77,20 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Cli::parse().command {
+    let command = Cli::parse().command;
+    let outcome = match first_process::serve() {
+        Ok(None) => execute(command),
+        Ok(Some(code)) => Ok(code),
+        Err(error) => Err(error.into()),
+    };
+    outcome.unwrap_or_else(|error| {
+        log_queue::print_fatal(error);
+        ExitCode::FAILURE
+    })
+}
+
+fn execute(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
         Command::Run(args) => serving(args.log, || run::run(args)),
         Command::Coordinator(args) => serving(args.log, || coordinate::run(args)),
         Command::Status(args) => operate::status(args),
@@ -89,11 +105,7 @@ fn main() -> ExitCode {
         Command::Drill(args) => Ok(instep_drill::run(args)),
         Command::Check(args) => Ok(instep_report::run(args)),
         Command::StandIn(args) => Ok(instep_standin::run(args)),
-    };
-    outcome.unwrap_or_else(|error| {
-        log_queue::print_fatal(error);
-        ExitCode::FAILURE
-    })
+    }
 }
 
 /// Sets the process up to be a server.

@@ -1,17 +1,18 @@
 //! `instep run`.
 
 use std::ffi::OsString;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use instep_agent::{Options, Outcome, RestartPolicy, Source};
+use instep_agent::{Notices, Options, Outcome, RestartPolicy, Source};
 use instep_net::{Security, SecurityArgs};
 
 use crate::address::host_and_port;
 use crate::coordinate::{self, JobArgs, Purpose};
+use crate::own_address::{self, is_loopback_only_here, route_to};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,6 +40,15 @@ pub struct Args {
     /// A worker's count of restarts is reset once it has taken part in committed steps for this long, and in 10 at least.
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = coordinate::seconds)]
     restarts_reset_after: Duration,
+    // Lets a host leave at a step boundary before its machine is taken, so that no attempt is aborted. It is off because
+    // only the user knows the provider, and no metadata service is to be asked unbidden. Turn it on for spot machines
+    // whose scheduler sends no SIGTERM. See journal/schedulers.md.
+    /// Watch for a notice of preemption: from aws, gcp or azure, or with file:PATH, for that file to exist.
+    #[arg(long, value_name = "SOURCE")]
+    notices: Option<Notices>,
+    /// The exit code of a host that has left on a notice before the end of the job.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    exit_code_on_notice: u8,
     // Lets a job go on that has stopped for an error in its program. It is off because an automatic restart would then
     // hide that error, and train a wrong model. Turn it on once the program is mended, with the step that the error
     // names. The gain was not measured. See journal/bugs/501-restart-hides-a-usage-error.md and
@@ -90,21 +100,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         args.join
     };
 
-    let (host, port) = match args.listen.as_deref() {
-        Some(listen) if host_and_port(listen).is_ok() => {
-            listen.rsplit_once(':').map_or((None, "0"), |(host, port)| (Some(host), port))
-        }
-        listen => (listen, "0"),
-    };
-    let specific = host.filter(|host| !matches!(*host, "0.0.0.0" | "[::]"));
-    let advertise = args.advertise.clone().or(specific.map(String::from)).unwrap_or_else(|| route_to(&coordinators));
-    ensure!(
-        !(host == Some("0.0.0.0") && args.advertise.is_none() && advertise.starts_with('[')),
-        "this host reaches the coordinators by IPv6, but --listen 0.0.0.0 serves only IPv4\n\
-         hint: give --listen [::]:{port}, or an IPv4 address in --advertise"
-    );
-    let default = || if args.advertise.is_some() { interface_for(&advertise, &coordinators) } else { &advertise };
-    let listen = format!("{}:{port}", host.unwrap_or_else(default));
+    let Addresses { listen, advertise } =
+        Addresses::choose(args.listen.as_deref(), args.advertise, &coordinators, security.has_token())?;
 
     let source = match args.attach {
         Some(socket) => Source::Attach { socket, ephemeral: args.ephemeral },
@@ -123,6 +120,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         name,
         workers,
         source,
+        notices: args.notices,
         mended_after: args.mended.map(instep_protocol::Step),
     });
     if let Err(instep_agent::Error::KeepDisk(..)) = outcome {
@@ -137,10 +135,47 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     Ok(match outcome? {
         Outcome::Succeeded => ExitCode::SUCCESS,
+        Outcome::Preempted => ExitCode::from(args.exit_code_on_notice),
+        Outcome::FailedAfterNotice => ExitCode::from(args.exit_code_on_notice.max(1)),
         Outcome::Failed => ExitCode::FAILURE,
         Outcome::ChangedState => ExitCode::from(3),
         Outcome::Interrupted => ExitCode::from(130),
     })
+}
+
+struct Addresses {
+    /// `HOST:PORT`.
+    listen: String,
+    advertise: String,
+}
+
+impl Addresses {
+    fn choose(
+        listen: Option<&str>,
+        advertise: Option<String>,
+        coordinators: &[String],
+        has_token: bool,
+    ) -> anyhow::Result<Self> {
+        let (host, port) = match listen {
+            Some(listen) if host_and_port(listen).is_ok() => {
+                listen.rsplit_once(':').map_or((None, "0"), |(host, port)| (Some(host), port))
+            }
+            listen => (listen, "0"),
+        };
+        let specific = host.filter(|host| !matches!(*host, "0.0.0.0" | "[::]"));
+        let host = host.map(|host| if has_token && is_loopback_only_here(host) { "0.0.0.0" } else { host });
+        if let Some(advertise) = advertise.or(specific.map(String::from)) {
+            let host = host.unwrap_or_else(|| interface_for(&advertise, coordinators));
+            return Ok(Self { listen: format!("{host}:{port}"), advertise });
+        }
+        let own = own_address::for_peers(coordinators, has_token);
+        ensure!(
+            !(host == Some("0.0.0.0") && own.interface().starts_with('[')),
+            "this host reaches the coordinators by IPv6, but --listen 0.0.0.0 serves only IPv4\n\
+             hint: give --listen [::]:{port}, or an IPv4 address in --advertise"
+        );
+        Ok(Self { listen: format!("{}:{port}", host.unwrap_or(&own.interface())), advertise: own.advertised() })
+    }
 }
 
 /// Where to listen for an advertised host, which need not be one of this machine's own addresses.
@@ -149,7 +184,7 @@ fn interface_for<'a>(advertised: &'a str, coordinators: &[String]) -> &'a str {
     let has_only_ipv6 = || match format!("{advertised}:0").to_socket_addrs() {
         Ok(mut addresses) => addresses.all(|address| address.is_ipv6()),
         // A name may be entered only after its host has started.
-        Err(_) => route_to(coordinators).starts_with('['),
+        Err(_) => route_to(coordinators).is_ipv6(),
     };
     if advertised == "localhost" || ip.is_ok_and(|ip| ip.is_loopback()) {
         advertised
@@ -157,24 +192,5 @@ fn interface_for<'a>(advertised: &'a str, coordinators: &[String]) -> &'a str {
         "[::]"
     } else {
         "0.0.0.0"
-    }
-}
-
-/// This machine's address on the way to the coordinators. Connecting a UDP socket finds it and sends nothing.
-fn route_to(coordinators: &[String]) -> String {
-    let local = |to: SocketAddr| {
-        let socket = UdpSocket::bind(if to.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
-        socket.connect(to).ok().and(socket.local_addr().ok())
-    };
-    loop {
-        let mut addresses: Vec<_> =
-            coordinators.iter().filter_map(|address| address.to_socket_addrs().ok()).flatten().collect();
-        addresses.sort_by_key(|address| (address.ip().is_loopback(), address.is_ipv6()));
-        match addresses.into_iter().find_map(local).map(|address| address.ip()) {
-            Some(IpAddr::V4(ip)) => return ip.to_string(),
-            Some(IpAddr::V6(ip)) => return format!("[{ip}]"),
-            None => tracing::warn!("can't find a way to any of {}, and will keep trying", coordinators.join(", ")),
-        }
-        std::thread::sleep(Duration::from_secs(2));
     }
 }

@@ -69,6 +69,9 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
             format!("{} in a row failed, so the log has grown to {steps}: {why}", status.failed_snapshots),
         );
     }
+    for warning in &status.warnings {
+        row("WARNING", warning.clone());
+    }
     if let Some(last) = &status.last_mismatch {
         let of = if status.mismatches > 1 { format!(" (the last of {})", status.mismatches) } else { String::new() };
         let message = shorten(&last.message, LONGEST_MISMATCH);

@@ -34,6 +34,8 @@ pub struct Status {
     /// The same as a type, for the simulator. It is not shown, so its cases can change.
     #[serde(skip)]
     pub awaited: Option<Awaited>,
+    /// What an operator should see to, such as samples that crash whoever reads them.
+    pub warnings: Vec<String>,
     /// Which failures the committed steps survive now.
     pub survives: String,
     /// The fewest copies on reachable hosts of any piece that is still needed.
@@ -114,6 +116,8 @@ pub struct HostStatus {
     pub address: String,
     pub silent_ms: u64,
     pub disk_failing: bool,
+    /// It has had a notice of preemption, and is leaving.
+    pub has_notice: bool,
     /// The names of the hosts that it can't reach, if that keeps its workers out of the job.
     pub cannot_reach: Vec<String>,
     pub workers: Vec<(String, WorkerState)>,

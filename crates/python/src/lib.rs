@@ -42,9 +42,15 @@ fn note_loop_left() {
     instep_worker::status::note_loop_left();
 }
 
+#[pyfunction]
+fn outlive_notices(worker: i32) {
+    instep_worker::outlive_notices(worker);
+}
+
 #[pymodule(gil_used = true)]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_function(wrap_pyfunction!(outlive_notices, module)?)?;
     module.add_function(wrap_pyfunction!(note_changed_state, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_program, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_apply, module)?)?;

@@ -13,6 +13,7 @@ fn fleet(hosts: usize, each: usize) -> Status {
         address: format!("10.0.1.{host}:7100"),
         silent_ms: 20,
         disk_failing: false,
+        has_notice: false,
         cannot_reach: Vec::new(),
         network: Default::default(),
         workers: (1..=each).map(|serial| (format!("{host:016x}.{serial}"), WorkerState::Waiting)).collect(),

@@ -9,6 +9,7 @@ mod advancing;
 mod attempt;
 mod context;
 mod departure;
+pub mod hang;
 mod held_messages;
 mod integrity;
 mod learning;

@@ -51,6 +51,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         data_lost: holdup.as_ref().is_some_and(|holdup| holdup.data_lost),
         awaited: holdup.as_ref().map(|holdup| holdup.awaited),
         waiting_for: holdup.map(|holdup| holdup.reason),
+        warnings: leader.map(|leader| super::warnings::warnings(cx, leader)).unwrap_or_default(),
         survives: survives(cx, protection),
         copies: protection.copies,
         stored: protection.stored,
@@ -341,6 +342,7 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             address: info.address.clone(),
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
+            has_notice: roster.has_notice,
             cannot_reach: cannot_reach(cx, leader, info.id),
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],

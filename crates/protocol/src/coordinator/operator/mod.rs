@@ -4,3 +4,4 @@ pub mod advancing;
 pub mod decisions;
 pub mod explain;
 pub mod view;
+mod warnings;

@@ -24,6 +24,10 @@ const LEAST_TIME: Duration = ms(60_000);
 const EXITS_FOR_A_WARNING: u32 = 3;
 /// An exit may be a kill from outside, which can hit the same samples a few times by chance.
 const EXITS_FOR_AN_ERROR: u32 = 10;
+/// A broken shard makes a suspect of each batch in it, and `instep status` must fit one screen.
+const MOST_WARNINGS: usize = 3;
+const ADVICE: &str = "If one of those can't be read, catch that error in the loop, and leave the sample out of the \
+                      loss and of `step.weight`";
 
 #[derive(Clone, Debug, Default)]
 pub struct FailingSamples {
@@ -78,7 +82,24 @@ impl Abort {
     }
 }
 
+pub fn describe_crashes(exits: u32, samples: &Samples) -> String {
+    format!("{exits} workers in a row have exited while they had the samples {:?}. {ADVICE}", samples.ranges())
+}
+
 impl FailingSamples {
+    /// What `instep status` says of the suspects that are still not consumed.
+    pub fn warnings(&self, job: &JobState) -> Vec<String> {
+        let describe = |suspect: &Suspect| {
+            let samples = Some(job.cursor.unconsumed(&suspect.samples)).filter(|samples| !samples.is_empty())?;
+            if suspect.exits >= EXITS_FOR_A_WARNING {
+                return Some(describe_crashes(suspect.exits, &samples));
+            }
+            (suspect.steps.len() == LEAST_HOSTS_AND_STEPS)
+                .then(|| format!("workers keep failing in steps with the samples {:?}. {ADVICE}", samples.ranges()))
+        };
+        self.suspects.iter().filter_map(describe).take(MOST_WARNINGS).collect()
+    }
+
     /// The member has given the open attempt up. Returns the samples that are to blame, if that is now established.
     pub fn handle_abort(&mut self, now: Time, job: &JobState, worker: WorkerId) -> Option<Samples> {
         let suspect = self.count_failure(now, job, worker)?;

@@ -2,7 +2,7 @@
 
 use super::aborts::Aborts;
 use super::culprits::Culprits;
-use super::failing_samples::{Crashes, FailingSamples};
+use super::failing_samples::{Crashes, FailingSamples, describe_crashes};
 use crate::coordinator::Context;
 use crate::coordinator::durability::Protection;
 use crate::coordinator::membership::broken_links::BrokenLinks;
@@ -21,7 +21,7 @@ pub struct RetryPolicy {
     /// A member has called `abort` in the open attempt.
     aborted: bool,
     aborts: Aborts,
-    failing_samples: FailingSamples,
+    pub failing_samples: FailingSamples,
     /// A link is the reason, or one of the reasons, why it must be run again.
     has_link_failed: bool,
     link_reports: LinkReports,
@@ -88,11 +88,7 @@ impl RetryPolicy {
             }
             let Some(crashes) = self.failing_samples.handle_exit(cx.now, &cx.job, worker) else { continue };
             let Crashes { samples, exits, is_established } = crashes;
-            cx.note(format!(
-                "warning: {exits} workers in a row have exited while they had the samples {:?}. If one of those can't \
-                 be read, catch that error in the loop, and leave the sample out of the loss and of `step.weight`",
-                samples.ranges()
-            ));
+            cx.note(format!("warning: {}", describe_crashes(exits, &samples)));
             if is_established {
                 blame_samples(cx, samples);
             }

@@ -1,0 +1,49 @@
+//! Watching the workers' status pages for hangs in a running job. The rule is [`instep_protocol::host::hang`].
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use instep_protocol::Serial;
+use instep_protocol::host::Host;
+use instep_protocol::host::hang::{HangWatch, LOOK_EVERY};
+use instep_worker::status::LoopPhase;
+use rustix::process::Pid;
+
+use crate::child::kill_with_descendants;
+use crate::locals::Local;
+
+#[derive(Default)]
+struct Watched {
+    activity: u64,
+    watch: HangWatch,
+}
+
+#[derive(Default)]
+pub struct Hangs {
+    last_look: Option<Instant>,
+    workers: BTreeMap<Serial, Watched>,
+}
+
+impl Hangs {
+    pub fn kill_hung(&mut self, now: Instant, host: &Host, locals: &BTreeMap<Serial, Local>) {
+        if self.last_look.is_some_and(|last| now - last < LOOK_EVERY) {
+            return;
+        }
+        self.last_look = Some(now);
+        self.workers.retain(|serial, _| locals.contains_key(serial));
+        for (&serial, Local { status, pid, .. }) in locals {
+            let (watched, activity) = (self.workers.entry(serial).or_default(), status.activity());
+            if activity != watched.activity || status.phase() == LoopPhase::Elsewhere {
+                *watched = Watched { activity, watch: HangWatch::default() };
+            } else if let Some(idle) = watched.watch.look(host, serial, status.timeout()) {
+                tracing::warn!(
+                    "killing the worker with pid {}: it has stayed in one step for {} s, and others have the job's \
+                     state. Put long work in `with job.aside():`, or give `join` a longer `timeout`",
+                    Pid::as_raw(*pid),
+                    idle.as_secs()
+                );
+                pid.iter().copied().for_each(kill_with_descendants);
+            }
+        }
+    }
+}

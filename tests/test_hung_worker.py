@@ -1,0 +1,40 @@
+"""A worker that hangs for good in a running job is killed and started again, unless it has the only state."""
+
+import threading
+import time
+
+import pytest
+
+import instep
+from harness import first_to, local_rank, log
+
+
+def train(seconds=None, until=None):
+    state = {"count": 0}
+    with instep.join(state, lambda _: state.update(count=state["count"] + 1), batch=1, timeout=25) as job:
+        for step in job.steps(until):
+            assert state["count"] == step.number - 1
+            if step.number > 8 and local_rank() == 0 and first_to("hang"):
+                log("hangs")
+                threading.Event().wait(seconds)
+            time.sleep(0.2)
+            if step.commit():
+                log("receipt", slot=local_rank())
+
+
+@pytest.mark.parametrize("min_workers", [1, 2], ids=["the job goes on", "the job needs it"])
+def test_a_hung_worker_is_replaced(cluster, min_workers):
+    cluster.coordinator(min_workers=2)
+    host = cluster.host(train, 2, restarts=8)
+    cluster.wait_events("receipt")
+    cluster.operate("resize", "--min-workers", min_workers)
+    hung = cluster.wait_events("hangs")[0]
+    cluster.forget(lambda event: event.pid == hung.pid)
+    successor = cluster.wait_events("receipt", timeout=200, slot=0)[0]
+    assert successor.time - hung.time > 40, "a pause of 30 s would have been taken for a hang"
+    assert f"killing the worker with pid {hung.pid}" in host.output()
+
+
+def test_the_only_worker_is_never_killed(cluster):
+    cluster.finish(cluster.host(train, args={"seconds": 55, "until": 10}))
+    assert len(cluster.events("receipt")) == 10
