@@ -143,3 +143,19 @@ def test_a_fleets_job_has_its_coordinators_store_with_or_without_the_flag(cluste
     start_reachable_coordinator(cluster, store=cluster.store())
     cluster.operate("init", *flags)
     assert files_in(cluster.dir / "store")
+
+
+def test_init_if_missing_creates_one_job_even_if_the_ledger_is_lost(cluster):
+    first = cluster.coordinator(init=False, store=cluster.store())
+    job = cluster.operate("init", "--if-missing").removeprefix("created job ").strip()
+    assert cluster.operate("init", "--if-missing") == f"job {job} exists already\n"
+    first.kill()
+    cluster.coordinator(store=cluster.store(), listen=first.address, takeover_wait=0)
+    assert cluster.operate("init", "--if-missing") == f"job {job} exists already\n"
+
+
+def test_init_if_missing_creates_no_job_without_a_store(cluster):
+    cluster.coordinator(init=False)
+    result = cluster.attempt("init", "--if-missing", "--no-store")
+    assert result.returncode == 1 and "needs a coordinator with a --store" in result.stderr
+    assert cluster.status()["job"] is None

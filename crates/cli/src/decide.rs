@@ -31,6 +31,11 @@ pub struct Init {
     /// Create the job even if the coordinator has no --store. Its data is then only on the hosts' disks.
     #[arg(long, env = "INSTEP_NO_STORE", value_parser = switch)]
     no_store: bool,
+    // Lets a scheduler's script run this at every start. It is off because a second `init` by hand is usually a mistake.
+    // Turn it on in such scripts. See journal/schedulers.md.
+    /// Succeed if the job exists already. This needs a store, since only that can show that there is no job.
+    #[arg(long)]
+    if_missing: bool,
     /// Give up if the job isn't created by then.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u32,
@@ -94,7 +99,8 @@ fn switch(text: &str) -> anyhow::Result<bool> {
 
 pub fn init(args: Init) -> anyhow::Result<ExitCode> {
     let decision = Decision::new(random(), DecisionKind::Init, false);
-    decide(&args.target, Decision { allows_no_store: args.no_store, ..decision }, args.timeout)
+    let decision = Decision { allows_no_store: args.no_store, if_missing: args.if_missing, ..decision };
+    decide(&args.target, decision, args.timeout)
 }
 
 pub fn recover(args: Recover) -> anyhow::Result<ExitCode> {

@@ -36,9 +36,15 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use rustix::process::Resource;
 
+/// The build of a wheel adds the commit. See scripts/build_backend.py.
+const VERSION: &str = match option_env!("INSTEP_BUILD_VERSION") {
+    Some(version) => version,
+    None => env!("CARGO_PKG_VERSION"),
+};
+
 /// Averages one training job's gradients across workers that come and go.
 #[derive(Parser)]
-#[command(name = "instep", version)]
+#[command(name = "instep", version = VERSION)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -1,6 +1,6 @@
 //! The flags of `instep drill`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use instep_workload::Workload;
 
@@ -10,10 +10,16 @@ pub enum StandIn {
     Python,
 }
 
+/// For a command that was installed without the repository.
+const BUILT_IN: [(&str, &str); 2] = [
+    ("demo", include_str!("../../../workloads/demo.toml")),
+    ("lumenfold", include_str!("../../../workloads/lumenfold.toml")),
+];
+
 // A doc comment here would replace the command's own help.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// The workload: a fleet, a model, a pace and a list of faults
+    /// The workload: a fleet, a model, a pace and a list of faults. `demo` and `lumenfold` are built in
     #[arg(value_name = "WORKLOAD.toml")]
     pub workload: PathBuf,
     /// Where the reports, histories and logs go. An earlier drill's are replaced
@@ -99,6 +105,11 @@ impl Args {
         let seed = self.seed.map(|seed| format!("seed={seed}"));
         let duration = self.duration.map(|seconds| format!("duration_s={seconds:?}"));
         let overrides: Vec<_> = self.set.iter().cloned().chain(seed).chain(duration).collect();
-        Workload::load_with(&self.workload, &overrides).map_err(|error| format!("{}: {error}", self.workload.display()))
+        let loaded =
+            match BUILT_IN.iter().find(|(name, _)| self.workload == Path::new(name) && !self.workload.is_file()) {
+                Some((_, text)) => Workload::parse(text, &overrides),
+                None => Workload::load_with(&self.workload, &overrides),
+            };
+        loaded.map_err(|error| format!("{}: {error}", self.workload.display()))
     }
 }

@@ -179,7 +179,7 @@ fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
         python: (args.stand_in == StandIn::Python)
             .then(|| args.python.clone().unwrap_or_else(|| python_beside(&program))),
         program,
-        etcd: etcd.map_err(|error| error.to_string())?,
+        etcd: etcd.map_err(|error| format!("{error}\nhint: with --set fleet.coordinators=1, a drill needs none"))?,
         rejoining: false,
         coordinators: workload.fleet.coordinators,
         store: args.store.clone(),

@@ -81,6 +81,9 @@ pub struct Proposal {
     /// Workers that may never join again. Those of them that are members are in `leave` too.
     pub evict: BTreeSet<WorkerId>,
     pub reason: String,
+    /// Why those in `leave` do. Only the leader that proposes counts them, so they are neither saved nor sent.
+    #[serde(skip)]
+    pub causes: BTreeMap<WorkerId, crate::removal::RemovalCause>,
 }
 
 impl Proposal {

@@ -1,9 +1,12 @@
 //! What `instep status` shows. The field names are its JSON keys.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::job_state::EpochNote;
 use crate::message::Awaited;
+use crate::removal::RemovalCause;
 use crate::{Epoch, Generation, Rank, Step, Term};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +33,8 @@ pub struct Status {
     pub page: Option<String>,
     /// Since the last commit, or since the leader took office.
     pub since_commit_ms: u64,
+    /// For how long the oldest agreed step has waited to be committed.
+    pub commit_lag_ms: u64,
     pub waiting_for: Option<String>,
     /// The same as a type, for the simulator. It is not shown, so its cases can change.
     #[serde(skip)]
@@ -61,9 +66,20 @@ pub struct Status {
     pub epochs: Vec<EpochNote>,
     /// The members that have left in the last minute.
     pub removals: Vec<Removal>,
+    /// The members that the coordinator which answers has removed since it started.
+    pub removals_by_cause: BTreeMap<RemovalCause, u64>,
     pub steps: Vec<StepTimes>,
+    /// Of the last steps that had any, oldest first.
+    pub scalars: Vec<StepScalars>,
     /// Of the coordinator that answers.
     pub network: NetworkCounts,
+}
+
+/// The results of one agreed step that are single numbers. In JSON, one that is not finite is `null`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepScalars {
+    pub step: Step,
+    pub values: BTreeMap<String, f64>,
 }
 
 /// The members that one epoch has removed, for whatever reason.

@@ -219,7 +219,8 @@ pub fn binary() -> Result<PathBuf> {
     let (executable, path) = (env::current_exe().unwrap_or_default(), env::var_os("PATH").unwrap_or_default());
     let folders = executable.ancestors().map(|dir| dir.join(".tools/bin")).chain(env::split_paths(&path));
     let found = folders.map(|dir| dir.join("etcd")).find(|file| file.is_file());
-    found.ok_or_else(|| Error::Config("etcd was not found; run scripts/install-tools.sh, or set INSTEP_ETCD".into()))
+    found
+        .ok_or_else(|| Error::Config("etcd was not found; put it on PATH, set INSTEP_ETCD, or run `make tools`".into()))
 }
 
 /// A client of whichever of `members` first shows that it has a quorum.

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
+use instep_protocol::removal::RemovalCause;
 use instep_protocol::status::{Status, WorkerState};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -10,6 +11,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use super::ScalarHistory;
 use crate::Figures;
 use crate::figures::Parts;
 
@@ -37,7 +39,7 @@ impl Totals {
     }
 }
 
-pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> String {
+pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals, scalars: &ScalarHistory) -> String {
     let mut registry = Registry::with_prefix("instep");
     let mut gauge = |name: &str, help: &str, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge("leader", "1 on the leader, 0 on a standby", status.leading.into());
@@ -62,6 +64,13 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> St
     if status.leading {
         let failing = status.hosts.iter().filter(|host| host.disk_failing).count();
         gauge("since_commit_seconds", "Since the last commit or takeover", status.since_commit_ms as f64 / 1e3);
+        gauge("commit_lag_seconds", "The age of the oldest step that is not saved", status.commit_lag_ms as f64 / 1e3);
+        gauge(
+            "commit_lag_steps",
+            "Agreed steps that are not saved",
+            status.agreed.0.saturating_sub(status.committed.0) as f64,
+        );
+        gauge("warnings", "Warnings that `instep status` shows", status.warnings.len() as f64);
         gauge("copies", "The fewest copies on reachable hosts of any piece that is needed", status.copies.into());
         gauge("data_lost", "1 while a committed step can't be rebuilt", status.data_lost.into());
         if status.store.is_some() {
@@ -75,7 +84,11 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> St
         }
         registry.register("mismatches", "Mismatches that this leader has found", ConstCounter::new(status.mismatches));
         registry.register("workers", "Workers by what they are doing", workers(status));
+        registry.register("scalar", "The newest value of each single number that the loop submits", latest(scalars));
     }
+    let drifted = ConstCounter::new(removed(status, RemovalCause::Drift) + removed(status, RemovalCause::Tie));
+    registry.register("drifted_workers", "Members that had to reload because the states differed", drifted);
+    registry.register("removals", "Members that this coordinator has removed", removals(status));
     registry.register("samples", "Samples in committed steps", ConstCounter::new(status.samples));
     registry.register("step_seconds", "From one commit to the next", totals.steps.clone());
     registry.register("step_part_seconds", "Where the steps' time went", totals.parts.clone());
@@ -83,6 +96,29 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> St
     // Writing to a string can't fail.
     encode(&mut text, &registry).ok();
     text
+}
+
+fn removed(status: &Status, cause: RemovalCause) -> u64 {
+    status.removals_by_cause.get(&cause).copied().unwrap_or(0)
+}
+
+/// Every cause has a series from the start, or `increase` would miss its first removal.
+fn removals(status: &Status) -> Family<Label, Counter> {
+    let family = Family::<Label, Counter>::default();
+    for (cause, name) in RemovalCause::NAMES {
+        family.get_or_create(&[("cause", name)]).inc_by(removed(status, cause));
+    }
+    family
+}
+
+fn latest(scalars: &ScalarHistory) -> Family<[(&'static str, String); 1], Gauge<f64, AtomicU64>> {
+    let family = Family::<_, Gauge<f64, AtomicU64>>::default();
+    for (name, value) in scalars.latest() {
+        // The encoder writes a label's value as it is.
+        let name = name.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+        family.get_or_create(&[("name", name)]).set(value);
+    }
+    family
 }
 
 fn workers(status: &Status) -> Family<Label, Gauge> {

@@ -6,6 +6,7 @@
 mod http;
 mod metrics;
 mod routes;
+mod scalar_history;
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,6 +22,7 @@ use instep_protocol::status::Status;
 use serde_json::json;
 use tokio::sync::watch;
 
+use self::scalar_history::ScalarHistory;
 use crate::figures::Parts;
 use crate::{Error, EventSender, Figures};
 
@@ -91,6 +93,7 @@ struct History {
     /// When the newest of those was committed. Unlike its number, that never goes back.
     seen_ms: f64,
     totals: metrics::Totals,
+    scalars: ScalarHistory,
 }
 
 impl History {
@@ -101,17 +104,23 @@ impl History {
             self.steps.push_back((step.step, Parts::of(step)));
             self.seen_ms = step.at_ms;
         }
+        self.scalars.update(&status.scalars);
         let figures = Figures::of(status);
         self.goodput.push_back(figures.as_ref().map(|figures| (figures.goodput * 1e3).round() / 1e3));
         self.goodput.drain(..self.goodput.len().saturating_sub(GOODPUT_POINTS));
         self.steps.drain(..self.steps.len().saturating_sub(STEP_POINTS));
 
-        let history = json!({ "every_ms": REFRESH.as_millis() as u64, "goodput": self.goodput, "steps": self.steps });
+        let history = json!({
+            "every_ms": REFRESH.as_millis() as u64,
+            "goodput": self.goodput,
+            "steps": self.steps,
+            "scalars": self.scalars.series,
+        });
         View {
             taken: Instant::now(),
             committed: status.committed,
             json: json!({ "status": status, "figures": figures, "history": history }).to_string().into(),
-            metrics: metrics::render(status, figures.as_ref(), &self.totals).into(),
+            metrics: metrics::render(status, figures.as_ref(), &self.totals, &self.scalars).into(),
         }
     }
 }

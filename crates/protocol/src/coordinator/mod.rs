@@ -346,6 +346,7 @@ impl Coordinator {
         if self.cx.job.apply(&entry).is_err() {
             return self.step_down("our own entry doesn't follow our record".into());
         }
+        self.removals.count_causes(&entry.body);
         self.removals.handle_entry(self.cx.now, &entry.body, self.cx.job.epoch());
         match &mut self.role {
             Role::Claiming => {

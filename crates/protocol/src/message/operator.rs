@@ -50,13 +50,24 @@ pub struct Decision {
     pub bound: Option<Forecast>,
     /// A fleet's job may be created without a store.
     pub allows_no_store: bool,
+    /// An `Init` that is repeated at every start, and succeeds if there is a job.
+    pub if_missing: bool,
 }
 
 impl Decision {
     /// A command as it is first sent. `Recover` is a dry run unless it accepts a loss.
     pub fn new(id: u64, kind: DecisionKind, accept_data_loss: bool) -> Self {
         let is_dry_run = kind == DecisionKind::Recover && !accept_data_loss;
-        Self { id, kind, accept_data_loss, is_dry_run, bound: None, allows_no_store: false }
+        Self { id, kind, accept_data_loss, is_dry_run, bound: None, allows_no_store: false, if_missing: false }
+    }
+
+    /// The answer to an `Init` that finds a job which it has not created.
+    pub fn answer_for_existing(&self, job: crate::JobId) -> Answer {
+        if self.if_missing {
+            Answer::Done(format!("job {job} exists already"))
+        } else {
+            Answer::Refused(format!("there is a job already, {job}"))
+        }
     }
 
     /// Takes the bound for the job of an `announced` loss, unless it has one. `dry_run` is what the operator's machine

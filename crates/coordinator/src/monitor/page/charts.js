@@ -61,3 +61,19 @@ function stepChart(steps) {
   const label = (share) => number(share * scale, scale < 2 ? 1 : 0);
   return [...axes(label, `step ${number(steps[0][0])}`, number(steps.at(-1)[0])), ...steps.map(bar)];
 }
+
+// JSON has null for NaN and infinity.
+const brief = (value, digits) => (value === null ? "not finite" : value.toPrecision(digits));
+
+function scalarChart(points) {
+  const values = points.map(([, value]) => value).filter((value) => value !== null);
+  if (!values.length) return [];
+  const [least, most, first, last] = [Math.min(...values), Math.max(...values), points[0][0], points.at(-1)[0]];
+  const across = (step) => PLOT.left + ((step - first) / (last - first || 1)) * (PLOT.right - PLOT.left);
+  const up = (value) => height(most > least ? (value - least) / (most - least) : 0.5);
+  // The line of no length makes a dot of a point that has no neighbour.
+  const piece = ([step, value], index) =>
+    value === null ? "" : `${points[index - 1]?.[1] == null ? "M" : "L"}${across(step)} ${up(value)}h0`;
+  const label = (share) => brief(least + share * (most - least), 3);
+  return [...axes(label, `step ${number(first)}`, number(last)), svg("path", { d: points.map(piece).join("") })];
+}

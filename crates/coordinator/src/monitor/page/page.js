@@ -34,18 +34,33 @@ function lastMismatch({ last_mismatch: last, mismatches, leading }) {
   return `${number(last.ago_ms / 1000, 1)} s ago${of}, in ${last.message}`;
 }
 
+function removals({ removals_by_cause: counts }) {
+  const commonest = Object.entries(counts).sort((a, b) => b[1] - a[1]);
+  return commonest.map(([cause, count]) => `${number(count)} ${cause.replace("_", " ")}`).join(", ") || "none by this coordinator";
+}
+
+function scalar([name, points]) {
+  const [step, value] = points.at(-1);
+  const newest = html("small", {}, `${brief(value, 5)} at step ${number(step)}`);
+  const chart = svg("svg", { viewBox: "0 0 560 150", role: "img", "aria-label": name }, ...scalarChart(points));
+  return html("section", {}, html("h2", {}, name, " ", newest), chart);
+}
+
 function tiles(status, figures) {
   const tile = (title, value, note) =>
     html("div", { class: "tile" }, html("small", {}, title), html("b", {}, value), html("small", {}, note));
   const known = (text) => (figures ? text() : "–");
   const ago = figures ? `${number(status.since_commit_ms / 1000, 1)} s ago` : "";
   const agreed = status.agreed > status.committed ? `step ${number(status.agreed)} is agreed` : "";
+  const { drift = 0, tie = 0 } = status.removals_by_cause;
   return [
     tile("Committed step", status.recovering ? "–" : number(status.committed), [ago, agreed].filter(Boolean).join("; ")),
+    tile("Commit lag", known(() => `${number(status.commit_lag_ms / 1000, 1)} s`), `unsaved steps: ${number(Math.max(status.agreed - status.committed, 0))}`),
     tile("Goodput", known(() => number(figures.goodput, 2)), known(() => `over ${figures.steps} steps`)),
     tile("Mean step", known(() => `${millis(total(figures.mean))} ms`), known(() => `${number(figures.steps_per_s, 1)} a second`)),
     tile("Samples", number(status.samples), known(() => `${number(figures.samples_per_s)} a second`)),
     tile("Members", number(status.members.length), `${number(status.learners.length)} learners`),
+    tile("Drift", number(drift + tie), "states reloaded"),
     tile("Epoch", number(status.epoch), status.epochs.length ? `since step ${number(status.epochs.at(-1).step)}` : ""),
   ];
 }
@@ -82,6 +97,9 @@ function render({ status, figures, history }) {
   show("waiting", status.waiting_for ?? (status.leading ? "nothing" : "only the leader knows: open its page"));
   show("survives", status.leading ? status.survives : "only the leader knows");
   show("mismatch", lastMismatch(status));
+  show("removals", removals(status));
+  show("warnings", ...status.warnings.map((text) => html("p", {}, text)));
+  show("scalars", ...Object.entries(history.scalars).map(scalar));
   show("tiles", ...tiles(status, figures));
   show("goodput", ...goodputChart(history.goodput, history.every_ms));
   show("steps", ...stepChart(history.steps));

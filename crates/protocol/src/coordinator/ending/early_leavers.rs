@@ -23,6 +23,7 @@ use crate::coordinator::shared::members::Census;
 use crate::job_state::{Body, Dispute};
 use crate::membership::{HostMembers, Proposal};
 use crate::message::{Rest, ToHost};
+use crate::removal::RemovalCause;
 use crate::{AttemptId, Time, WorkerId};
 
 /// A member has come back once it has been out of its own code for this long.
@@ -97,7 +98,9 @@ impl EarlyLeavers {
         // The others may leave at the top of their next step, which a job below `--min-workers` would never offer them.
         cx.send_to_members(ToHost::TakeOffer(cx.job.attempt));
         let reason = format!("{} left, while the others were still in their loops", leavers.len());
-        Some(Body::Propose(Proposal { changes: cx.job.epoch(), leave: leavers, reason, ..Proposal::default() }))
+        let mut proposal = Proposal { changes: cx.job.epoch(), reason, ..Proposal::default() };
+        proposal.remove_all(leavers, RemovalCause::Left);
+        Some(Body::Propose(proposal))
     }
 
     fn conclude_desertion(&mut self, cx: &Context) -> Option<Body> {
@@ -124,7 +127,7 @@ impl EarlyLeavers {
         for (_, worker) in others() {
             let (whereabouts, waited) = (job.membership.whereabouts(worker), cx.since(desertion.since).as_secs());
             proposal.because(format!("{whereabouts} was still in its loop {waited} s after the others had left"));
-            proposal.leave.insert(worker);
+            proposal.remove(worker, RemovalCause::Late);
         }
         if job.can_step() && !proposal.is_empty() {
             return Some(Body::Propose(proposal));

@@ -11,6 +11,7 @@ use crate::coordinator::shared::members::Census;
 use crate::job_state::Body;
 use crate::membership::Proposal;
 use crate::message::Rest;
+use crate::removal::RemovalCause;
 
 /// The parts of the leader that take part in a job's end.
 pub struct WindDown<'a> {
@@ -63,9 +64,10 @@ impl WindDown<'_> {
         if finish::is_deserted_by(cx, rests.iter().map(|(_, rest)| *rest)) {
             return Some(Body::Deserted);
         }
-        let leave = rests.iter().map(|(worker, _)| *worker).collect();
-        let proposal =
-            Proposal { changes: cx.job.epoch(), leave, reason: "the last members left".into(), ..Proposal::default() };
+        let leave = rests.iter().map(|(worker, _)| *worker);
+        let mut proposal =
+            Proposal { changes: cx.job.epoch(), reason: "the last members left".into(), ..Proposal::default() };
+        proposal.remove_all(leave, RemovalCause::Left);
         (!cx.job.finished || self.census.relief).then_some(Body::Propose(proposal))
     }
 }

@@ -5,6 +5,7 @@ use crate::coordinator::Context;
 use crate::job_state::{Body, Cause, JobState};
 use crate::membership::Proposal;
 use crate::message::ToHost;
+use crate::removal::RemovalCause;
 
 /// No hash has a majority, so all of these workers load the state anew.
 pub fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Proposal {
@@ -13,7 +14,7 @@ pub fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Proposal {
     for &(worker, hash) in hashes {
         let place = cx.job.membership.whereabouts(worker);
         proposal.because(format!("a replay must show whether the state of {worker} ({place}) has drifted"));
-        proposal.leave.insert(worker);
+        proposal.remove(worker, RemovalCause::Tie);
         cx.send(worker.host, ToHost::Tied { serial: worker.serial, step, hash });
     }
     proposal
@@ -31,7 +32,7 @@ pub fn order_replay(removal: Proposal, job: &JobState) -> Body {
 pub fn refuse_changes(cx: &mut Context, culprits: &[WorkerId]) -> Proposal {
     let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
     for &worker in culprits {
-        proposal.leave.insert(worker);
+        proposal.remove(worker, RemovalCause::Misbehaved);
         proposal.because(format!("{} has changed the state outside `apply`", cx.job.membership.whereabouts(worker)));
         cx.send(worker.host, ToHost::StateChanged(vec![worker.serial]));
     }
@@ -42,7 +43,7 @@ pub fn refuse_changes(cx: &mut Context, culprits: &[WorkerId]) -> Proposal {
 pub fn heal(cx: &mut Context, drifted: &[WorkerId]) -> Proposal {
     let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
     for &worker in drifted {
-        proposal.leave.insert(worker);
+        proposal.remove(worker, RemovalCause::Drift);
         proposal.because(format!("the state of {worker} ({}) has drifted", cx.job.membership.whereabouts(worker)));
         cx.send(worker.host, ToHost::Heal(vec![worker.serial]));
     }

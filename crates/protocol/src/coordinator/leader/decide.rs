@@ -19,6 +19,7 @@ use crate::coordinator::step::non_finite::{self, Objection};
 use crate::job_state::{Body, Cause};
 use crate::membership::Proposal;
 use crate::mismatch::Mismatch;
+use crate::removal::RemovalCause;
 
 impl Leader {
     /// The next entry, if one is due. Anything that costs a look at every host is left for ticks.
@@ -182,7 +183,7 @@ impl Leader {
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         if !ending && !negotiation.leaving.is_empty() {
             proposal.because(format!("{} left as announced", negotiation.leaving.len()));
-            proposal.leave = negotiation.take_leaving();
+            proposal.remove_all(negotiation.take_leaving(), RemovalCause::Left);
         }
         if let Some(warning) = self.non_finite.handle_step(cx.now, &cx.job, &negotiation.gradients) {
             cx.note(warning);
@@ -208,7 +209,7 @@ impl Leader {
         suspect_hosts.into_iter().for_each(|host| self.detector.strike(cx.now, failure_detector::whole(host)));
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         for worker in remove {
-            proposal.leave.insert(worker);
+            proposal.remove(worker, RemovalCause::Misbehaved);
             proposal.because(format!("{} was wrong twice running", cx.job.membership.whereabouts(worker)));
             self.detector.keep_out(cx.now, worker);
         }

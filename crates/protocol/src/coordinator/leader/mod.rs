@@ -150,6 +150,7 @@ impl Leader {
                 peer.take_heartbeat(cx.now, *beat, cx.committed.step);
                 self.durability.discard_abandoned(cx, host, &self.snapshots);
             }
+            ToLeader::Scalars(scalars) => self.timing.handle_scalars(scalars),
             ToLeader::Traces(copies) => self.timing.handle_traces(cx, copies),
             ToLeader::Roster(roster) => {
                 self.detector.handle_roster(cx.now, host, &mut peer.beat, &roster);

@@ -16,6 +16,7 @@ use crate::cursor::Pace;
 use crate::demand::{Change, Demand, NewLimits};
 use crate::membership::{HostInfo, HostMembers, Limits, Proposal};
 use crate::message::{Answer, Command, ToHost};
+use crate::removal::RemovalCause;
 use crate::{Step, Time, WorkerId};
 
 /// The least time between two epochs that only admit.
@@ -208,7 +209,7 @@ impl Admission {
         proposal.because(format!("no member finished {step} in {} s", stall.lasted.as_secs()));
         if is_full {
             proposal.because(format!("{} made room", membership.whereabouts(stall.slowest)));
-            proposal.leave.insert(stall.slowest);
+            proposal.remove(stall.slowest, RemovalCause::Late);
         }
         self.add_joins(cx, detector, &mut proposal, |_| true);
         if proposal.join.is_empty() {
@@ -231,7 +232,9 @@ impl Admission {
         let (_, since) = *self.detained.get_or_insert((job.agreed, cx.now));
         (cx.since(since) >= crate::notice::patience(job)).then(|| {
             let reason = format!("{} had notice, and left a step that can't be saved", leave.len());
-            Proposal { changes: job.epoch(), leave, reason, ..Proposal::default() }
+            let mut proposal = Proposal { changes: job.epoch(), reason, ..Proposal::default() };
+            proposal.remove_all(leave, RemovalCause::Left);
+            proposal
         })
     }
 
@@ -244,7 +247,7 @@ impl Admission {
         evict.extend(with_host);
         for worker in evict {
             if membership.contains(worker) {
-                proposal.leave.insert(worker);
+                proposal.remove(worker, RemovalCause::Evicted);
             } else if cx.job.evicted.contains(&worker) {
                 continue;
             }
@@ -273,7 +276,7 @@ impl Admission {
             let surplus: Vec<_> =
                 membership.workers().filter(|worker| !proposal.leave.contains(worker)).skip(most).collect();
             proposal.because(format!("{} became spares", surplus.len()));
-            proposal.leave.extend(surplus);
+            proposal.remove_all(surplus, RemovalCause::Surplus);
         }
     }
 
@@ -347,7 +350,7 @@ fn add_surplus(cx: &Context, proposal: &mut Proposal) {
     members.sort_by_key(|(precedence, _)| *precedence);
     proposal
         .because(format!("{} became spares, since the samples that are left suffice for {most}", members.len() - most));
-    proposal.leave.extend(members.into_iter().skip(most).map(|(_, worker)| worker));
+    proposal.remove_all(members.into_iter().skip(most).map(|(_, worker)| worker), RemovalCause::Surplus);
 }
 
 /// The hosts that follow the next attempt without being members of it.

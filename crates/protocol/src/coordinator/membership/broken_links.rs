@@ -14,6 +14,7 @@ use crate::coordinator::Context;
 use crate::job_state::{Cause, JobState};
 use crate::membership::{HostMembers, Proposal};
 use crate::message::ToHost;
+use crate::removal::RemovalCause;
 use crate::{HostId, Step, Time};
 
 /// A link that fails twice within this time, although it was dialled anew in between, is broken.
@@ -204,7 +205,7 @@ impl BrokenLinks {
     ) {
         let membership = cx.job.membership.clone();
         let (Some(removed), Some(unreached)) = (membership.host(out), membership.host(other)) else { return };
-        proposal.leave.extend(removed.workers());
+        proposal.remove_all(removed.workers(), RemovalCause::BrokenLink);
         proposal.because(format!("{} can't reach {}", removed.host.name, unreached.host.name));
         cx.send(out, ToHost::MustReach(unreached.host.clone()));
         // A probe passes if only the other direction fails, or only large packets are lost.

@@ -18,6 +18,7 @@ use crate::coordinator::shared::members::Census;
 use crate::cursor::Samples;
 use crate::membership::{HostMembers, Proposal};
 use crate::message::{Heartbeat, Rest, Roster};
+use crate::removal::RemovalCause;
 use crate::{HostId, Step, Time, WorkerId, notice};
 
 /// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
@@ -221,12 +222,12 @@ impl FailureDetector {
         for crew in &cx.job.membership.hosts {
             match cx.fleet.get(crew.host.id) {
                 None if cx.since(self.took_office) > ARRIVAL + cx.fleet.slack() => {
-                    proposal.leave.extend(crew.workers());
+                    proposal.remove_all(crew.workers(), RemovalCause::HostLost);
                     proposal.because(format!("{} is gone", crew.host.name));
                 }
                 Some(Peer { roster: Some(roster), .. }) => {
                     for worker in crew.workers().filter(|worker| !roster.alive.contains(&worker.serial)) {
-                        proposal.leave.insert(worker);
+                        proposal.remove(worker, RemovalCause::Exited);
                         proposal.because(format!("{} has exited", cx.job.membership.whereabouts(worker)));
                     }
                 }
@@ -335,7 +336,7 @@ impl FailureDetector {
             let earned = self.reputations.get(&whole(crew.host.id)).map(|reputation| reputation.patience);
             let (patience, silence) = (usual.max(earned.unwrap_or_default()), cx.since(peer.heard));
             if silence > patience {
-                proposal.leave.extend(crew.workers());
+                proposal.remove_all(crew.workers(), RemovalCause::Silent);
                 proposal.because(format!("{} was silent for {} ms", crew.host.name, silence.as_millis()));
                 blamed.push(whole(crew.host.id));
                 continue;
@@ -344,7 +345,10 @@ impl FailureDetector {
             for &(serial, silence) in &peer.beat.silent {
                 let worker = WorkerId { host: crew.host.id, serial };
                 is_any_suspected |= silence <= usual;
-                if silence > usual && crew.workers().any(|member| member == worker) && proposal.leave.insert(worker) {
+                if silence > usual
+                    && crew.workers().any(|member| member == worker)
+                    && proposal.remove(worker, RemovalCause::Silent)
+                {
                     let whereabouts = cx.job.membership.whereabouts(worker);
                     proposal.because(format!("{whereabouts} was silent for {} ms", silence.as_millis()));
                     blamed.push(worker);
@@ -375,7 +379,7 @@ impl FailureDetector {
             let reputation = self.reputations.entry(worker).or_default();
             reputation.slow_returns += u32::from(job.newcomers.contains(&worker));
             reputation.bar(cx.now, absence);
-            proposal.leave.insert(worker);
+            proposal.remove(worker, RemovalCause::Straggler);
         }
     }
 
@@ -442,7 +446,7 @@ impl FailureDetector {
             reputation.slow |= !cx.job.newcomers.contains(&worker);
             let whereabouts = cx.job.membership.whereabouts(worker);
             proposal.because(format!("{whereabouts} kept the rest waiting for {} ms", waited.as_millis()));
-            proposal.leave.insert(worker);
+            proposal.remove(worker, RemovalCause::Late);
             blamed.push(worker);
         }
     }
@@ -481,7 +485,7 @@ impl FailureDetector {
             let is_first_step = !pace_is_known || job.newcomers.contains(&straggler.worker);
             let step = if is_first_step { "its first step" } else { "its step" };
             proposal.because(format!("{whereabouts} was still in {step} {excess} ms after the others"));
-            proposal.leave.insert(straggler.worker);
+            proposal.remove(straggler.worker, RemovalCause::Late);
             blamed.push(straggler.worker);
         }
     }
@@ -505,7 +509,7 @@ impl FailureDetector {
         for crew in &job.membership.hosts {
             for worker in crew.workers().filter(|worker| members::resting(cx, crew).all(|(other, _)| other != *worker))
             {
-                if waited >= limit + Self::hashing_time(cx, worker) && proposal.leave.insert(worker) {
+                if waited >= limit + Self::hashing_time(cx, worker) && proposal.remove(worker, RemovalCause::Late) {
                     let whereabouts = job.membership.whereabouts(worker);
                     proposal.because(format!("{whereabouts} was still in its loop {} s after {end}", waited.as_secs()));
                 }
@@ -588,7 +592,8 @@ fn add_resting(cx: &Context, census: Census, proposal: &mut Proposal) {
     let below_minimum = !job.can_step() && !job.is_over() && census.resting < job.membership.len();
     let in_the_way = (census.waiting > 0 || below_minimum) && !job.finished;
     for (worker, rest) in cx.job.membership.hosts.iter().flat_map(|crew| members::resting(cx, crew)) {
-        if (rest == Rest::Aside || in_the_way) && proposal.leave.insert(worker) {
+        let cause = if rest == Rest::Aside { RemovalCause::Aside } else { RemovalCause::Left };
+        if (rest == Rest::Aside || in_the_way) && proposal.remove(worker, cause) {
             let what = if rest == Rest::Aside { "stepped aside" } else { "left" };
             proposal.because(format!("{} {what}", cx.job.membership.whereabouts(worker)));
         }

@@ -132,9 +132,7 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
             ))
         }
         _ if decision.is_dry_run => None,
-        (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
-            Some(Answer::Refused(format!("there is a job already, {job}")))
-        }
+        (DecisionKind::Init, Some(job), _) if job.0 != decision.id => Some(decision.answer_for_existing(job)),
         (DecisionKind::Init, Some(job), Some(_)) => Some(Answer::Done(format!("created job {job}"))),
         (DecisionKind::Store(Some(url)), _, Some(_))
             if is_ours(url) && options_of(url) != our_options && !is_store_failing =>

@@ -80,6 +80,9 @@ pub fn status(cx: &Context, view: &View) -> Status {
         hosts,
         epochs: job.history.iter().cloned().collect(),
         removals: view.removals.recent(cx.now),
+        removals_by_cause: view.removals.by_cause.clone(),
+        scalars: leader.iter().flat_map(|leader| leader.timing.scalars.iter().cloned()).collect(),
+        commit_lag_ms: leader.map_or(0, |leader| leader.durability.window.lag(cx.now).as_millis() as u64),
         network: NetworkCounts::default(),
         steps: leader.iter().flat_map(|leader| leader.timing.steps.iter().cloned()).collect(),
     }

@@ -202,6 +202,12 @@ impl Recovery {
                     ),
                 );
             }
+            (Some(Decision { id, if_missing: true, .. }), None) if cx.config.store.is_none() => {
+                let why = "--if-missing needs a coordinator with a --store. Without one, a job whose ledger is lost and \
+                           whose hosts are away looks like no job\nhint: run `instep init` once, without that flag";
+                cx.decisions.conclude(id, Answer::Refused(why.into()));
+                return Err(self.holdup.clone());
+            }
             (Some(Decision { kind: DecisionKind::Init, id, allows_no_store: false, .. }), None)
                 if cx.config.store.is_none() && cx.config.listens_beyond_loopback =>
             {

@@ -63,8 +63,8 @@ impl Recovery {
         };
         let listing = self.list_store(cx, store.as_deref(), abandons_store)?;
         let Some(job) = self.find_job(cx, listing.as_ref())? else { return self.create(cx, decision, listing) };
-        if let Some(Decision { kind: DecisionKind::Init, id, .. }) = decision.as_ref().filter(|it| it.id != job.0) {
-            cx.decisions.conclude(*id, Answer::Refused(format!("there is a job already, {job}")));
+        if let Some(init) = decision.as_ref().filter(|it| it.kind == DecisionKind::Init && it.id != job.0) {
+            cx.decisions.conclude(init.id, init.answer_for_existing(job));
         }
         let recovering = decision.filter(|it| it.kind == DecisionKind::Recover || abandons_store);
 

@@ -12,6 +12,7 @@ use crate::job_state::JobState;
 use crate::membership::Proposal;
 use crate::message::{Gradients, ToHost};
 use crate::mismatch::{Mismatch, spans};
+use crate::removal::RemovalCause;
 use crate::{Rank, Time, WorkerId};
 
 /// A worker is given up after this many steps in a row in which its gradients were not finite and others' were.
@@ -126,7 +127,7 @@ impl NonFiniteSteps {
 pub fn give_up(cx: &mut Context, faulty: Vec<(WorkerId, String)>) -> Proposal {
     let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
     for (worker, error) in faulty {
-        proposal.leave.insert(worker);
+        proposal.remove(worker, RemovalCause::NonFinite);
         proposal
             .because(format!("{} kept sending gradients that were not finite", cx.job.membership.whereabouts(worker)));
         cx.send(worker.host, ToHost::Faulty(worker.serial, error));

@@ -12,6 +12,7 @@ use crate::cursor::Samples;
 use crate::job_state::{Body, Cause};
 use crate::membership::Proposal;
 use crate::message::{LinkReport, ToHost, Trouble};
+use crate::removal::RemovalCause;
 use crate::{HostId, Time, WorkerId};
 
 #[derive(Clone, Debug, Default)]
@@ -146,7 +147,7 @@ impl RetryPolicy {
             _ => Proposal { changes: cx.job.epoch(), ..Proposal::default() },
         };
         for worker in self.aborts.take_failed(&cx.job, detector.ready_learners(cx).count()) {
-            proposal.leave.insert(worker);
+            proposal.remove(worker, RemovalCause::Misbehaved);
             proposal.because(format!("{} kept giving its step up", cx.job.membership.whereabouts(worker)));
             detector.keep_out(cx.now, worker);
         }

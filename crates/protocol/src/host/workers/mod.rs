@@ -366,6 +366,7 @@ impl Host {
                 worker.opinion.handle_hash(attempt);
                 self.result_hashes.handle_replayed(cx, attempt, hash);
             }
+            ToAgent::Scalars(scalars) => cx.send(ToLeader::Scalars(scalars)),
             ToAgent::Flush => {
                 worker.is_flushing = worker.given > Some(worker.confirmed);
                 cx.send(ToLeader::Flush);
