@@ -31,8 +31,10 @@ demo: build tools
 		--set fleet.hosts=$$(( cores < 8 ? 4 : cores > 32 ? 16 : cores / 2 )) \
 		--set fleet.workers_per_host=$$(( cores < 8 ? (cores + 1) / 2 : 4 ))
 
+# For any Linux with glibc 2.28 or later, which PyTorch needs too.
 wheel: .venv/created
-	$(BIN)/pip wheel --no-deps --wheel-dir dist .
+	rm -f dist/instep-*.whl
+	$(BIN)/pip wheel --no-deps --config-settings glibc=2.28 --wheel-dir dist .
 
 # Everything is built first, since compilers would starve the tests. `test-rust` is short and keeps deadlines of 300 ms,
 # so nothing runs beside it.
@@ -79,6 +81,22 @@ test-together: test-tools
 
 test-alone: test-tools
 	$(PYTEST) -n 0 -m alone
+
+.PHONY: test-deploy test-wheel
+# deploy/ on a real Slurm and a real Prometheus, and under each format's validator. As root, on Debian 12.
+test-deploy: build network-tools .venv/test.installed .tools/validators/installed
+	scripts/install-deploy-tools.sh
+	$(BIN)/pytest -n 3 $(PYTEST_ARGS) $(filter-out %/test_install.py,$(wildcard tests/deploy/test_*.py))
+
+# Installs the wheel, and this commit from a git URL, and runs the main job on each. Both are full builds.
+test-wheel: wheel build tools .venv/test.installed .tools/validators/installed
+	$(BIN)/pytest -n 0 $(PYTEST_ARGS) tests/deploy/test_install.py
+
+# They have an environment of their own, since SkyPilot pins many libraries.
+.tools/validators/installed: pyproject.toml .venv/created
+	$(PYTHON) -m venv --without-pip .tools/validators
+	$(BIN)/pip --python .tools/validators install --quiet --no-compile --group validators
+	touch $@
 
 # Every scenario, in about 20 minutes. For example ARGS='304 305', or ARGS=--control.
 attacks: test-tools

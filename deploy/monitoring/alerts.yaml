@@ -1,0 +1,75 @@
+# Prometheus alert rules. Scrape each training job's coordinators under one `job` label.
+groups:
+  - name: instep
+    rules:
+      - alert: InstepHasNoLeader
+        expr: sum by (job) (instep_leader) != 1
+          or (max by (job) (last_over_time(instep_finished[1d])) == 0 unless on (job) instep_leader)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The job does not have exactly one leader."
+      - alert: InstepDataIsMissing
+        expr: instep_data_lost == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A committed step can't be rebuilt. See docs/recovery.md."
+      - alert: InstepIsStalled
+        expr: instep_since_commit_seconds > 300 and instep_finished == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No step has run for five minutes. `instep status` says why."
+      - alert: InstepRecoveryIsStuck
+        expr: instep_recovering == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A new leader can't find out where the job stands. `instep status` says why."
+      - alert: InstepCommitsLag
+        expr: instep_commit_lag_seconds > 90
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Agreed steps are not being saved."
+      - alert: InstepStoreIsIncomplete
+        expr: instep_stored == 0 and instep_committed_step > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store alone could not rebuild the committed steps."
+      - alert: InstepSnapshotsFail
+        expr: instep_failed_snapshots >= 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Snapshots keep failing, so the log grows."
+      - alert: InstepStateHasDrifted
+        expr: sum by (job) (increase(instep_drifted_workers_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A worker's state differed from the others'. Suspect its hardware or its libraries."
+      - alert: InstepSubmissionsDiffer
+        expr: sum by (job) (increase(instep_mismatches_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Workers have submitted different tensors. `instep status` names them."
+      - alert: InstepGoodputIsLow
+        expr: avg_over_time(instep_goodput[15m]) < 0.5 and instep_finished == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than half of the workers' time goes into steps."
+      - alert: InstepScalarIsNotFinite
+        expr: instep_scalar * 0 != 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loop's {{ $labels.name }} is NaN or infinite."
+      - alert: InstepHasAWarning
+        expr: instep_warnings > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "`instep status` has a warning, such as samples that crash their readers."

@@ -1,0 +1,49 @@
+#!/usr/bin/env bash
+# Trains until the program has finished, through preemptions, time limits and requeues. Submit it again to resume.
+#
+#     sbatch --nodes 8 --gpus-per-node 8 --time 4:00:00 train.sbatch /shared/run-1 8 python train.py
+#
+# The arguments are a directory that all nodes share, the workers on each node, and the program.
+#SBATCH --job-name=instep
+#SBATCH --ntasks-per-node=1
+#SBATCH --exclusive
+#SBATCH --requeue
+#SBATCH --no-kill
+#SBATCH --signal=USR1@120
+#SBATCH --open-mode=append
+set -euo pipefail
+
+if (($# < 3)); then
+    echo "usage: sbatch train.sbatch SHARED_DIRECTORY WORKERS_PER_NODE PROGRAM..." >&2
+    exit 2
+fi
+run=$(realpath --canonicalize-missing "$1")
+workers=$2
+shift 2
+store=${INSTEP_SLURM_STORE:-file://$run/store}
+coordinator=${INSTEP_SLURM_HOST:-$(hostname)}:$((20000 + SLURM_JOB_ID % 10000))
+# The store has all that matters, so each start has a new ledger and new disks.
+scratch=${TMPDIR:-/tmp}/instep-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+preempted=75
+
+mkdir -p "$run"
+[[ -s $run/token ]] || (umask 077 && head -c 32 /dev/urandom | base64 >"$run/token")
+
+# Slurm kills the coordinator when this script ends, so the script must outlast the hosts' notice.
+trap 'is_ended_by_slurm=1' TERM
+instep coordinator --listen "$coordinator" --dir "$scratch/coordinator" --store "$store" --token-file "$run/token" &
+trap 'kill $! 2>/dev/null || true; wait' EXIT
+instep init --if-missing --join "$coordinator" --token-file "$run/token"
+
+code=0
+# shellcheck disable=SC2016  # Each node expands its own name.
+srun --no-kill --kill-on-bad-exit=0 --wait=0 \
+    sh -c 'exec instep run --name "$SLURMD_NODENAME" --dir "$0/$SLURMD_NODENAME" "$@"' "$scratch" \
+    --join "$coordinator" --token-file "$run/token" --workers "$workers" --exit-code-on-notice $preempted \
+    -- "$@" || code=$?
+
+# After SIGTERM, Slurm has requeued or cancelled the job already. After the warning of the time limit, it has not.
+if ((code == preempted)) && [[ -z ${is_ended_by_slurm:-} ]]; then
+    scontrol requeue "$SLURM_JOB_ID"
+fi
+exit $code
