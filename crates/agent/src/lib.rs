@@ -15,6 +15,7 @@ mod environment;
 mod event_sender;
 pub mod fetch;
 mod hangs;
+mod kept_slices;
 mod launcher;
 mod limits;
 mod locals;
