@@ -10,6 +10,7 @@ use crate::AttemptId;
 use crate::audit::Audit;
 use crate::commit::{RecordId, ResultHash};
 use crate::evaluation::EvaluationRequest;
+use crate::job_state::Replay;
 use crate::piece::ObjectName;
 use crate::tensor::Signature;
 use crate::transfer::{Failure, FetchFailure};
@@ -67,7 +68,7 @@ pub enum ToLeader {
         attempt: AttemptId,
         audit: Audit,
         /// The whole hashes of spares that have replayed it, after they had passed the saved hash before it.
-        replays: BTreeSet<u64>,
+        replays: BTreeSet<Replay>,
         /// What a leader has said in `ToHost::ResultCovered`.
         sum: Option<u64>,
     },

@@ -349,6 +349,7 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
             has_notice: roster.has_notice,
+            catching_up: peer.beat.catching_up.filter(|_| cx.fleet.is_heard(cx.now, info.id)),
             cannot_reach: cannot_reach(cx, leader, info.id),
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],
