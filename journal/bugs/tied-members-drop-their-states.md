@@ -1,6 +1,6 @@
 # Tied or disputed members drop their states although the saved data is lost
 
-**Status:** fixed, but for the cases at the end. This is the rest of [L7's kind](log-lost-during-a-replay.md).
+**Status:** fixed. This is the rest of [L7's kind](log-lost-during-a-replay.md).
 
 **How it showed.** In the simulator, one of two members drifts in step 6, and the store and both disks lose the saved data. Both workers were told to load the state anew.
 `instep recover` then gave up all six committed steps, although a running worker had the right state. So it did if a result of three members was disputed, and two of them died before the majority was counted.
@@ -19,9 +19,30 @@ Making every dispute a contest from the start was considered and not built: each
 
 **Cost.** One more ledger entry for each dispute, with the members' hashes. A tie waits for one host's read, which that host's own load then reuses. While a tie in a job's last step waits, the last snapshot is tried again and again. None of this was measured.
 
-**What is left.**
+## The rule that covers the other cases
+The leader's reads left five ways to lose the steps, each shown by a script:
 
-- If the tie is in the job's last step, a worker exits 30 s after its loop has ended. If the data is lost and no operator has chosen by then, the steps are lost. `members_that_are_tied_in_the_last_step_wait_for_the_operator` is expected to fail.
-  Keeping such a worker for as long as the contest lasts was not tried.
-- From reading the code, with no script: there is still no trial read if spares dispute the only member under `--max-workers 1` (the leader only checks that it knows of no loss), if workers tie again after a replay was ordered,
-  or if the leader and the other members all die between the dispute's entry and that of its hashes.
+- a spare disputes the only member under `--max-workers 1`;
+- workers tie again after a replay was ordered, on hosts that never did a trial read;
+- the leader and the other members die between the dispute's entry and that of its hashes;
+- a paused member wakes after the replay was ordered, and the host that had read the data is gone;
+- the tie is in the last step, and the workers exit at their `timeout`.
+
+**Cause.** The leader decided when a state could be dropped, from one host's read at one moment. Every other path to `must_replay` was a hole.
+
+| option | verdict |
+| --- | --- |
+| add a read to each path in the leader | It can't cover the member that wakes later, and the next new path would be a hole again. |
+| the host that drops a state checks | Chosen. It is the one place where such a state is dropped, and that host needs the data for the load anyway. |
+
+**Fix.** A host drops a disputed or tied state only once it has all that rebuilds it (`host/workers/doubt.rs`). Until then the worker takes no step, gives no snapshot and is not released.
+`instep status` names those hosts. If just one is left, `instep recover` ends the dispute and keeps its state.
+While a leader says that nobody knows whose state is right, the `timeout` of a worker that has a candidate doesn't run. A notice is still obeyed.
+
+The leader's reads stay. They keep the workers members, so that one which returns can still make a majority, and one with a notice can still save a reserve.
+
+**Test.** The last five scripts in `tied_members.rs`. The simulated worker now waits on if it was told of progress within the last second. It used to leave after 30 s whatever it was told, which the library never did.
+
+**Cost.** Each host of a tied worker reads the whole log before its replay begins, where all but one used to read and replay at once. This was not measured.
+
+**Limits.** Without any coordinator the `timeout` runs as ever. If both sides of a tie are on one host, stopping a host can't choose between them, so they keep their states until the saved data is back.

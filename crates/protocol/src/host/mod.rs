@@ -371,11 +371,7 @@ impl Host {
                 self.for_workers(&serials, Worker::heal);
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
-            ToHost::Tied { serial, .. } if !self.workers.get(&serial).is_some_and(Worker::may_be_judged) => {}
-            ToHost::Tied { serial, step, hash } => {
-                self.for_workers(&[serial], |worker| worker.handle_tie(step, Some(hash)));
-                self.cx.tell(serial, ToWorker::Drifted);
-            }
+            ToHost::Tied { serial, step, hash } => self.handle_tied(serial, step, hash),
             ToHost::FailedFirstTry(serials) => self.refuse_first_state(serials),
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);
@@ -449,6 +445,7 @@ impl Host {
             state: (job.job.is_some() && !is_known).then(|| Box::new(job.clone())),
             held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
             applied: self.workers.values().filter_map(Worker::applied).max(),
+            has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
             has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.given_up),
             is_resuming: self.workers.values().any(Worker::is_resuming),
             reserve: self.reserve_status(),
@@ -476,6 +473,9 @@ impl Host {
         }
         let is_new_leader = record.commit.ballot() != self.cx.job.commit.ballot();
         self.replace_record(record);
+        if is_new_leader {
+            self.forget_ties();
+        }
         (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
         self.cx.has_answered_inquiry = false;
         self.cx.starting_leader = None;

@@ -72,6 +72,8 @@ pub struct Inventory {
     pub held: Vec<AttemptId>,
     /// The newest step in the state of one of its workers.
     pub applied: Option<Step>,
+    /// As in `Roster`.
+    pub has_state_in_doubt: bool,
     /// It has a worker, or is starting one, that has not been given up.
     pub has_workers: bool,
     /// As in `Roster`.

@@ -41,6 +41,8 @@ pub struct Roster {
     pub has_notice: bool,
     /// Members that are behind, while the host keeps failing to fetch what they lack.
     pub stranded: Vec<Serial>,
+    /// A worker must replay the newest step, and keeps its state until the host has read the saved data.
+    pub has_state_in_doubt: bool,
     /// Workers that are no members, and have stopped applying what they are sent.
     pub stalled: Vec<Serial>,
     /// How far a worker got that has been given up, because each of its replays failed a saved hash.

@@ -1,8 +1,10 @@
 //! Members differ about a result, no majority decides, and the saved data that a replay needs is lost.
 //! See journal/bugs/tied-members-drop-their-states.md.
 
+use instep_protocol::Step;
+use instep_protocol::job_state::{Body, Cause, Item};
 use instep_protocol::message::DecisionKind;
-use instep_sim::script::{Script, Setup, ms, secs};
+use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 fn with_store(hosts: usize) -> Setup {
     Setup { hosts, store: true, compute: secs(2), steady: true, timings: 2, ..Setup::default() }
@@ -106,9 +108,7 @@ fn a_tie_in_the_last_step_is_decided_if_the_saved_data_comes_back() {
     });
 }
 
-/// An open bug: a worker whose loop has ended exits after 30 s, although no operator has chosen a state yet.
 #[test]
-#[should_panic(expected = "committed steps are given up")]
 fn members_that_are_tied_in_the_last_step_wait_for_the_operator() {
     Setup { last_step: Some(6), ..with_store(2) }.play(|job| {
         prepare_a_drift(job);
@@ -118,4 +118,75 @@ fn members_that_are_tied_in_the_last_step_wait_for_the_operator() {
         job.kill_host(1);
         expect_recovery_without_loss(job);
     });
+}
+
+#[test]
+fn the_only_member_keeps_its_state_if_a_spare_disputes_it_and_the_saved_data_is_lost() {
+    Setup { spares: 1, ..with_store(1) }.play(|job| {
+        prepare_a_drift(job);
+        job.run_until_committed(6);
+        let dispute = job.intercept("the dispute", |request| is_append(request, opens_a_dispute));
+        lose_the_saved_data(job, 2);
+        job.release(dispute);
+        job.run_for(secs(10));
+        let wait = job.waiting_for();
+        job.kill_host(1);
+        expect_recovery_without_loss(job);
+        assert!(wait.contains("you don't trust"), "{wait}");
+    });
+}
+
+#[test]
+fn a_disputed_member_keeps_its_state_if_all_others_die_before_the_hashes_are_recorded() {
+    with_store(3).play(|job| {
+        prepare_a_drift(job);
+        let hashes = job.intercept("the hashes", |request| is_append(request, |body| matches!(body, Body::Contest(_))));
+        lose_the_saved_data(job, 3);
+        job.kill_coordinator(0);
+        job.discard(hashes);
+        (1..3).for_each(|host| job.kill_host(host));
+        job.start_coordinator(0);
+        expect_recovery_without_loss(job);
+    });
+}
+
+#[test]
+fn workers_that_tie_again_after_a_replay_keep_their_states_if_the_saved_data_is_lost() {
+    Setup { late_hosts: 2, min_workers: 2, state_bytes: 16 << 30, ..with_store(2) }.play(|job| {
+        prepare_a_drift(job);
+        job.run_until("both must replay", |job| job.ledger().must_replay());
+        (0..2).for_each(|host| job.kill_host(host));
+        (2..4).for_each(|host| job.start_host(host));
+        job.run_until("a new worker is about to replay step 6", |job| job.applied_on(3) == [Step(5)]);
+        job.make_drift(3, 0);
+        job.run_until("both are admitted", |job| job.ledger().membership.len() == 2);
+        lose_the_saved_data(job, 4);
+        job.run_for(secs(20));
+        let wait = job.waiting_for();
+        job.kill_host(3);
+        expect_recovery_without_loss(job);
+        assert!(wait.contains("you don't trust"), "{wait}");
+    });
+}
+
+#[test]
+fn a_member_that_wakes_after_a_replay_was_ordered_keeps_its_state_if_the_saved_data_is_lost() {
+    with_store(3).play(|job| {
+        prepare_a_drift(job);
+        job.run_until("the result is disputed", |job| job.ledger().dispute.is_open());
+        let pause = job.pause_host(0);
+        job.run_until("the others must replay", |job| job.ledger().must_replay());
+        (1..3).for_each(|host| job.kill_host(host));
+        lose_the_saved_data(job, 3);
+        job.end(pause);
+        expect_recovery_without_loss(job);
+    });
+}
+
+fn is_append(request: Request, is_wanted: fn(&Body) -> bool) -> bool {
+    matches!(request, Request::Append { item: Item::Entry(entry), .. } if is_wanted(&entry.body))
+}
+
+fn opens_a_dispute(body: &Body) -> bool {
+    matches!(body, Body::Retry { cause: Cause::Dispute, .. })
 }

@@ -8,5 +8,5 @@ pub mod replays;
 pub mod result_hash;
 pub mod returning_members;
 pub mod second_opinion;
-mod tie;
+pub mod tie;
 pub mod unconfirmed_result;

@@ -3,6 +3,7 @@
 
 use super::unconfirmed_result::TrialRead;
 use crate::coordinator::Context;
+use crate::coordinator::shared::names::some_of;
 use crate::job_state::JobState;
 use crate::{HostId, Step, WorkerId};
 
@@ -42,6 +43,17 @@ impl TieRead {
             cx.job.agreed
         ))
     }
+}
+
+/// What the job waits for while workers that must replay [keep their states](crate::message::Roster::has_state_in_doubt).
+pub fn describe_doubts(cx: &Context) -> Option<String> {
+    let hosts = cx.fleet.awake(cx.now).filter(|(_, roster)| roster.has_state_in_doubt);
+    Some(format!(
+        "{} to read the saved data, since only a replay can show whose result of step {} is right. \
+         If that data is lost, stop the hosts that you don't trust, and run `instep recover`",
+        some_of(hosts.map(|(peer, _)| &*peer.info().name))?,
+        cx.job.agreed
+    ))
 }
 
 /// Whether a step's result is at stake that no saved hash decides, and of which no replay is ordered yet.

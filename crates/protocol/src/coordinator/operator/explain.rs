@@ -9,7 +9,7 @@ use crate::coordinator::Context;
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::{Protection, do_all_disks_fail, retention, why_unprotected};
 use crate::coordinator::ending::finish;
-use crate::coordinator::integrity::changed_state;
+use crate::coordinator::integrity::{changed_state, tie};
 use crate::coordinator::membership::admission;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving;
@@ -103,6 +103,10 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
             Some(Awaited::Migration.said_as(reason))
         }
         RoleView::Leading(_) if !finish::needs_its_hosts(cx) => None,
+        RoleView::Leading(leader) if let Some(reason) = tie::describe_doubts(cx) => {
+            let data_lost = leader.failed_downloads.holdup(cx).is_some_and(|holdup| holdup.data_lost);
+            Some(Holdup { awaited: Awaited::Arbiter, reason, data_lost })
+        }
         // Another worker may be downloading what it is about to replay.
         RoleView::Leading(leader)
             if let Some(holdup) = leader.replays.holdup(cx)

@@ -162,14 +162,24 @@ impl Recovery {
         state.contest.as_ref()?.among(|host| self.answers.contains_key(&host) && cx.fleet.is_heard(cx.now, host))
     }
 
+    /// Whether just one host is left whose workers keep their states for want of a replay. The operator has chosen it.
+    pub(super) fn is_one_side_left(&self, cx: &Context) -> bool {
+        self.hosts_in_doubt(cx) == 1
+    }
+
+    fn hosts_in_doubt(&self, cx: &Context) -> usize {
+        self.answers.iter().filter(|(host, it)| it.has_state_in_doubt && cx.fleet.is_heard(cx.now, **host)).count()
+    }
+
     /// The command may end a contest too, although `instep status` may have named only another wait.
     fn describe_contest(&self, cx: &Context) -> String {
-        if cx.job.contest.is_none() || cx.job.hash_after(cx.job.agreed).is_some() {
+        if (cx.job.contest.is_none() && self.hosts_in_doubt(cx) == 0) || cx.job.hash_after(cx.job.agreed).is_some() {
             return String::new();
         }
-        let outcome = match self.remaining_contest(cx, &cx.job) {
-            Some(_) => "Their hosts are still running. To choose, first stop the host that you don't trust.",
-            None => "With --accept-data-loss, those that are still running are believed.",
+        let outcome = if self.remaining_contest(cx, &cx.job).is_some() || self.hosts_in_doubt(cx) > 1 {
+            "Their hosts are still running. To choose, first stop the host that you don't trust."
+        } else {
+            "With --accept-data-loss, those that are still running are believed."
         };
         format!("\nWorkers have had different hashes of the result of step {}. {outcome}", cx.job.agreed)
     }

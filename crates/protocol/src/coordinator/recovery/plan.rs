@@ -23,6 +23,7 @@ use super::{Recovery, resume};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::shared::start::Start;
+use crate::job_state::Dispute;
 use crate::job_state::JobState;
 use crate::loss::Doubt;
 use crate::message::{Answer, Awaited, Decision, DecisionKind, Holdup};
@@ -196,6 +197,9 @@ impl Recovery {
         let mut start = self.start(cx, accepted.record, store, listing.as_ref(), is_new_generation);
         start.state.forecast = None;
         start.state.contest = self.remaining_contest(cx, &start.state).map(Into::into);
+        if self.is_one_side_left(cx) {
+            start.state.dispute = Dispute::None;
+        }
         start.outcome = Some((decision.id, accepted.report));
         Ok(Plan::Begin(Box::new(start)))
     }

@@ -30,6 +30,8 @@ pub struct TrialRead {
     /// The steps up to that one, if there are any.
     copy: Option<LogCopy>,
     is_answered: bool,
+    /// All that rebuilds the result is here, and is kept.
+    is_complete: bool,
     /// What was read for the last replay that was ordered. It outlasts the request.
     in_hand: Option<Pinned>,
 }
@@ -40,6 +42,20 @@ impl TrialRead {
             self.forget_request();
         }
         (self.request, self.is_answered) = (Some((attempt, now)), false);
+    }
+
+    /// Whether a worker here may drop its state after the newest step. If not, the read begins or goes on.
+    pub fn poll_complete(&mut self, cx: &Context) -> bool {
+        let was_answered = self.is_answered;
+        self.handle_request(cx.now, cx.job.last_agreed);
+        if self.is_complete {
+            (self.in_hand, self.is_answered) = (self.pinned(cx), was_answered);
+        }
+        self.is_complete
+    }
+
+    fn pinned(&self, cx: &Context) -> Option<Pinned> {
+        self.kept_after.map(|after| Pinned { after, last: cx.job.agreed })
     }
 
     fn forget_request(&mut self) {
@@ -63,12 +79,12 @@ impl TrialRead {
             Some((attempt, _)) if attempt != cx.job.last_agreed || cx.job.hash_after(cx.job.agreed).is_some() => {
                 self.forget_request();
             }
-            Some((attempt, asked)) if cx.since(asked) < REQUEST_LASTS && !cx.job.must_replay() => {
+            Some((attempt, asked)) if cx.since(asked) < REQUEST_LASTS => {
                 self.read(cx, supply, attempt);
             }
             Some(_) => self.reached = None,
         }
-        let read = self.kept_after.map(|after| Pinned { after, last: cx.job.agreed });
+        let read = self.pinned(cx);
         if cx.job.must_replay() {
             self.in_hand = read.or(self.in_hand);
         }
@@ -96,9 +112,10 @@ impl TrialRead {
             reached = step.step;
         }
         self.reached = Some(reached);
+        self.is_complete = reached == cx.job.agreed && !self.is_writing(cx);
         if self.is_writing(cx) {
             supply.note_progress(cx.now);
-        } else if reached == cx.job.agreed && !std::mem::replace(&mut self.is_answered, true) {
+        } else if self.is_complete && !cx.job.must_replay() && !std::mem::replace(&mut self.is_answered, true) {
             cx.send(ToLeader::TrialReadDone(attempt));
         }
     }

@@ -68,6 +68,7 @@ impl Worker {
         let has_result = self.phase.has_result() && self.sent.is_some();
         match LastCheck::of(&cx.job, self.reached) {
             _ if self.stays_for_snapshot(cx) || self.last_copy.stay().is_some() => false,
+            _ if self.is_in_doubt() => self.going,
             LastCheck::Compare(hash) if has_result => self.checks.verify(cx, serial, self.reached, hash),
             LastCheck::Wait if has_result => self.going,
             _ => true,
@@ -173,6 +174,7 @@ impl Host {
     /// A `timeout` can be shorter even than the time between two pings. Its error must not speak of a loss then.
     pub(in crate::host) fn pass_on_holdup(&mut self, holdup: Holdup) {
         let now = self.cx.now;
+        self.hold_timeouts_of_candidates(&holdup);
         let no_loss = Holdup { data_lost: false, ..holdup.clone() };
         self.pass_on(&ToWorker::Holdup(no_loss), |worker| worker.may_time_out_before_its_end(now));
         self.pass_on(&ToWorker::Holdup(holdup), |worker| !worker.may_time_out_before_its_end(now));

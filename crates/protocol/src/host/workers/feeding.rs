@@ -47,23 +47,6 @@ impl Worker {
         false
     }
 
-    /// Whether its state is one side of a dispute that only a new replay can decide. Any other than the last veteran's is
-    /// judged by that member's replay, unless the member has gone or a snapshot may be taken without it.
-    fn must_replay(&self, cx: &Context, serial: Serial) -> bool {
-        let (record, id) = (&cx.job, WorkerId { host: cx.id(), serial });
-        if !record.must_replay() {
-            return false;
-        }
-        let has_computed = self.computed == Some(record.last_agreed);
-        if record.veteran_count() == 0 {
-            let may_be_contradicted =
-                record.dispute == Dispute::Open && self.outlived_members == Some(record.last_agreed);
-            return has_computed || may_be_contradicted || self.opinion.attempt() == Some(record.last_agreed);
-        }
-        let is_veteran = record.membership.contains(id) && !record.newcomers.contains(&id);
-        has_computed && (is_veteran || self.waits_at(cx).is_some())
-    }
-
     /// Whether it is to hash its state at the newest step, whatever that costs.
     fn must_hash(&self, cx: &Context, serial: Serial, step: Step) -> bool {
         let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
@@ -119,7 +102,7 @@ fn is_hash_wanted(cx: &Context, step: Step) -> bool {
 
 impl Host {
     pub(super) fn feed(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
-        let Self { cx, supply, result_hashes, .. } = self;
+        let Self { cx, supply, result_hashes, trial_read, .. } = self;
         worker.confirm(cx, serial, worker.given.unwrap_or_default());
         worker.checks.settle_tie(&cx.job);
         if let Some((reason, error)) = worker.reason_to_give_up(cx) {
@@ -137,12 +120,8 @@ impl Host {
                 worker.end(cx, serial, Ending::Preempted);
             }
         }
-        if worker.opened.is_none() && worker.must_replay(cx, serial) {
-            // It stays a member, or a spare with another program could take its place and be believed.
-            worker.handle_tie(cx.job.agreed, result_hashes.whole_hash_of(cx, serial));
-            cx.tell(serial, ToWorker::Unconfirmed);
-            cx.tell(serial, ToWorker::Drifted);
-        }
+        // A member stays one meanwhile, or a spare with another program could take its place and be believed.
+        worker.resolve_doubt(cx, serial, trial_read, result_hashes.whole_hash_of(cx, serial));
         let is_awaited = worker.sent.is_some_and(|sent| worker.reached < sent || !worker.presence.is_in_loop());
         worker.catch_up.watch(cx.now, is_awaited && !member && worker.phase.rest().is_none());
         let is_stalled = worker.catch_up.has_stalled(cx);
@@ -150,7 +129,7 @@ impl Host {
         if worker.catch_up.is_working() && !away {
             supply.note_progress(cx.now);
         }
-        if worker.is_done() || worker.opened.is_some() || (away && !cx.job.finished) {
+        if worker.is_done() || worker.opened.is_some() || worker.is_in_doubt() || (away && !cx.job.finished) {
             (worker.candidate, worker.is_stranded) = (false, false);
             return;
         }
@@ -209,7 +188,7 @@ impl Host {
         else {
             return;
         };
-        let Some(seat) = attempt.seat_of(serial) else { return };
+        let Some(seat) = attempt.seat_of(serial).filter(|_| !worker.is_in_doubt()) else { return };
         // A learner that followed the members without hashing may be admitted before it is given another step.
         if !worker.poll_checked(cx, serial) {
             return;

@@ -3,6 +3,7 @@
 //! [`Host::tend_workers`] passes over them after every event. `verdicts` tells them what became of their attempts,
 //! `feeding` gives them their steps, `ending` ends their loops, `last_copy` keeps a spare that may have the only state, and `roster` describes them to the leader.
 
+mod doubt;
 mod ending;
 mod feeding;
 pub(super) mod first_try;
@@ -18,6 +19,7 @@ mod verdicts;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::doubt::Doubt;
 use self::last_copy::LastCopy;
 use self::missed_end::MissedEnd;
 use self::phase::{Phase, Presence};
@@ -69,6 +71,7 @@ pub struct Worker {
     /// Its state is the result of this attempt, and was so while none of that step's members was left and there was no
     /// dispute. A dispute that begins then may be about this state, whether or not its hash was reported.
     outlived_members: Option<AttemptId>,
+    doubt: Option<Doubt>,
     checks: StateChecks,
     catch_up: CatchUp,
     aborts: Aborts,
@@ -181,13 +184,13 @@ impl Worker {
     pub fn forget_state(&mut self) {
         self.has_lost_initial_state |= self.sent.is_some();
         (self.sent, self.candidate, self.computed, self.opinion) = (None, false, None, Opinion::NotAsked);
-        self.outlived_members = None;
+        (self.outlived_members, self.doubt) = (None, None);
     }
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
     pub fn will_reach(&self, cx: &Context, step: Step) -> bool {
         let is_on_its_way = self.sent.map_or(cx.job.commit.snapshot.is_none(), |sent| sent <= step);
-        (is_on_its_way || self.waits_at(cx) == Some(step)) && !self.stops_before(step)
+        (is_on_its_way || self.waits_at(cx) == Some(step)) && !self.stops_before(step) && !self.is_in_doubt()
     }
 
     /// The last step in its state, if it waits for the commit or the snapshot of that. It applies nothing meanwhile.
@@ -223,7 +226,12 @@ impl Worker {
     }
 
     pub(super) fn is_sound(&self) -> bool {
-        self.sent.is_some() && self.checks.is_checked_at(self.reached)
+        self.sent.is_some() && self.checks.is_checked_at(self.reached) && !self.is_in_doubt()
+    }
+
+    /// Whether news that is repeated can be sent to it, without filling its socket.
+    fn reads_messages(&self, now: Time) -> bool {
+        self.silence(now).is_none() && self.phase.rest() != Some(Rest::Aside) && !self.phase.is_released()
     }
 }
 
@@ -418,10 +426,8 @@ impl Host {
         let busy = self.attempt.as_ref().map(Attempt::busy).unwrap_or_default();
         for (serial, worker) in &self.workers {
             if concerns(worker)
-                && worker.silence(self.cx.now).is_none()
-                && worker.phase.rest() != Some(Rest::Aside)
-                && !worker.phase.is_released()
-                && (!busy.contains(serial) || worker.awaited.is_some() || worker.is_flushing)
+                && worker.reads_messages(self.cx.now)
+                && (!busy.contains(serial) || worker.awaited.is_some() || worker.is_flushing || worker.is_in_doubt())
             {
                 self.cx.tell(*serial, news.clone());
             }

@@ -106,7 +106,9 @@ impl Host {
         let flushing = Vec::from_iter(flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))));
         let applied = flushing.iter().filter_map(|(serial, _)| self.workers.get(serial)?.applied_step());
         let old_state = applied.filter(|it| cx.job.commit.has_snapshot_after(it.step)).max_by_key(|it| it.step);
-        let is_stranded = |serial: &Serial| self.workers.get(serial).is_some_and(|it| self.supply.strands(cx, it.sent));
+        let usable_state = |worker: &Worker| worker.sent.filter(|_| !worker.is_in_doubt());
+        let is_stranded =
+            |serial: &Serial| self.workers.get(serial).is_some_and(|it| self.supply.strands(cx, usable_state(it)));
         let replay_limits = self.workers.values().filter_map(|worker| worker.checks.replay_limit());
         // A member that was admitted while it caught up may reach its loop's end, or a flush, before the job's newest
         // step. It can neither save that step nor finish the job, so it only steps aside.
@@ -129,6 +131,7 @@ impl Host {
             failed_replay: self.failed_replays.last(),
             stranded: crew.iter().copied().filter(is_stranded).collect(),
             flushing,
+            has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
             old_state: old_state.cloned(),
             reserve: cx.kept_reserve.as_ref().map(|kept| kept.reserve.clone()),
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),

@@ -1,0 +1,111 @@
+//! A state that only a replay can judge. It may be the job's only right one, so it is dropped only once this host has all
+//! that rebuilds it. Until then the worker takes no step, gives no snapshot and is not released.
+//! See journal/bugs/tied-members-drop-their-states.md.
+//!
+//! | what happens first | the state |
+//! | --- | --- |
+//! | the host's [trial read](crate::host::learning::trial_read) is complete | is dropped, and the worker replays |
+//! | the result's hash is saved, or another step is agreed | is kept, and judged by that hash |
+//! | the dispute ends, as by `instep recover`; or for a tie, another leader welcomes the host | is kept |
+
+use super::Worker;
+use crate::host::learning::trial_read::TrialRead;
+use crate::host::{Context, Host};
+use crate::job_state::Dispute;
+use crate::local::ToWorker;
+use crate::message::{Awaited, Holdup};
+use crate::{AttemptId, Serial, Step, WorkerId};
+
+/// Why a worker is to replay the newest step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Doubt {
+    /// See [`crate::job_state::JobState::must_replay`].
+    Disputed,
+    /// No hash of this attempt's result has a majority, and the worker's was `hash`.
+    Tied { attempt: AttemptId, hash: u64 },
+}
+
+impl Worker {
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    /// Whether its state is one side of a dispute that only a new replay can decide. Any other than the last veteran's is
+    /// judged by that member's replay, unless the member has gone or a snapshot may be taken without it.
+    fn must_replay(&self, cx: &Context, serial: Serial) -> bool {
+        let (record, id) = (&cx.job, WorkerId { host: cx.id(), serial });
+        if !record.must_replay() {
+            return false;
+        }
+        let has_computed = self.computed == Some(record.last_agreed);
+        if record.veteran_count() == 0 {
+            let may_be_contradicted =
+                record.dispute == Dispute::Open && self.outlived_members == Some(record.last_agreed);
+            return has_computed || may_be_contradicted || self.opinion.attempt() == Some(record.last_agreed);
+        }
+        let is_veteran = record.membership.contains(id) && !record.newcomers.contains(&id);
+        has_computed && (is_veteran || self.waits_at(cx).is_some())
+    }
+
+    /// Applies the table above. `own_hash` is the worker's hash of the whole result, if it has reported one.
+    pub(super) fn resolve_doubt(
+        &mut self,
+        cx: &mut Context,
+        serial: Serial,
+        read: &mut TrialRead,
+        own_hash: Option<u64>,
+    ) {
+        let job = &cx.job;
+        self.doubt.take_if(|doubt| match *doubt {
+            Doubt::Disputed => !job.must_replay(),
+            Doubt::Tied { attempt, .. } => attempt != job.last_agreed || job.hash_after(job.agreed).is_some(),
+        });
+        if self.doubt.is_none() && self.opened.is_none() && self.must_replay(cx, serial) {
+            self.doubt = Some(Doubt::Disputed);
+        }
+        let Some(doubt) = self.doubt.filter(|_| read.poll_complete(cx)) else { return };
+        match doubt {
+            Doubt::Disputed => {
+                self.handle_tie(cx.job.agreed, own_hash);
+                cx.tell(serial, ToWorker::Unconfirmed);
+            }
+            Doubt::Tied { hash, .. } => self.handle_tie(cx.job.agreed, Some(hash)),
+        }
+        cx.tell(serial, ToWorker::Drifted);
+    }
+}
+
+impl Host {
+    /// The leader has found no majority among the hashes of the state after `step`, of which this worker's was `hash`.
+    pub(in crate::host) fn handle_tied(&mut self, serial: Serial, step: Step, hash: u64) {
+        let Some(worker) = self.workers.get_mut(&serial).filter(|worker| worker.may_be_judged()) else { return };
+        let cx = &mut self.cx;
+        if step > Step(0) && step == cx.job.agreed && worker.sent == Some(step) {
+            worker.doubt = Some(Doubt::Tied { attempt: cx.job.last_agreed, hash });
+            worker.resolve_doubt(cx, serial, &mut self.trial_read, None);
+        } else {
+            worker.handle_tie(step, Some(hash));
+            cx.tell(serial, ToWorker::Drifted);
+        }
+    }
+
+    /// A new leader finds a tie again if both sides are still there.
+    pub(in crate::host) fn forget_ties(&mut self) {
+        for worker in self.workers.values_mut() {
+            worker.doubt.take_if(|doubt| matches!(doubt, Doubt::Tied { .. }));
+        }
+    }
+
+    /// A worker would take its state with it at its `timeout`, so that doesn't run while nobody knows whose state is right.
+    pub(super) fn hold_timeouts_of_candidates(&mut self, holdup: &Holdup) {
+        let job = &self.cx.job;
+        let is_contested = holdup.awaited == Awaited::Arbiter || job.contest.is_some();
+        let undecided = (is_contested && job.hash_after(job.agreed).is_none()).then_some(job.agreed);
+        let has_candidate = |worker: &Worker| worker.is_in_doubt() || (undecided.is_some() && worker.sent == undecided);
+        for (serial, worker) in self.workers.iter().filter(|(_, worker)| has_candidate(worker) && !worker.going) {
+            if worker.reads_messages(self.cx.now) {
+                self.cx.tell(*serial, ToWorker::Progress);
+            }
+        }
+    }
+}
