@@ -5,7 +5,7 @@
 //! The simulator samples large clusters with real timing; this leaves no order untried in a small one.
 //!
 //! Two abstract models check the design of recovery, in clusters too large for the real machines: [`fence`] for a job
-//! with an object store, and [`quorum`] for a job without one.
+//! with an object store, and [`quorum`] for a job without one. A third, [`release`], has steps that are released early.
 
 mod control;
 pub mod fence;
@@ -13,6 +13,7 @@ mod keyed;
 mod ledger;
 mod oracle;
 pub mod quorum;
+pub mod release;
 mod scenario;
 mod search;
 mod site;
