@@ -32,24 +32,30 @@ pub struct TrialRead {
     is_answered: bool,
     /// All that rebuilds the result is here, and is kept.
     is_complete: bool,
+    /// A replay was ordered before the request came, so the request is for a further one.
+    is_for_repeat: bool,
     /// What was read for the last replay that was ordered. It outlasts the request.
     in_hand: Option<Pinned>,
 }
 
 impl TrialRead {
-    pub fn handle_request(&mut self, now: Time, attempt: AttemptId) {
+    pub fn handle_request(&mut self, cx: &Context, attempt: AttemptId) {
+        self.renew_request(cx, attempt);
+        (self.is_answered, self.is_for_repeat) = (false, cx.job.must_replay());
+    }
+
+    fn renew_request(&mut self, cx: &Context, attempt: AttemptId) {
         if self.request.is_none_or(|(earlier, _)| earlier != attempt) {
             self.forget_request();
         }
-        (self.request, self.is_answered) = (Some((attempt, now)), false);
+        self.request = Some((attempt, cx.now));
     }
 
     /// Whether a worker here may drop its state after the newest step. If not, the read begins or goes on.
     pub fn poll_complete(&mut self, cx: &Context) -> bool {
-        let was_answered = self.is_answered;
-        self.handle_request(cx.now, cx.job.last_agreed);
+        self.renew_request(cx, cx.job.last_agreed);
         if self.is_complete {
-            (self.in_hand, self.is_answered) = (self.pinned(cx), was_answered);
+            self.in_hand = self.pinned(cx);
         }
         self.is_complete
     }
@@ -85,7 +91,7 @@ impl TrialRead {
             Some(_) => self.reached = None,
         }
         let read = self.pinned(cx);
-        if cx.job.must_replay() {
+        if cx.job.must_replay() || !cx.job.dropped_replays.is_empty() {
             self.in_hand = read.or(self.in_hand);
         }
         supply.pin(read.or(self.in_hand));
@@ -112,10 +118,11 @@ impl TrialRead {
             reached = step.step;
         }
         self.reached = Some(reached);
+        let is_answer_wanted = self.is_for_repeat || !cx.job.must_replay();
         self.is_complete = reached == cx.job.agreed && !self.is_writing(cx);
         if self.is_writing(cx) {
             supply.note_progress(cx.now);
-        } else if self.is_complete && !cx.job.must_replay() && !std::mem::replace(&mut self.is_answered, true) {
+        } else if self.is_complete && is_answer_wanted && !std::mem::replace(&mut self.is_answered, true) {
             cx.send(ToLeader::TrialReadDone(attempt));
         }
     }

@@ -19,7 +19,7 @@ use crate::{AttemptId, Serial, Step, WorkerId};
 /// Why a worker is to replay the newest step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Doubt {
-    /// See [`crate::job_state::JobState::must_replay`].
+    /// See [`crate::job_state::JobState::must_replay`] and [`crate::job_state::JobState::dropped_replays`].
     Disputed,
     /// No hash of this attempt's result has a majority, and the worker's was `hash`.
     Tied { attempt: AttemptId, hash: u64 },
@@ -47,6 +47,14 @@ impl Worker {
         has_computed && (is_veteran || self.waits_at(cx).is_some())
     }
 
+    /// The hash of its state, if that is of a lone replay which it has been told to repeat.
+    fn dropped_replay(&self, cx: &Context, serial: Serial) -> Option<u64> {
+        let (job, id) = (&cx.job, WorkerId { host: cx.id(), serial });
+        let dropped = job.dropped_replays.iter().rfind(|replay| replay.worker == id)?;
+        let is_that_state = self.sent == Some(job.agreed) && self.repeats < job.repeats_of(id);
+        (is_that_state && job.hash_after(job.agreed).is_none()).then_some(dropped.hash)
+    }
+
     /// Applies the table above. `own_hash` is the worker's hash of the whole result, if it has reported one.
     pub(super) fn resolve_doubt(
         &mut self,
@@ -55,18 +63,18 @@ impl Worker {
         read: &mut TrialRead,
         own_hash: Option<u64>,
     ) {
-        let job = &cx.job;
+        let (job, dropped_replay) = (&cx.job, self.dropped_replay(cx, serial));
         self.doubt.take_if(|doubt| match *doubt {
-            Doubt::Disputed => !job.must_replay(),
+            Doubt::Disputed => !job.must_replay() && dropped_replay.is_none(),
             Doubt::Tied { attempt, .. } => attempt != job.last_agreed || job.hash_after(job.agreed).is_some(),
         });
-        if self.doubt.is_none() && self.opened.is_none() && self.must_replay(cx, serial) {
+        if self.doubt.is_none() && self.opened.is_none() && (dropped_replay.is_some() || self.must_replay(cx, serial)) {
             self.doubt = Some(Doubt::Disputed);
         }
         let Some(doubt) = self.doubt.filter(|_| read.poll_complete(cx)) else { return };
         match doubt {
             Doubt::Disputed => {
-                self.handle_tie(cx.job.agreed, own_hash);
+                self.handle_tie(cx.job.agreed, dropped_replay.or(own_hash));
                 cx.tell(serial, ToWorker::Unconfirmed);
             }
             Doubt::Tied { hash, .. } => self.handle_tie(cx.job.agreed, Some(hash)),

@@ -83,6 +83,7 @@ impl Worker {
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, format, non_finite, saved, hash_now, reports, rounds });
+        self.repeats = cx.job.repeats_of(WorkerId { host: cx.id(), serial });
         self.computed = took_part.then_some(attempt);
         self.opinion = if reports { Opinion::Asked(attempt) } else { Opinion::NotAsked };
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));

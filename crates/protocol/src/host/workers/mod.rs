@@ -72,6 +72,8 @@ pub struct Worker {
     /// dispute. A dispute that begins then may be about this state, whether or not its hash was reported.
     outlived_members: Option<AttemptId>,
     doubt: Option<Doubt>,
+    /// What `JobState::repeats_of` said when it was last given a step.
+    repeats: usize,
     checks: StateChecks,
     catch_up: CatchUp,
     aborts: Aborts,
@@ -372,7 +374,7 @@ impl Host {
             }
             ToAgent::Replayed { attempt, hash } => {
                 worker.opinion.handle_hash(attempt);
-                self.result_hashes.handle_replayed(cx, attempt, hash);
+                self.result_hashes.handle_replayed(cx, serial, attempt, hash);
             }
             ToAgent::Flush => {
                 worker.is_flushing = worker.given > Some(worker.confirmed);
