@@ -30,6 +30,8 @@ pub struct TrialRead {
     /// The steps up to that one, if there are any.
     copy: Option<LogCopy>,
     is_answered: bool,
+    /// All that rebuilds the result is here, and is kept.
+    is_complete: bool,
     /// A replay was ordered before the request came, so the request is for a further one.
     is_for_repeat: bool,
     /// What was read for the last replay that was ordered. It outlasts the request.
@@ -38,11 +40,28 @@ pub struct TrialRead {
 
 impl TrialRead {
     pub fn handle_request(&mut self, cx: &Context, attempt: AttemptId) {
+        self.renew_request(cx, attempt);
+        (self.is_answered, self.is_for_repeat) = (false, cx.job.must_replay());
+    }
+
+    fn renew_request(&mut self, cx: &Context, attempt: AttemptId) {
         if self.request.is_none_or(|(earlier, _)| earlier != attempt) {
             self.forget_request();
         }
-        (self.request, self.is_answered) = (Some((attempt, cx.now)), false);
-        self.is_for_repeat = cx.job.must_replay();
+        self.request = Some((attempt, cx.now));
+    }
+
+    /// Whether a worker here may drop its state after the newest step. If not, the read begins or goes on.
+    pub fn poll_complete(&mut self, cx: &Context) -> bool {
+        self.renew_request(cx, cx.job.last_agreed);
+        if self.is_complete {
+            self.in_hand = self.pinned(cx);
+        }
+        self.is_complete
+    }
+
+    fn pinned(&self, cx: &Context) -> Option<Pinned> {
+        self.kept_after.map(|after| Pinned { after, last: cx.job.agreed })
     }
 
     fn forget_request(&mut self) {
@@ -66,14 +85,12 @@ impl TrialRead {
             Some((attempt, _)) if attempt != cx.job.last_agreed || cx.job.hash_after(cx.job.agreed).is_some() => {
                 self.forget_request();
             }
-            Some((attempt, asked))
-                if cx.since(asked) < REQUEST_LASTS && (self.is_for_repeat || !cx.job.must_replay()) =>
-            {
+            Some((attempt, asked)) if cx.since(asked) < REQUEST_LASTS => {
                 self.read(cx, supply, attempt);
             }
             Some(_) => self.reached = None,
         }
-        let read = self.kept_after.map(|after| Pinned { after, last: cx.job.agreed });
+        let read = self.pinned(cx);
         if cx.job.must_replay() || !cx.job.dropped_replays.is_empty() {
             self.in_hand = read.or(self.in_hand);
         }
@@ -101,9 +118,11 @@ impl TrialRead {
             reached = step.step;
         }
         self.reached = Some(reached);
+        let is_answer_wanted = self.is_for_repeat || !cx.job.must_replay();
+        self.is_complete = reached == cx.job.agreed && !self.is_writing(cx);
         if self.is_writing(cx) {
             supply.note_progress(cx.now);
-        } else if reached == cx.job.agreed && !std::mem::replace(&mut self.is_answered, true) {
+        } else if self.is_complete && is_answer_wanted && !std::mem::replace(&mut self.is_answered, true) {
             cx.send(ToLeader::TrialReadDone(attempt));
         }
     }
