@@ -6,6 +6,7 @@ use std::sync::Arc;
 use instep_agent::{Purpose, ToPeer};
 use instep_net::{Listener, Security};
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::grid::Grid;
 use instep_protocol::job_state::Item;
 use instep_protocol::local::{Introduction, Span, ToAgent, ToWorker};
 use instep_protocol::message::{Answer, Greeting, ToHost, ToLeader};
@@ -117,7 +118,16 @@ pub fn chunks(input: &[u8]) {
     let (hosts, attempt) = (2 + usize::from(hosts % 4), AttemptId::default());
     let tensor = |dtype| Arc::new(Signature { name: String::new(), dtype, op: Op::Mean, shape: [21][..].into() });
     let layout = Arc::new(Layout::with_shard_bytes(DType::ALL.map(tensor).into(), 256));
-    let team = |me| Team { attempt, hosts, me, members: hosts as u64, total_weight: 1, tuning: Tuning::default() };
+    let grid = Arc::new(Grid::new(vec![(0..hosts).collect()], Tuning::default().shape()));
+    let team = |me| Team {
+        grid: grid.clone(),
+        attempt,
+        hosts,
+        me,
+        members: hosts as u64,
+        total_weight: 1,
+        tuning: Tuning::default(),
+    };
     let mut exchanges: Vec<_> = (0..hosts).map(|me| Exchange::new(team(me))).collect();
     (0..2).for_each(|round| exchanges.iter_mut().for_each(|exchange| exchange.handle_round(round, layout.clone())));
     let mut sent = 0;
