@@ -299,6 +299,7 @@ impl Coordinator {
         self.cx.store_calls.retry(self.cx.now, &mut self.cx.out);
         self.cx.decisions.handle_tick(self.cx.now);
         if let Role::Leading(leader) = &mut self.role {
+            self.cx.fleet.allow_for_handshakes(self.cx.now, &self.cx.job.membership);
             leader.handle_tick(&mut self.cx);
         }
         self.drive(true);
@@ -351,6 +352,7 @@ impl Coordinator {
         if self.cx.job.apply(&entry).is_err() {
             return self.step_down("our own entry doesn't follow our record".into());
         }
+        self.removals.count_causes(&entry.body);
         self.removals.handle_entry(self.cx.now, &entry.body, self.cx.job.epoch());
         match &mut self.role {
             Role::Claiming => {
