@@ -404,7 +404,8 @@ impl Coordinator {
         for host in &hosts {
             cx.fleet.get_mut(*host).into_iter().for_each(|peer| peer.last_committed_sent = None);
         }
-        let welcome = ToHost::Welcome { record: Box::new(cx.job.clone()), store: cx.config.store.clone() };
+        let is_in_herd = membership::joining::is_herd_coming(cx);
+        let welcome = ToHost::Welcome { record: Box::new(cx.job.clone()), store: cx.config.store.clone(), is_in_herd };
         cx.out.push_back(Action::Send(hosts.clone(), welcome));
         if cx.committed.id == cx.job.commit.id {
             cx.out.push_back(Action::Send(hosts, ToHost::Committed(cx.committed.id)));

@@ -258,7 +258,10 @@ impl Host {
             self.hold_short_timeouts();
         }
         match message {
-            ToHost::Welcome { record, store } => self.handle_welcome(link, *record, store),
+            ToHost::Welcome { record, store, is_in_herd } => {
+                self.supply.handle_welcome(is_in_herd);
+                self.handle_welcome(link, *record, store);
+            }
             ToHost::Inquiry(inquiry) => self.handle_inquiry(link, inquiry),
             ToHost::ListPieces => self.cx.out.push_back(Action::ListPieces(link)),
             // A stray coordinator's troubles are not the job's.

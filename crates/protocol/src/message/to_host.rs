@@ -39,6 +39,8 @@ pub enum ToHost {
         record: Box<JobState>,
         /// The URL of the job's store, with its options.
         store: Option<String>,
+        /// The host asks for relays before it downloads the snapshot.
+        is_in_herd: bool,
     },
     Entry(Entry),
     /// The newest commit record in the ledger is committed, so its steps may be reported.

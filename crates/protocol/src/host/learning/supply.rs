@@ -305,7 +305,7 @@ impl Supply {
                 self.image = (cx.now >= self.retry_at).then(|| (newest.clone(), false));
                 (self.image_failure, self.image_start) = (None, cx.activity.moved()[Flow::Fetch]);
                 if self.image.is_some() {
-                    self.relaying.ask_leader();
+                    self.relaying.prepare_download();
                 }
             }
         }

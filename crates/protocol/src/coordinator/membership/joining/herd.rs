@@ -5,6 +5,7 @@
 //! thousand hosts in ten hops.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::clock::ms;
@@ -14,6 +15,8 @@ use crate::message::{RelayList, Ticket};
 use crate::saved::Manifest;
 use crate::{HostId, Time};
 
+/// So many hosts outside the membership are no herd, and each reads the replica hosts.
+const FEW_JOINERS: usize = 8;
 const RELAYS: usize = 2;
 const MOST_FOLLOWERS: u32 = 4;
 /// By then a host's heartbeats say that it is downloading.
@@ -46,9 +49,6 @@ impl Downloader {
 
 impl Herd {
     pub fn add(&mut self, cx: &Context, tickets: &mut Tickets, host: HostId, roots: usize) -> RelayList {
-        if cx.config.embedded {
-            return RelayList::default();
-        }
         self.0.retain(|it| it.host.disk != host.disk);
         let mut hosts = Vec::new();
         if self.0.iter().rev().filter_map(|it| it.if_useful(cx)).take(roots).count() == roots {
@@ -64,14 +64,26 @@ impl Herd {
     }
 }
 
+/// Whether a host that is welcomed now may be one of many that need the snapshot, or would have to read it from the store.
+pub fn is_herd_coming(cx: &Context) -> bool {
+    let needs_store = |snapshot: &Arc<Manifest>| cx.config.store.is_some() && !is_on_hosts(cx, snapshot);
+    let mut joiners = cx.fleet.ids().filter(|host| cx.job.membership.host(*host).is_none());
+    !cx.config.embedded && (joiners.nth(FEW_JOINERS).is_some() || cx.job.commit.snapshot.iter().any(needs_store))
+}
+
 /// How many hosts read this snapshot where it is kept. It is one if some slice is only in the store.
 pub fn roots(cx: &Context, snapshot: &Manifest) -> usize {
-    let is_here = |host: &&HostId| cx.fleet.on_disk_of(**host).any(|peer| cx.fleet.is_heard(cx.now, peer.info().id));
-    if !snapshot.replicas.iter().all(|replicas| replicas.iter().any(|host| is_here(&host))) {
-        return 1;
-    }
-    let holders = BTreeSet::from_iter(snapshot.replicas.iter().flatten()).into_iter().filter(is_here).count();
-    holders.clamp(1, FEW_ROOTS).max(holders / HOLDERS_PER_ROOT)
+    let holders = BTreeSet::from_iter(snapshot.replicas.iter().flatten());
+    let holders = holders.into_iter().filter(|host| is_here(cx, **host)).count();
+    if is_on_hosts(cx, snapshot) { holders.clamp(1, FEW_ROOTS).max(holders / HOLDERS_PER_ROOT) } else { 1 }
+}
+
+fn is_on_hosts(cx: &Context, snapshot: &Manifest) -> bool {
+    snapshot.replicas.iter().all(|replicas| replicas.iter().any(|host| is_here(cx, *host)))
+}
+
+fn is_here(cx: &Context, host: HostId) -> bool {
+    cx.fleet.on_disk_of(host).any(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ mod freezing;
 mod herd;
 
 use self::freezing::Freezing;
+pub use self::herd::is_herd_coming;
 use self::herd::{Herd, Tickets};
 use crate::HostId;
 use crate::coordinator::Context;

@@ -22,6 +22,7 @@ pub const FOLLOWER_STAYS: Duration = ms(2_000);
 #[derive(Clone, Debug, Default)]
 pub struct Relaying {
     pub list: RelayList,
+    is_in_herd: bool,
     stage: Stage,
     requests: u32,
     /// When a follower last asked for each step, and for each snapshot by its id.
@@ -41,10 +42,10 @@ enum Stage {
 }
 
 impl Relaying {
-    /// The saved snapshot is to be downloaded, once the leader has said from whom.
-    pub fn ask_leader(&mut self) {
-        (self.stage, self.requests) = (Stage::AwaitsRelays, self.requests.wrapping_add(1));
-        self.list = RelayList::default();
+    /// The saved snapshot is to be downloaded. In a herd, the leader first says from whom.
+    pub fn prepare_download(&mut self) {
+        self.stage = if self.is_in_herd { Stage::AwaitsRelays } else { Stage::HasRelays };
+        (self.list, self.requests) = (RelayList::default(), self.requests.wrapping_add(1));
     }
 
     pub fn request(&self) -> Option<u32> {
@@ -88,6 +89,10 @@ impl Relaying {
 }
 
 impl Supply {
+    pub fn handle_welcome(&mut self, is_in_herd: bool) {
+        self.relaying.is_in_herd = is_in_herd;
+    }
+
     pub fn handle_relays(&mut self, cx: &Context, relays: RelayList) {
         if self.relaying.stage == Stage::AwaitsRelays {
             (self.relaying.stage, self.relaying.list) = (Stage::HasRelays, relays);
