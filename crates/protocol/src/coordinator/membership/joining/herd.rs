@@ -5,13 +5,13 @@
 //! thousand hosts in ten hops.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::Peer;
 use crate::message::{RelayList, Ticket};
+use crate::piece::Replicas;
 use crate::saved::Manifest;
 use crate::{HostId, Time};
 
@@ -66,9 +66,15 @@ impl Herd {
 
 /// Whether a host that is welcomed now may be one of many that need the snapshot, or would have to read it from the store.
 pub fn is_herd_coming(cx: &Context) -> bool {
-    let needs_store = |snapshot: &Arc<Manifest>| cx.config.store.is_some() && !is_on_hosts(cx, snapshot);
-    let mut joiners = cx.fleet.ids().filter(|host| cx.job.membership.host(*host).is_none());
-    !cx.config.embedded && (joiners.nth(FEW_JOINERS).is_some() || cx.job.commit.snapshot.iter().any(needs_store))
+    // A new host knows only the members' addresses.
+    let is_member = |host: &HostId| cx.job.membership.host(*host).is_some();
+    let is_on_a_member = |hosts: &Replicas| hosts.iter().any(|it| is_member(it) && cx.fleet.is_heard(cx.now, *it));
+    let few = match (&cx.config.store, &cx.job.commit.snapshot) {
+        (Some(_), Some(snapshot)) if !snapshot.replicas.iter().all(is_on_a_member) => 0,
+        (Some(_), None) => FEW_ROOTS,
+        _ => FEW_JOINERS,
+    };
+    !cx.config.embedded && cx.fleet.ids().filter(|host| !is_member(host)).nth(few).is_some()
 }
 
 /// How many hosts read this snapshot where it is kept. It is one if some slice is only in the store.

@@ -34,6 +34,10 @@ impl Joining {
             }
             let roots = cx.job.commit.snapshot.as_ref().map_or(1, |snapshot| herd::roots(cx, snapshot));
             let relays = self.herd.1.add(cx, &mut self.tickets, host, roots);
+            if relays.hosts.is_empty() {
+                // The replica hosts may be no members, or may have restarted at other addresses.
+                cx.send(host, ToHost::Directory(cx.fleet.directory()));
+            }
             cx.send(host, ToHost::Join(JoinMessage::Relays(relays)));
         }
     }
