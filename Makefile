@@ -55,7 +55,7 @@ format: .venv/lint.installed
 	$(BIN)/ruff check --fix-only
 	$(BIN)/ruff format
 
-test-tools: build tools network-tools s3-server .venv/test.installed
+test-tools: build tools network-tools s3-server .venv/test.installed .venv/trainers.installed
 
 build-rust-tests:
 	cargo test $(REAL_TIME_CRATES) --no-run
@@ -91,6 +91,16 @@ test-minio: build .venv/test.installed .venv/minio.installed .tools/minio/bin/mi
 
 .tools/minio/bin/minio:
 	micromamba create --quiet --yes --prefix $(CURDIR)/.tools/minio --channel conda-forge minio-server
+
+.PHONY: test-oldest
+# The integrations with the oldest transformers, Accelerate and Lightning that they support. `test` has the newest.
+test-oldest: test-tools .venv/oldest-trainers/installed
+	PYTHONPATH=$(CURDIR)/.venv/oldest-trainers $(PYTEST) -n 2 tests/test_transformers.py tests/test_lightning.py
+
+.venv/oldest-trainers/installed: pyproject.toml .venv/created
+	rm -rf $(@D)
+	$(BIN)/pip install --quiet --no-deps --target $(@D) --group oldest-trainers
+	touch $@
 
 .PHONY: promises
 # The check of the promises, in about ten minutes, as root. For example ARGS='--seed 5', or ARGS=--self-test.

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from ._errors import StateMismatch
+from ._jax import to_jax
 from ._tensors import Array, Layout, from_torch, is_torch, numpy_dtype, overlapping, to_torch
 
 
@@ -21,7 +22,7 @@ class Entry:
 
     name: str
     kind: str
-    """`numpy`, `torch`, `scalar` or `bytes`."""
+    """`numpy`, `torch`, `scalar`, `bytes`, or one of those in `_jax.py`."""
     saved: Array
     old: Any
     priority: int = 0
@@ -185,6 +186,8 @@ def _choose_devices(entries: list[Entry]) -> None:
 def _restore_alone(entry: Entry, claims: _Claims) -> Any:
     if entry.kind == "bytes":
         return entry.saved.tobytes()
+    if entry.kind.startswith("jax"):
+        return to_jax(entry.kind, entry.saved, entry.old)
     if entry.kind == "scalar":
         return entry.saved.copy()[()]
     old = entry.old_layout()

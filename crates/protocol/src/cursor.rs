@@ -194,14 +194,20 @@ pub struct SampleAssignment {
 impl SampleAssignment {
     /// Deals to members in rank order, each given as its batch and what it held in the attempt before, if that was
     /// at the same step. A member keeps a hand that is still the right size, so that its gradients can be carried.
+    /// With micro-batches it also keeps one that must grow, so that DiLoCo's survivors keep their local steps.
     pub fn new(cursor: &Cursor, pace: Pace, members: &[(u64, Option<&Samples>)]) -> Self {
         let batches: Vec<u64> = members.iter().map(|(batch, _)| *batch).collect();
         let quotas = pace.quotas(&batches, cursor.left(pace));
         let quota = |rank: usize| quotas[rank];
-        let kept = |rank: usize| members[rank].1.filter(|hand| hand.len() == quota(rank));
+        let fits = |held: u64, quota: u64| held == quota || (held < quota && pace.micro_batch.is_some());
+        let kept = |rank: usize| members[rank].1.filter(|hand| fits(hand.len(), quota(rank)));
         let mut after = cursor.clone();
         after.consume(&(0..members.len()).filter_map(kept).flat_map(|hand| hand.0.iter().cloned()).collect());
-        let hands = (0..members.len()).map(|rank| kept(rank).cloned().unwrap_or_else(|| after.take(quota(rank), pace)));
+        let hands = (0..members.len()).map(|rank| match kept(rank) {
+            Some(hand) if hand.len() == quota(rank) => hand.clone(),
+            Some(hand) => hand.0.iter().cloned().chain(after.take(quota(rank) - hand.len(), pace).0).collect(),
+            None => after.take(quota(rank), pace),
+        });
         Self { by_rank: hands.collect(), after }
     }
 

@@ -1,0 +1,1 @@
+"""What the integrations with transformers and Lightning share. See journal/trainers.md."""

@@ -1,0 +1,85 @@
+"""A trainer's own bookkeeping as a part of the job's state, so that a joiner has the same logs and counters.
+
+Callbacks run in the loop, which a replay skips. So the worker of rank 0 submits what they have changed with each step.
+"""
+
+import json
+import zlib
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from .._errors import UsageError
+from .._replica import Update
+from .._tensors import Array
+from ..torch import Step
+
+_CHANGES = "trainer/notes"
+"""The length of the compressed changes, and then their bytes if they fit."""
+_SUMS = "trainer/sums"
+_FIRST_WORDS = 1024
+_MOST_BYTES = 1 << 20
+
+
+def to_json(value: object) -> str:
+    return json.dumps(value, default=lambda other: other.tolist() if hasattr(other, "tolist") else str(other))
+
+
+class Notes:
+    def __init__(self) -> None:
+        self.latest: dict[str, str] = {}
+        self.sums: Array = np.zeros(0)
+        """The sums over all members of the numbers that were submitted with the last step."""
+        self.grad_norm: float | None = None
+        self.is_complete = True
+        """Whether the last step had room for all changes. If not, the next has."""
+        self._words = _FIRST_WORDS
+        self._history = b""
+        """One line of JSON for each entry."""
+        self._entries = 0
+
+    def history(self, start: int) -> list[Any]:
+        """The entries from this index on."""
+        count = self._entries - start
+        return list(map(json.loads, self._history.rsplit(b"\n", count)[1:])) if count > 0 else []
+
+    def __len__(self) -> int:
+        return self._entries
+
+    def submit(
+        self, step: Step, numbers: Sequence[float], latest: Mapping[str, str] | None, history: Sequence[object]
+    ) -> None:
+        """Exactly one member gives `latest` and `history`."""
+        words = np.zeros(self._words, np.int32)
+        if latest is not None:
+            changed = {name: text for name, text in latest.items() if self.latest.get(name) != text}
+            data = zlib.compress(json.dumps([changed, list(map(to_json, history[self._entries :]))]).encode(), 1)
+            if len(data) > _MOST_BYTES:
+                raise UsageError(
+                    "the callbacks' state and the new logs take more than a mebibyte, which no step can carry\n"
+                    "hint: keep tensors out of a callback's state. An average of the weights needs instep.torch.join"
+                )
+            words[0] = len(data)
+            if len(data) <= words[1:].nbytes:
+                words[1:].view(np.uint8)[: len(data)] = np.frombuffer(data, np.uint8)
+        step.submit(_CHANGES, words, "sum")
+        step.submit(_SUMS, np.array(numbers, np.float64), "sum")
+
+    def apply(self, update: Update) -> None:
+        words = update[_CHANGES]
+        self.sums = update[_SUMS].copy()
+        self.is_complete = int(words[0]) <= words[1:].nbytes
+        if not self.is_complete:
+            self._words = int(words[0]) // 2
+            return
+        changed, entries = json.loads(zlib.decompress(words[1:].tobytes()[: words[0]]))
+        self.latest = self.latest | changed
+        self._history += "".join(f"\n{entry}" for entry in entries).encode()
+        self._entries += len(entries)
+
+    def state_dict(self) -> dict[str, Any]:
+        return dict(vars(self))
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)

@@ -1,0 +1,6 @@
+"""Sharded and streamed data, in which each sample is used exactly once. See docs/data.md."""
+
+from ._shards import Shards
+from ._sources import from_huggingface, from_parquet, from_tokens
+
+__all__ = ["Shards", "from_huggingface", "from_parquet", "from_tokens"]

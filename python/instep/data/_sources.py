@@ -1,0 +1,125 @@
+"""Common sources as `Shards`. Their further keywords are those of that class."""
+
+import itertools
+import json
+import os
+import tempfile
+from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from .._errors import UsageError, whole_number
+from .._tensors import Array
+from ._shards import Shards
+
+File = str | os.PathLike[str]
+
+_LEAST_BLOCK, _MOST_BLOCKS = 64, 1 << 16
+"""Data that can be read anywhere is cut into blocks, and those are its shards."""
+
+
+def from_tokens(files: File | Iterable[File], length: int, *, dtype: Any = None, **options: Any) -> Shards:
+    """Memory-mapped files of tokens, as int64 arrays of `length` tokens. A shorter rest of a file is left out.
+
+    Args:
+        dtype: The tokens' type in a raw file. An `.npy` file has its own.
+    """
+    paths, length = _sorted(files), whole_number("length", length, 1)
+    blocks = _blocks([len(_map_tokens(path, dtype)) // length for path in paths])
+    return Shards([len(rows) for _, rows in blocks], partial(_read_tokens, paths, dtype, length, blocks), **options)
+
+
+def _map_tokens(path: Path, dtype: Any) -> Array:
+    if path.suffix == ".npy":
+        return np.asarray(np.load(path, mmap_mode="r")).reshape(-1)
+    if dtype is None:
+        raise UsageError(f'{path} doesn\'t say which type its tokens have\nhint: pass it, as in dtype="uint16"')
+    return np.asarray(np.memmap(path, dtype, "r"))
+
+
+def _read_tokens(
+    paths: list[Path], dtype: Any, length: int, blocks: list[tuple[int, range]], block: int, start: int
+) -> Iterator[Array]:
+    file, rows = blocks[block]
+    tokens = _map_tokens(paths[file], dtype)
+    return (tokens[row * length : (row + 1) * length].astype(np.int64) for row in rows[start:])
+
+
+def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None = None, **options: Any) -> Shards:
+    """The rows of Parquet files, as dicts. Each row group is a shard, so nothing need be counted."""
+    from pyarrow import parquet
+
+    footers = {path: parquet.read_metadata(path) for path in _sorted(files)}
+    groups = [(path, group) for path, footer in footers.items() for group in range(footer.num_row_groups)]
+    lengths = [footers[path].row_group(group).num_rows for path, group in groups]
+    return Shards(lengths, partial(_read_parquet, groups, columns), **options)
+
+
+def _read_parquet(
+    groups: list[tuple[Path, int]], columns: Sequence[str] | None, shard: int, start: int
+) -> Iterator[Any]:
+    from pyarrow import parquet
+
+    path, group = groups[shard]
+    with parquet.ParquetFile(path) as file:
+        rows = file.read_row_group(group, columns).slice(start)
+    return itertools.chain.from_iterable(batch.to_pylist() for batch in rows.to_batches(_LEAST_BLOCK))
+
+
+def from_huggingface(dataset: Any, *, lengths: Sequence[int] | File | None = None, **options: Any) -> Shards:
+    """A `datasets.Dataset`, or a `datasets.IterableDataset` such as `streaming=True` gives. Don't shuffle it first.
+
+    A stream can't seek, so a resume reads each lane's present shard from its beginning.
+
+    Args:
+        lengths: The number of items in each of a stream's shards, or a JSON file that keeps them. Without it, or if
+            the file is missing, the whole stream is read once to count them.
+    """
+    if hasattr(dataset, "keys"):
+        raise UsageError(f"this has the splits {', '.join(dataset)}\nhint: pass one of them")
+    if hasattr(dataset, "__len__"):
+        blocks = [rows for _, rows in _blocks([len(dataset)])]
+        return Shards(list(map(len, blocks)), partial(_read_rows, dataset, blocks), **options)
+    if isinstance(lengths, str | os.PathLike):
+        lengths = _kept_lengths(dataset, Path(lengths))
+    lengths = _count(dataset) if lengths is None else lengths
+    if len(lengths) != dataset.num_shards:
+        raise UsageError(f"lengths has {len(lengths)} numbers, but the stream has {dataset.num_shards} shards")
+    return Shards(lengths, partial(_read_stream, dataset), **options)
+
+
+def _read_rows(dataset: Any, blocks: list[range], block: int, start: int) -> Iterator[Any]:
+    return map(dataset.__getitem__, blocks[block][start:])
+
+
+def _read_stream(dataset: Any, shard: int, start: int) -> Iterator[Any]:
+    return itertools.islice(dataset.shard(dataset.num_shards, shard), start, None)
+
+
+def _count(dataset: Any) -> list[int]:
+    return [sum(1 for _ in _read_stream(dataset, shard, 0)) for shard in range(dataset.num_shards)]
+
+
+def _kept_lengths(dataset: Any, path: Path) -> list[int]:
+    if not path.exists():
+        # Other workers may read it at any moment.
+        with tempfile.TemporaryDirectory(dir=path.parent) as folder:
+            (draft := Path(folder, path.name)).write_text(json.dumps(_count(dataset)))
+            draft.replace(path)
+    return list(json.loads(path.read_text()))
+
+
+def _sorted(files: File | Iterable[File]) -> list[Path]:
+    """A glob lists files in another order on each machine."""
+    return sorted(map(Path, [files] if isinstance(files, str | os.PathLike) else files))
+
+
+def _blocks(lengths: list[int]) -> list[tuple[int, range]]:
+    """Each block's file, and its rows there."""
+    size = max(_LEAST_BLOCK, sum(lengths) // _MOST_BLOCKS)
+    return [
+        (file, range(rows)[start : start + size]) for file, rows in enumerate(lengths) for start in range(0, rows, size)
+    ]

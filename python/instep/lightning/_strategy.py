@@ -1,0 +1,117 @@
+"""The strategy: to Lightning each worker is a single device, and `fit` runs the loop in `_run.py`."""
+
+import fcntl
+import os
+from typing import Any
+
+import torch
+from lightning.pytorch.strategies import SingleDeviceStrategy
+from lightning.pytorch.trainer.states import TrainerFn
+from lightning.pytorch.utilities import rank_zero_only
+
+from .._errors import whole_number
+from .._trainers.loader import batch_size_of
+from .._trainers.run import EXCUSE_SECONDS, is_first_on_host
+from ..torch import Job
+from ._refusals import check_supported
+from ._run import FitRun
+
+
+class InstepStrategy(SingleDeviceStrategy):
+    """For `lightning.Trainer(strategy=...)`.
+
+    Args:
+        global_batch: The samples in a step, on any number of workers. It is a multiple of the loader's batch size, and
+            by default that times `accumulate_grad_batches`.
+    """
+
+    strategy_name = "instep"
+
+    def __init__(self, global_batch: int | None = None) -> None:
+        super().__init__()
+        self.global_batch = None if global_batch is None else whole_number("global_batch", global_batch, 1)
+        self.job: Job | None = None
+        """The job, once `fit` has joined it."""
+        self.parallel_devices: list[torch.device] = []
+        """Lightning fills this in from `accelerator=` and `devices=`."""
+        self.global_rank = 0 if is_first_on_host() else 1
+        self._run: FitRun | None = None
+        self._data_lock: int | None = None
+
+    @property
+    def root_device(self) -> torch.device:
+        devices = self.parallel_devices or [torch.device("cpu")]
+        return devices[int(os.environ.get("LOCAL_RANK", 0)) % len(devices)]
+
+    @property
+    def is_global_zero(self) -> bool:
+        return self.global_rank == 0
+
+    def setup_environment(self) -> None:
+        super().setup_environment()
+        # No logger may make its folder before the job has said which worker logs.
+        rank_zero_only.rank = 1 if self.lightning_module.trainer.state.fn == TrainerFn.FITTING else self.global_rank
+        # Workers start at any time, so each calls `prepare_data`, which comes next. They take turns by a lock on their
+        # launcher, which needs no file.
+        self._data_lock = os.open(f"/proc/{os.getppid()}", os.O_RDONLY)
+        fcntl.flock(self._data_lock, fcntl.LOCK_EX)
+
+    def barrier(self, name: str | None = None) -> None:
+        if name == "pre_setup":
+            self._unlock_data()
+
+    def teardown(self) -> None:
+        self._unlock_data()
+        super().teardown()
+
+    def _unlock_data(self) -> None:
+        if self._data_lock is not None:
+            fcntl.flock(self._data_lock, fcntl.LOCK_UN)
+            os.close(self._data_lock)
+            self._data_lock = None
+
+    def setup(self, trainer: Any) -> None:
+        if trainer.state.fn == TrainerFn.FITTING:
+            check_supported(trainer)
+            trainer.fit_loop.setup_data()
+            size, accumulation = batch_size_of(trainer.train_dataloader), trainer.accumulate_grad_batches
+            global_batch = self.global_batch or size * accumulation
+            # `configure_optimizers` may ask for `estimated_stepping_batches`, which is derived from this.
+            trainer.accumulate_grad_batches = max(1, global_batch // size)
+            trainer.fit_loop.run = lambda: self._fit(FitRun(trainer, global_batch, accumulation))
+        super().setup(trainer)
+
+    def _fit(self, run: FitRun) -> None:
+        self._run = run
+        try:
+            run.train()
+        finally:
+            self._run = None
+            del self.lightning_module.trainer.fit_loop.run
+        self.lightning_module.trainer.fit_loop.on_run_end()
+
+    def backward(self, closure_loss: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
+        return super().backward(closure_loss * self._run.loss_scale if self._run else closure_loss, *args, **kwargs)
+
+    def validation_step(self, *args: Any, **kwargs: Any) -> Any:
+        if self._run:
+            self._run.job.excuse(EXCUSE_SECONDS)
+        return super().validation_step(*args, **kwargs)
+
+    def broadcast(self, obj: Any, src: int = 0) -> Any:
+        """Callbacks agree so on whether a file exists or a time is up."""
+        if self._run and self._run.is_between_steps and isinstance(obj, bool | int | float | str):
+            return self._run.once("broadcast", lambda: obj)
+        return obj
+
+    def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None) -> None:
+        run = self._run
+
+        def save() -> None:
+            if run is None or run.job.flush():
+                self.checkpoint_io.save_checkpoint(checkpoint, filepath, storage_options=storage_options)
+
+        if run and run.is_between_steps:
+            run.once("checkpoint", save)
+        elif self.is_global_zero:
+            save()

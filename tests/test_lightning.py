@@ -1,0 +1,156 @@
+"""`instep.lightning.InstepStrategy` against Lightning on a single device."""
+
+import csv
+import os
+from pathlib import Path
+
+import lightning
+import pytest
+import torch
+from lightning.pytorch.callbacks import EarlyStopping, LearningRateMonitor, ModelCheckpoint, StochasticWeightAveraging
+from lightning.pytorch.loggers import CSVLogger
+from lightning.pytorch.utilities import rank_zero_only
+from torch import nn
+from torch.utils.data import DataLoader, DistributedSampler
+
+import instep
+from harness import log
+from in_process import Killed, run_here
+from instep.lightning import InstepStrategy
+from through_faults import meet_faults, run_through_faults
+
+FAULTS = 4, 10, 20
+
+
+@pytest.fixture(autouse=True)
+def as_rank_zero(monkeypatch):
+    monkeypatch.setattr(rank_zero_only, "rank", 0)
+
+
+class Regression(lightning.LightningModule):
+    def __init__(self, interval="step"):
+        super().__init__()
+        torch.manual_seed(0)
+        self.net = nn.Sequential(nn.Linear(4, 8), nn.Tanh(), nn.Linear(8, 1))
+        self.interval = interval
+
+    def loss(self, batch):
+        return (self.net(batch) - batch.prod(1, keepdim=True)).square().mean()
+
+    def training_step(self, batch, batch_idx):
+        loss = self.loss(batch) * (1 + batch_idx % 3 + self.current_epoch)
+        self.log("loss", loss, on_step=False, on_epoch=True)
+        self.log("samples", float(len(batch)), on_step=False, on_epoch=True, reduce_fx="sum")
+        self.log("global_step", float(self.global_step), prog_bar=True)
+        return loss
+
+    def validation_step(self, batch, _):
+        self.log_dict({"val_loss": self.loss(batch), "constant": 1.0})
+
+    def configure_optimizers(self):
+        optimizer = torch.optim.AdamW(self.parameters(), 0.02)
+        steps = self.trainer.estimated_stepping_batches if self.interval == "step" else 5
+        scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, steps)
+        return [optimizer], [{"scheduler": scheduler, "interval": self.interval}]
+
+
+def fit(module, folder, callbacks=(), **options):
+    data = torch.randn(72, 4, generator=torch.Generator().manual_seed(0))
+    # Lightning puts this sampler in the place of `shuffle=True` under DDP.
+    order = {"shuffle": True} if "strategy" in options else {"sampler": DistributedSampler(data[:61], 1, 0)}
+    options = {
+        "max_epochs": 3,
+        "accumulate_grad_batches": 4,
+        "gradient_clip_val": 0.5,
+        "log_every_n_steps": 3,
+    } | options
+    callbacks = [ModelCheckpoint(monitor="val_loss", save_top_k=2, enable_version_counter=False), *callbacks]
+    trainer = lightning.Trainer(logger=CSVLogger(folder), callbacks=callbacks, **options)
+    trainer.fit(module, DataLoader(data[:61], 2, **order), DataLoader(data[61:], 3))
+    trainer.save_checkpoint(folder / "final.ckpt")
+    return trainer
+
+
+def logged(folder):
+    with open(folder / "lightning_logs/version_0/metrics.csv") as file:
+        return {(row["step"], name): float(text) for row in csv.DictReader(file) for name, text in row.items() if text}
+
+
+def check_same_results(ours, stock):
+    found, wanted = (torch.load(folder / "final.ckpt") for folder in (ours, stock))
+    torch.testing.assert_close(found["state_dict"], wanted["state_dict"], atol=1e-4, rtol=0)
+    assert (found["global_step"], found["epoch"]) == (wanted["global_step"], wanted["epoch"])
+    files = [sorted(str(path.relative_to(folder)) for path in folder.rglob("*")) for folder in (ours, stock)]
+    assert files[0] == files[1]
+    assert logged(ours) == pytest.approx(logged(stock), rel=1e-3)
+
+
+def fit_through_faults():
+    class Faulty(Regression):
+        def on_train_batch_start(self, *_):
+            # The first to be killed is the one that logs and saves.
+            if self.trainer.is_global_zero or self.global_step + 1 != FAULTS[0]:
+                meet_faults(self.global_step + 1, FAULTS, self.trainer.strategy.job.excuse)
+
+    log("joining")
+    folder = Path(os.environ["HARNESS_DIR"], "ours")
+    trainer = fit(Faulty(), folder, [LearningRateMonitor()], strategy=InstepStrategy(8), accumulate_grad_batches=1)
+    log("end", is_writer=trainer.is_global_zero, best=Path(trainer.checkpoint_callback.best_model_path).name)
+
+
+@pytest.mark.timeout(900)
+def test_a_run_with_faults_equals_that_on_a_single_device(cluster):
+    run_through_faults(cluster, fit_through_faults, {}, FAULTS)
+    stock = fit(Regression(), cluster.dir / "stock", [LearningRateMonitor()])
+    check_same_results(cluster.dir / "ours", cluster.dir / "stock")
+    best = Path(stock.checkpoint_callback.best_model_path).name
+    assert sorted((it.is_writer, it.best) for it in cluster.events("end")) == [(False, best), (True, best)]
+
+
+class Observed(Regression):
+    killed_after = None
+
+    def on_before_optimizer_step(self, optimizer):
+        self.log("largest", max(each.grad.abs().max() for each in self.parameters()))
+
+    def on_train_batch_start(self, *_):
+        if self.global_step == self.killed_after:
+            self.trainer.strategy.job.flush()
+            raise Killed
+
+
+def test_early_stopping_and_an_epochs_schedule_go_on_through_a_restart(cluster):
+    def run(name, killed_after=None, **options):
+        module = Observed("epoch")
+        module.killed_after = killed_after
+        options |= {"max_epochs": 9, "gradient_clip_algorithm": "value"}
+        return fit(module, cluster.dir / name, [EarlyStopping("constant", patience=3)], **options).global_step
+
+    assert run("stock") == 32
+    assert run_here(cluster, lambda: run("ours", 20, strategy=InstepStrategy())) is None
+    assert run_here(cluster, lambda: run("ours", strategy=InstepStrategy())) == 32
+    check_same_results(cluster.dir / "ours", cluster.dir / "stock")
+
+
+class Manual(Regression):
+    automatic_optimization = False
+
+
+class OnPlateau(Regression):
+    def configure_optimizers(self):
+        optimizer = torch.optim.AdamW(self.parameters())
+        return [optimizer], [{"scheduler": torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer), "monitor": "loss"}]
+
+
+@pytest.mark.parametrize(
+    ("name", "kind", "options"),
+    [
+        ("manual optimization", Manual, {"gradient_clip_val": None, "accumulate_grad_batches": 1}),
+        ("ReduceLROnPlateau", OnPlateau, {}),
+        ("StochasticWeightAveraging", Regression, {"callbacks": [StochasticWeightAveraging(0.1)]}),
+        ("reload_dataloaders_every_n_epochs", Regression, {"reload_dataloaders_every_n_epochs": 1}),
+    ],
+)
+def test_what_cannot_be_supported_is_refused_by_name(tmp_path, name, kind, options):
+    with pytest.raises(instep.UsageError, match=name):
+        fit(kind(), tmp_path, strategy=InstepStrategy(), **options)

@@ -1,0 +1,156 @@
+"""`instep.transformers.Trainer` against the stock one."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+import torch
+import transformers
+from safetensors.torch import load_file
+
+import instep.transformers
+from harness import log
+from in_process import Killed, run_here
+from through_faults import meet_faults, run_through_faults
+
+FAULTS = 4, 9, 19
+ALONE = {"LOCAL_RANK": "-1"}
+"""Accelerate would leave a process group in the test's own process."""
+
+
+def texts(count, seed):
+    """Their numbers of labels differ, so a mean over samples is not the mean over tokens."""
+    tokens = torch.randint(8, (count, 12), generator=torch.Generator().manual_seed(seed)).cumsum(1) % 32
+    return [
+        {"input_ids": row, "labels": row.masked_fill(torch.arange(12) > 2 + index * 7 % 9, -100)}
+        for index, row in enumerate(tokens)
+    ]
+
+
+def llama(kind=transformers.LlamaForCausalLM):
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 16, "intermediate_size": 32, "num_hidden_layers": 1, "num_attention_heads": 2}
+    return kind(transformers.LlamaConfig(vocab_size=32, pad_token_id=0, tie_word_embeddings=True, **sizes))
+
+
+def make_trainer(kind, folder, settings=None, **options):
+    defaults = {"per_device_train_batch_size": 2, "gradient_accumulation_steps": 4, "per_device_eval_batch_size": 3}
+    defaults |= {"learning_rate": 0.01, "warmup_steps": 3, "max_grad_norm": 0.5, "dataloader_pin_memory": False}
+    defaults |= {"logging_steps": 5, "eval_strategy": "steps", "eval_steps": 6, "save_steps": 6, "report_to": []}
+    arguments = transformers.TrainingArguments(str(folder), **defaults | (settings or {}))
+    options = {"model": llama(), "train_dataset": texts(61, 0), "eval_dataset": texts(11, 1)} | options
+    return kind(args=arguments, **options)
+
+
+def fine_tune(kind, folder, settings=None, **options):
+    trainer = make_trainer(kind, folder, settings, **options)
+    trainer.train()
+    trainer.save_model()
+    trainer.save_state()
+    return trainer
+
+
+def check_same_results(ours, stock):
+    torch.testing.assert_close(*(load_file(it / "model.safetensors") for it in (ours, stock)), atol=1e-4, rtol=0)
+    assert sorted(it.name for it in ours.iterdir()) == sorted(it.name for it in stock.iterdir())
+    states = [json.loads((it / "trainer_state.json").read_text()) for it in (ours, stock)]
+    for name in "global_step", "max_steps", "epoch", "best_global_step", "total_flos", "num_input_tokens_seen":
+        assert states[0][name] == states[1][name], name
+    for entries in zip(states[0]["log_history"], states[1]["log_history"], strict=True):
+        found, wanted = ({k: v for k, v in it.items() if "time" not in k and "second" not in k} for it in entries)
+        assert found == pytest.approx(wanted, rel=1e-3)
+
+
+SETTINGS = {"load_best_model_at_end": True, "include_num_input_tokens_seen": "all", "save_total_limit": 2}
+
+
+def train_through_faults():
+    class Faults(transformers.TrainerCallback):
+        def on_step_begin(self, args, state, control, **_):
+            # The first to be killed is the one that logs and saves.
+            if state.is_world_process_zero or state.global_step + 1 != FAULTS[0]:
+                meet_faults(state.global_step + 1, FAULTS, trainer.job.excuse)
+
+        def on_log(self, args, state, control, logs, **_):
+            if state.is_world_process_zero and "loss" in logs:
+                log("log", step=state.global_step)
+
+    settings = SETTINGS | {"gradient_accumulation_steps": 1, "use_cpu": True}
+    folder = Path(os.environ["HARNESS_DIR"], "ours")
+    trainer = make_trainer(instep.transformers.Trainer, folder, settings, global_batch=8, callbacks=[Faults])
+    log("joining")
+    trainer.train()
+    trainer.save_model()
+    trainer.save_state()
+    log("end", is_writer=trainer.is_world_process_zero(), entries=len(trainer.state.log_history))
+
+
+@pytest.mark.timeout(900)
+def test_a_run_with_faults_equals_the_stock_trainers(cluster):
+    run_through_faults(cluster, train_through_faults, {}, FAULTS)
+    stock = fine_tune(transformers.Trainer, cluster.dir / "stock", SETTINGS)
+    check_same_results(cluster.dir / "ours", cluster.dir / "stock")
+    assert [event.step for event in cluster.events("log")] == [5, 10, 15, 20]
+    entries = len(stock.state.log_history)
+    assert sorted((it.is_writer, it.entries) for it in cluster.events("end")) == [(False, entries), (True, entries)]
+    transformers.LlamaForCausalLM.from_pretrained(cluster.dir / "ours/checkpoint-24")
+
+
+def classification():
+    def labelled(count, seed):
+        return [{"input_ids": it["input_ids"], "labels": index % 2} for index, it in enumerate(texts(count, seed))]
+
+    return {
+        "model": llama(transformers.LlamaForSequenceClassification),
+        "train_dataset": labelled(21, 0),
+        "eval_dataset": labelled(11, 1),
+        "compute_metrics": lambda it: {"accuracy": (it.predictions.argmax(1) == it.label_ids).mean(), "none": 0},
+        "callbacks": [transformers.EarlyStoppingCallback(3)],
+    }
+
+
+def test_early_stopping_counts_on_through_a_restart_and_stays_stopped(cluster):
+    class Kill(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            if state.global_step == 10:
+                raise Killed
+
+    def run(kind, name, *callbacks):
+        options = classification()
+        options["callbacks"] += callbacks
+        return fine_tune(kind, cluster.dir / name, settings, **options).state.global_step
+
+    settings = {"eval_strategy": "epoch", "save_strategy": "epoch", "num_train_epochs": 9, "logging_steps": 1}
+    settings |= {"metric_for_best_model": "none", "load_best_model_at_end": True}
+    assert run(transformers.Trainer, "stock") == 12
+    assert run_here(cluster, lambda: run(instep.transformers.Trainer, "ours", Kill()), env=ALONE) is None
+    for _ in range(2):
+        assert run_here(cluster, lambda: run(instep.transformers.Trainer, "ours"), env=ALONE) == 12
+        check_same_results(cluster.dir / "ours", cluster.dir / "stock")
+
+
+class Stream(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        return iter(texts(8, 0))
+
+
+class Halving(transformers.TrainerCallback):
+    def on_pre_optimizer_step(self, args, state, control, model, **_):
+        next(model.parameters()).grad.mul_(0.5)
+
+
+@pytest.mark.parametrize(
+    ("name", "settings", "options"),
+    [
+        ("FSDP", {"fsdp": "full_shard"}, {}),
+        ("auto_find_batch_size", {"auto_find_batch_size": True}, {}),
+        ("ReduceLROnPlateau", {"lr_scheduler_type": "reduce_lr_on_plateau"}, {}),
+        ("IterableDataset", {"max_steps": 2}, {"train_dataset": Stream()}),
+        ("no multiple of the batch size", {}, {"global_batch": 7}),
+        ("on_pre_optimizer_step", {}, {"callbacks": [Halving]}),
+    ],
+)
+def test_what_cannot_be_supported_is_refused_by_name(cluster, name, settings, options):
+    with pytest.raises(instep.UsageError, match=name):
+        run_here(cluster, lambda: fine_tune(instep.transformers.Trainer, cluster.dir, settings, **options), env=ALONE)
