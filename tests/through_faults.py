@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from harness import await_flag, first_to, flagged, log
+from harness import await_flag, first_to, flagged, log, wait_until
 
 STARTING_S = 240
 """A worker may import large libraries on a busy machine."""
@@ -30,16 +30,22 @@ def meet_faults(step, steps, excuse):
 
 def run_through_faults(cluster, program, args, steps):
     """The program logs "joining" just before it joins. Returns the hosts that have finished the job."""
+
+    def wait_for(event, **fields):
+        wait_until(lambda: cluster.events(event, **fields) or not all(it.running for it in hosts), event, STARTING_S)
+        assert cluster.events(event, **fields), "a host has exited"
+
     coordinator = cluster.coordinator(store=cluster.store(), min_workers=2)
     hosts = [cluster.host(program, 1, args, restarts=1) for _ in range(2)]
-    cluster.wait_events("step", step=steps[0], timeout=STARTING_S)
-    cluster.wait_events("step", step=steps[1], timeout=STARTING_S)
+    wait_for("step", step=steps[0])
+    wait_for("step", step=steps[1])
     hosts.append(cluster.host(program, 1, args))
-    cluster.wait_events("joining", host=hosts[2].name, timeout=STARTING_S)
+    wait_for("joining", host=hosts[2].name)
     cluster.flag("joining")
     cluster.wait_members(3, timeout=STARTING_S)
     cluster.flag("joined")
-    cluster.wait_events("step", step=steps[2], timeout=STARTING_S)
+    wait_for("step", step=steps[2])
+    cluster.wait_committed(steps[2] - 1)
     for process in coordinator, *hosts:
         process.kill()
     cluster.flag("resumed")

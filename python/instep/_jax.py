@@ -31,5 +31,5 @@ def to_jax(kind: str, saved: Array, old: Any) -> Any:
     if kind.startswith(_KEY):
         value = jax.random.wrap_key_data(value, impl=kind.removeprefix(_KEY))
     elif kind == _WEAK:
-        value = jax.lax.convert_element_type(value, type(saved.dtype.type(0).item()))
+        value = jax.numpy.full(saved.shape, saved.dtype.type(0).item()).at[...].set(value)
     return jax.device_put(value, old.sharding) if is_jax(old) and old.committed else value
