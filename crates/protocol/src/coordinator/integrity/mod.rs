@@ -3,10 +3,11 @@
 pub mod archive_copies;
 pub mod changed_state;
 pub mod healing;
+mod lone_replay;
 pub mod newest_hash;
 pub mod replays;
 pub mod result_hash;
 pub mod returning_members;
 pub mod second_opinion;
-mod tie;
+pub mod tie;
 pub mod unconfirmed_result;

@@ -9,7 +9,7 @@ use crate::coordinator::Context;
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::{Protection, do_all_disks_fail, retention, why_unprotected};
 use crate::coordinator::ending::finish;
-use crate::coordinator::integrity::changed_state;
+use crate::coordinator::integrity::{changed_state, tie};
 use crate::coordinator::membership::admission;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving;
@@ -51,6 +51,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         data_lost: holdup.as_ref().is_some_and(|holdup| holdup.data_lost),
         awaited: holdup.as_ref().map(|holdup| holdup.awaited),
         waiting_for: holdup.map(|holdup| holdup.reason),
+        warnings: leader.map(|leader| super::warnings::warnings(cx, leader)).unwrap_or_default(),
         survives: survives(cx, protection),
         copies: protection.copies,
         stored: protection.stored,
@@ -79,6 +80,9 @@ pub fn status(cx: &Context, view: &View) -> Status {
         hosts,
         epochs: job.history.iter().cloned().collect(),
         removals: view.removals.recent(cx.now),
+        removals_by_cause: view.removals.by_cause.clone(),
+        scalars: leader.iter().flat_map(|leader| leader.timing.scalars.iter().cloned()).collect(),
+        commit_lag_ms: leader.map_or(0, |leader| leader.durability.window.lag(cx.now).as_millis() as u64),
         network: NetworkCounts::default(),
         steps: leader.iter().flat_map(|leader| leader.timing.steps.iter().cloned()).collect(),
     }
@@ -106,6 +110,10 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
             Some(Awaited::Migration.said_as(reason))
         }
         RoleView::Leading(_) if !finish::needs_its_hosts(cx) => None,
+        RoleView::Leading(leader) if let Some(reason) = tie::describe_doubts(cx) => {
+            let data_lost = leader.failed_downloads.holdup(cx).is_some_and(|holdup| holdup.data_lost);
+            Some(Holdup { awaited: Awaited::Arbiter, reason, data_lost })
+        }
         // Another worker may be downloading what it is about to replay.
         RoleView::Leading(leader)
             if let Some(holdup) = leader.replays.holdup(cx)
@@ -344,6 +352,8 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             address: info.address.clone(),
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
+            has_notice: roster.has_notice,
+            catching_up: peer.beat.catching_up.filter(|_| cx.fleet.is_heard(cx.now, info.id)),
             cannot_reach: cannot_reach(cx, leader, info.id),
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],
