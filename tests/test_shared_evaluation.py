@@ -42,12 +42,11 @@ def check_sums(cluster):
 
 
 def test_each_item_is_computed_once_and_a_slow_share_removes_nobody(cluster):
-    coordinator = cluster.coordinator()
-    cluster.finish(cluster.host(train, 3, {"trouble": "sleep"}))
+    cluster.finish(host := cluster.host(train, 3, {"trouble": "sleep"}))
     check_sums(cluster)
     assert len(cluster.events("sums", step=20)) >= 3
     assert sorted(item for share in cluster.events("share", step=10) for item in share.items) == list(range(ITEMS))
-    assert "kept the rest waiting" not in coordinator.output()
+    assert "kept the rest waiting" not in host.output()
 
 
 def test_the_share_of_a_killed_worker_is_computed_by_another(cluster):
