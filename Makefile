@@ -113,7 +113,8 @@ test-minio: build .venv/test.installed .venv/minio.installed .tools/minio/bin/mi
 .PHONY: test-oldest
 # The integrations with the oldest transformers, Accelerate and Lightning that they support. `test` has the newest.
 test-oldest: test-tools .venv/oldest-trainers/installed
-	PYTHONPATH=$(CURDIR)/.venv/oldest-trainers $(PYTEST) -n 2 tests/test_transformers.py tests/test_lightning.py
+	PYTHONPATH=$(CURDIR)/.venv/oldest-trainers $(PYTEST) -n 2 -p no:huggingface_hub \
+		tests/test_transformers.py tests/test_lightning.py
 
 .venv/oldest-trainers/installed: pyproject.toml .venv/created
 	rm -rf $(@D)

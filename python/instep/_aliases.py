@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from ._contents import checksum_of
+from ._jax import is_jax
 from ._places import Extent, Footprint, Places, extent_of, is_array, is_same_entry, places
 
 
@@ -67,4 +68,4 @@ def _contents(value: Any) -> object:
 def _outline(item: Any) -> object:
     if isinstance(item, tuple):
         return tuple(map(_outline, item))
-    return id(item) if isinstance(item, dict | list) or is_array(item) else repr(item)
+    return id(item) if isinstance(item, dict | list) or is_array(item) or is_jax(item) else repr(item)

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from ._jax import from_jax, is_jax
 from ._tensors import Array, from_torch, is_torch
 
 _PIECE_BYTES = 1 << 20
@@ -28,6 +29,8 @@ def _entries(value: Any, name: str, pool: Executor) -> Iterator[tuple[str, str]]
     elif isinstance(value, np.ndarray) or is_torch(value):
         array = from_torch(value, name) if is_torch(value) else np.asarray(value)
         yield name, repr((array.shape, _checksums(array, pool)))
+    elif is_jax(value):
+        yield from _entries(from_jax(value)[1], name, pool)
     else:
         yield name, repr(value)
 
