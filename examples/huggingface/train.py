@@ -14,6 +14,7 @@ from instep.transformers import Trainer  # In place of transformers.Trainer.
 
 name = sys.argv[1] if sys.argv[1:] else "distilbert/distilgpt2"
 tokenizer = AutoTokenizer.from_pretrained(name)
+tokenizer.pad_token = tokenizer.eos_token
 tokens = tokenizer(" ".join("\n".join(topics.values()).split()), return_tensors="pt", verbose=False).input_ids[0]
 rows = [{"input_ids": row, "labels": row} for row in tokens.unfold(0, 64, 64)]
 

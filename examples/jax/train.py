@@ -27,7 +27,7 @@ def optimize(state, gradients):
 
 
 def apply(update):
-    state.update(optimize(state, instep.jax.result(update, like=params)))
+    state.update(optimize(state, instep.jax.result(update, like=state["params"])))
 
 
 with instep.join(state, apply, batch=16) as job:

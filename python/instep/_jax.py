@@ -23,9 +23,18 @@ def from_jax(value: Any) -> tuple[str, Array]:
 
 
 def to_jax(kind: str, saved: Array, old: Any) -> Any:
-    """It goes where the old value was placed, if the program has placed that."""
+    """The old value if that is right. A new one goes where the program has placed the old."""
     import jax
 
+    if is_jax(old) and not old.is_deleted():
+        old_kind, values = from_jax(old)
+        if (old_kind, values.dtype, values.shape, values.tobytes()) == (
+            kind,
+            saved.dtype,
+            saved.shape,
+            saved.tobytes(),
+        ):
+            return old
     # On a CPU, JAX may keep the memory that it is given.
     value = jax.device_put(saved.copy())
     if kind.startswith(_KEY):
