@@ -9,6 +9,7 @@ mod advancing;
 mod attempt;
 mod context;
 mod departure;
+mod evaluations;
 mod held_messages;
 mod integrity;
 mod learning;
@@ -29,6 +30,7 @@ use self::context::Context;
 use self::departure::{Departure, LINGER_ALONE};
 use self::integrity::result_hashes::ResultHashes;
 use self::integrity::{archive, failed_replays};
+pub use self::learning::listener::Listener;
 use self::learning::supply::Supply;
 use self::learning::trial_read::TrialRead;
 use self::persist::copying::Copying;
@@ -41,6 +43,7 @@ use self::workers::Worker;
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
+use crate::evaluation::EvaluationReply;
 use crate::hash_archive::HashArchive;
 use crate::job_state::{Body, JobState};
 use crate::lineage::Ballot;
@@ -134,6 +137,7 @@ pub struct Host {
     last_heard: Time,
     last_holdup: Time,
     departure: Departure,
+    evaluations: evaluations::Evaluations,
 }
 
 impl Host {
@@ -191,6 +195,7 @@ impl Host {
             last_heard: Time::ZERO,
             last_holdup: Time::ZERO,
             departure: Departure::default(),
+            evaluations: Default::default(),
         }
     }
 
@@ -397,9 +402,16 @@ impl Host {
                 }
             }
             ToHost::HashResult(attempt) => self.result_hashes.handle_request(&mut self.cx, &self.workers, attempt),
-            ToHost::TrialRead(attempt) => self.trial_read.handle_request(self.cx.now, attempt),
+            ToHost::TrialRead(attempt) => self.trial_read.handle_request(&self.cx, attempt),
             ToHost::SnapshotFailed { is_unproved } => {
                 self.pass_on(&ToWorker::SnapshotFailed { is_unproved }, Worker::waits_for_commit)
+            }
+            ToHost::Evaluation(serial, id, reply) => {
+                // Reminders would fill the socket of a worker that is paused.
+                let listens = |worker: &Worker| reply != EvaluationReply::Wait || worker.silence(self.cx.now).is_none();
+                if self.workers.get(&serial).is_some_and(listens) {
+                    self.cx.tell(serial, ToWorker::Evaluation(id, reply));
+                }
             }
             ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
             ToHost::MustReach(peer) => {
@@ -487,6 +499,7 @@ impl Host {
         self.are_digests_due = true;
         self.follow_record();
         self.send_heartbeat();
+        self.evaluations.handle_welcome(&mut self.cx);
         if is_new_leader && !self.traces.is_empty() {
             self.cx.send(ToLeader::Traces(self.traces.clone()));
         }
@@ -710,6 +723,14 @@ impl Host {
         self.tend_workers();
     }
 
+    /// A member has passed on a shard of so many bytes, which is now in its buffer.
+    pub fn handle_passed(&mut self, now: Time, attempt: AttemptId, bytes: u64) {
+        self.cx.now = self.clock.advance(now);
+        if self.supply.handle_passed(self.cx.now, attempt, bytes) {
+            self.tend_workers();
+        }
+    }
+
     /// Whether the pieces of this copy are still awaited. A second fetch of them may end after the first has succeeded.
     pub fn is_fetching_copy(&self, id: CopyId) -> bool {
         self.copying.is_fetching(id)
@@ -775,7 +796,9 @@ impl Host {
         let flushing = self.workers.iter().filter(|(serial, worker)| {
             worker.is_held_by_saving() || self.result_hashes.may_hash_for_others(&self.cx, **serial)
         });
+        self.evaluations.retain(|serial| self.workers.contains_key(serial));
         let mut beat = Heartbeat {
+            is_excused: self.evaluations.is_any_excused(&self.cx, &self.crew.0),
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),
             archive_digests: std::mem::take(&mut self.are_digests_due).then(|| self.archive.digests()),
@@ -795,6 +818,7 @@ impl Host {
             moved: self.cx.activity.moved(),
             saving: self.cx.saving_progress(),
             downloading: self.supply.image_progress(&self.cx),
+            catching_up: self.supply.catching_up,
             advancing: self.write_failures.advancing(&self.cx),
             ..Heartbeat::default()
         };

@@ -261,7 +261,7 @@ fn awaited_workers(cx: &Context, leader: &LeaderView) -> String {
         let pace = admission::binding_pace(cx)?;
         let others = cx.fleet.awake(cx.now).filter(|(_, roster)| roster.pace != pace);
         let hosts = some_of(others.map(|(peer, _)| &*peer.info().name))?;
-        Some(format!("; {hosts} has another `global_batch` or `samples` than the job, and is kept out"))
+        Some(format!("; {hosts} has another `micro_batch`, `global_batch` or `samples` than the job, and is kept out"))
     });
     let present = present_workers(cx);
     let hint = match present {
@@ -344,6 +344,7 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             address: info.address.clone(),
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
+            catching_up: peer.beat.catching_up.filter(|_| cx.fleet.is_heard(cx.now, info.id)),
             cannot_reach: cannot_reach(cx, leader, info.id),
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],
