@@ -20,8 +20,8 @@ pub struct Element {
     pub safetensors: &'static str,
     numpy: &'static str,
     kind: u8,
-    size: usize,
-    combinable: Option<DType>,
+    pub size: usize,
+    pub combinable: Option<DType>,
     descr: PyOnceLock<Py<PyArrayDescr>>,
 }
 
@@ -67,6 +67,22 @@ impl Element {
         ELEMENTS.iter().find(|element| element.safetensors == safetensors)
     }
 
+    /// Only the types that can be combined. A complex tensor may have a conjugation pending, which DLPack doesn't show.
+    pub fn of_dlpack(code: u8, bits: u8) -> Option<&'static Self> {
+        const INT: u8 = 0;
+        const FLOAT: u8 = 2;
+        const BFLOAT: u8 = 4;
+        Some(Self::of(match (code, bits) {
+            (FLOAT, 16) => DType::F16,
+            (BFLOAT, 16) => DType::Bf16,
+            (FLOAT, 32) => DType::F32,
+            (FLOAT, 64) => DType::F64,
+            (INT, 32) => DType::I32,
+            (INT, 64) => DType::I64,
+            _ => return None,
+        }))
+    }
+
     pub fn described_by(descr: &Bound<'_, PyArrayDescr>) -> Option<&'static Self> {
         if descr.is_native_byteorder() == Some(false) {
             return None;
@@ -103,7 +119,7 @@ pub fn combinable(name: &str, descr: &Bound<'_, PyArrayDescr>) -> PyResult<DType
 /// A C-contiguous array that is kept alive so that its bytes can be read without the interpreter lock.
 pub struct Pinned {
     array: Py<PyUntypedArray>,
-    addresses: Range<usize>,
+    pub addresses: Range<usize>,
     pub shape: Shape,
 }
 
@@ -113,6 +129,10 @@ impl Pinned {
         let array = if array.is_c_contiguous() { array.clone() } else { contiguous_copy(array)? };
         let shape = array.shape().iter().map(|&extent| extent as u64).collect();
         Ok(Self { addresses: addresses(&array), shape, array: array.unbind() })
+    }
+
+    pub fn clone_ref(&self, py: Python<'_>) -> Self {
+        Self { array: self.array.clone_ref(py), addresses: self.addresses.clone(), shape: self.shape.clone() }
     }
 
     pub fn copy<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyUntypedArray>> {

@@ -13,11 +13,17 @@ use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::array::{Element, Pinned};
 use crate::error::{misuse, unsupported};
 use crate::sharing::{self, Layout};
+use crate::tensor::Tensor;
+
+/// The view of a larger tensor is not kept, so that its memory is freed as soon as `apply` replaces it.
+const LARGEST_KEPT_VIEW: usize = 256 << 10;
+
+const TORCH_NODE: &str = r#"{"array":"torch"}"#;
 
 /// Deeper than any real state, and shallow enough that a container that holds itself can't overflow the stack.
 const MAX_DEPTH: usize = 64;
@@ -42,6 +48,17 @@ pub struct Flat {
     pub sharing: String,
 }
 
+/// NumPy views of small PyTorch tensors, by their addresses. A view keeps its memory alive, and is slow to make.
+#[derive(Default)]
+pub struct Views(FxHashMap<usize, View>);
+
+struct View {
+    element: &'static Element,
+    array: Pinned,
+    /// In the present walk.
+    is_used: bool,
+}
+
 /// Where the user's own value lies, as `portable` tells it.
 #[derive(FromPyObject)]
 enum Original<'py> {
@@ -53,13 +70,14 @@ enum Original<'py> {
 ///
 /// Its `portable(value, name)` turns whatever is not a plain NumPy array into its node, such an array, and its
 /// [`Original`] unless it is immutable. Its `describe_class(value, name)` gives the class of a container. Either may raise.
-pub fn flatten(replica: &Bound<'_, PyAny>) -> PyResult<Flat> {
+pub fn flatten(replica: &Bound<'_, PyAny>, views: &mut Views) -> PyResult<Flat> {
     let py = replica.py();
     let state = replica.call_method0(intern!(py, "current"))?;
     let portable = &replica.getattr(intern!(py, "portable"))?;
     let describe_class = &replica.getattr(intern!(py, "describe_class"))?;
-    let mut walk = Walk { flat: Flat::default(), path: String::new(), layouts: Vec::new(), portable, describe_class };
+    let mut walk = Walk { flat: Flat::default(), path: String::new(), layouts: Vec::new(), views, portable, describe_class };
     walk.value(&state, 0)?;
+    walk.views.0.retain(|_, view| std::mem::take(&mut view.is_used));
     let further_keys: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
     if !further_keys.is_empty() {
         let tree = &mut walk.flat.tree;
@@ -81,7 +99,7 @@ type Image<'py> = (String, String, Vec<String>, Vec<Bound<'py, PyUntypedArray>>)
 /// A copy of a replica's state, as its `restore` takes one. With it, a state can be saved and loaded without a job.
 #[pyfunction]
 pub fn image_of<'py>(replica: &Bound<'py, PyAny>) -> PyResult<Image<'py>> {
-    let Flat { tree, leaves, sharing } = flatten(replica)?;
+    let Flat { tree, leaves, sharing } = flatten(replica, &mut Views::default())?;
     let arrays = leaves.iter().map(|leaf| leaf.array.copy(replica.py())).collect::<PyResult<_>>()?;
     Ok((tree, sharing, leaves.into_iter().map(|leaf| leaf.name).collect(), arrays))
 }
@@ -103,6 +121,7 @@ struct Walk<'a, 'py> {
     path: String,
     /// With the index of the leaf.
     layouts: Vec<(usize, Layout)>,
+    views: &'a mut Views,
     portable: &'a Bound<'py, PyAny>,
     describe_class: &'a Bound<'py, PyAny>,
 }
@@ -112,7 +131,15 @@ impl<'py> Walk<'_, 'py> {
         if depth > MAX_DEPTH {
             return Err(misuse(format!("the state is nested over {MAX_DEPTH} deep; does it contain itself?")));
         }
-        if let Ok(array) = value.cast_exact::<PyUntypedArray>()
+        let tensor = Tensor::of(value);
+        if let Some(tensor) = &tensor
+            // `portable` refuses some attributes.
+            && value.getattr(intern!(value.py(), "__dict__"))?.is_empty()?
+            && let Some(array) = self.kept_view(tensor)
+        {
+            self.leaf(TORCH_NODE, tensor.element, array, Some(Layout::of_tensor(tensor, String::new())));
+            Ok(())
+        } else if let Ok(array) = value.cast_exact::<PyUntypedArray>()
             && let Some(element) = Element::described_by(&array.dtype())
         {
             self.array(r#"{"array":"numpy"}"#, element, array, Some(Layout::of(array)))
@@ -143,8 +170,23 @@ impl<'py> Walk<'_, 'py> {
                 Original::InHostMemory(array) => Layout::of(&array),
                 Original::OnAccelerator(layout) => layout,
             });
+            if let Some(tensor) = tensor.filter(|tensor| node == TORCH_NODE && tensor.len() <= LARGEST_KEPT_VIEW)
+                && array.is_c_contiguous()
+                && crate::array::addresses(&array) == tensor.addresses()
+            {
+                self.views.0.insert(tensor.address, View { element, array: Pinned::new(&array)?, is_used: true });
+            }
             self.array(&node, element, &array, layout)
         }
+    }
+
+    fn kept_view(&mut self, tensor: &Tensor) -> Option<Pinned> {
+        let view = self.views.0.get_mut(&tensor.address).filter(|view| {
+            std::ptr::eq(view.element, tensor.element) && view.array.shape == tensor.shape
+                && tensor.is_on_host() && tensor.is_contiguous()
+        })?;
+        view.is_used = true;
+        Some(view.array.clone_ref(self.portable.py()))
     }
 
     fn array(
@@ -154,11 +196,15 @@ impl<'py> Walk<'_, 'py> {
         array: &Bound<'py, PyUntypedArray>,
         layout: Option<Layout>,
     ) -> PyResult<()> {
+        self.leaf(node, element, Pinned::new(array)?, layout);
+        Ok(())
+    }
+
+    fn leaf(&mut self, node: &str, element: &'static Element, array: Pinned, layout: Option<Layout>) {
         let address = layout.as_ref().and_then(Layout::host_address);
         self.layouts.extend(layout.map(|layout| (self.flat.leaves.len(), layout)));
         self.flat.tree.push_str(node);
-        self.flat.leaves.push(Leaf { name: self.path.clone(), element, array: Pinned::new(array)?, address });
-        Ok(())
+        self.flat.leaves.push(Leaf { name: self.path.clone(), element, array, address });
     }
 
     /// Closes the node of a container or a string whose contents have been written.

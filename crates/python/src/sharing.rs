@@ -46,6 +46,16 @@ impl Layout {
         }
     }
 
+    pub fn of_tensor(tensor: &crate::tensor::Tensor, device: String) -> Self {
+        let itemsize = tensor.element.size as i64;
+        let axis = |(&extent, &stride): (&u64, &i64)| Axis {
+            extent: extent as i64,
+            stride: if extent > 1 { stride * itemsize } else { 0 },
+        };
+        let axes = tensor.shape.iter().zip(&tensor.strides).map(axis).collect();
+        Self { device, address: tensor.address as i64, itemsize, axes }
+    }
+
     /// The address of the first element, if there is one and it is in host memory.
     pub fn host_address(&self) -> Option<usize> {
         (self.device.is_empty() && !self.is_empty()).then_some(self.address as usize)

@@ -13,9 +13,9 @@ use crate::results::INTERNAL;
 #[pyclass(frozen, subclass, module = "instep._native")]
 pub struct Submitter {
     #[pyo3(get, name = "_job")]
-    job: Py<Job>,
+    pub job: Py<Job>,
     #[pyo3(get, name = "_ticket")]
-    ticket: u64,
+    pub ticket: u64,
 }
 
 #[pymethods]

@@ -20,12 +20,14 @@ import operator
 import zlib
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping, Sequence
+from itertools import accumulate, pairwise
 from typing import Any, NoReturn
 
 import numpy as np
 import torch
 from torch.amp.grad_scaler import GradScaler
 
+from .. import _native
 from .._errors import changed_state
 from ._attributes import Saved, first_difference
 from ._modules import ModuleTree
@@ -106,7 +108,7 @@ class Guard:
         _complain_of_any(self._others.follow(tensors) or self._others.differing(self._part_samples))
         if self._window is not None:
             name, start, copied = self._window
-            if not torch.equal(self._read_window(name, start), copied):
+            if self._read_window(name, start) != copied:
                 _complain(name)
 
     def has_changed(self, owner: str, parameters: Container[int]) -> bool:
@@ -152,7 +154,7 @@ class Guard:
                     _complain(f"the state of optimizer {number}")
             _complain(name)
 
-    def _read_window(self, name: str, start: int) -> torch.Tensor:
+    def _read_window(self, name: str, start: int) -> bytes:
         """Looked up each time, since `weight.data = backup` leaves borrowed values behind in the old memory."""
         return _bits([self._weights.flats[name][start : start + _WINDOW_ELEMENTS]])
 
@@ -217,6 +219,7 @@ class _Views:
 
     def __init__(self) -> None:
         self._names: list[str] = []
+        self._layouts: int | None = None
         self._addresses: list[int] = []
         self._forms: list[object] = []
         self.flats: dict[str, torch.Tensor] = {}
@@ -224,7 +227,10 @@ class _Views:
 
     def follow(self, tensors: Mapping[str, torch.Tensor]) -> list[str]:
         """Makes new views if any tensor lies elsewhere now. Returns those that are new, gone or of another form."""
-        names, addresses = list(tensors), list(map(torch.Tensor.data_ptr, tensors.values()))
+        names, layouts, self._layouts = list(tensors), self._layouts, _native.hash_of_layouts(tensors.values())
+        if layouts is not None and (names, layouts) == (self._names, self._layouts):
+            return []
+        addresses = list(map(torch.Tensor.data_ptr, tensors.values()))
         strides = map(torch.Tensor.stride, tensors.values())
         forms: list[object] = list(zip(map(_FORM, tensors.values()), strides, strict=True))
         if (names, addresses, forms) == (self._names, self._addresses, self._forms):
@@ -239,16 +245,16 @@ class _Views:
         self._groups = list(groups.values())
         return sorted(name for name, _ in odd) + moved
 
-    def copy(self) -> list[torch.Tensor]:
+    def copy(self) -> list[bytes]:
         return [_bits(list(views.values())) for views in self._groups]
 
-    def differing(self, copies: list[torch.Tensor]) -> list[str]:
+    def differing(self, copies: list[bytes]) -> list[str]:
         """The tensors whose elements are not those of an earlier `copy`."""
         names = []
         for views, now, copy in zip(self._groups, self.copy(), copies, strict=True):
-            if not torch.equal(now, copy):
-                pieces = zip(views, torch.split(copy, [view.nbytes for view in views.values()]), strict=True)
-                names += [name for name, piece in pieces if not torch.equal(_bits([views[name]]), piece)]
+            if now != copy:
+                spans = pairwise(accumulate((view.nbytes for view in views.values()), initial=0))
+                names += [name for name, (a, b) in zip(views, spans, strict=True) if now[a:b] != copy[a:b]]
         return names
 
 
@@ -296,9 +302,9 @@ def _windows(flats: dict[str, torch.Tensor]) -> Iterator[tuple[str, int]]:
                 yield name, start
 
 
-def _bits(views: list[torch.Tensor]) -> torch.Tensor:
+def _bits(views: list[torch.Tensor]) -> bytes:
     """A copy as bytes, in which a NaN equals itself."""
-    return torch.cat(views).view(torch.uint8)
+    return _native.elements_of(views) or torch.cat(views).view(torch.uint8).numpy(force=True).tobytes()
 
 
 def _checksum(parameter: torch.Tensor) -> int:

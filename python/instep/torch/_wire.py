@@ -3,6 +3,7 @@
 import numpy as np
 import torch
 
+from .. import _native
 from .._tensors import Array, from_torch
 
 GRADIENT = "torch/grad/"
@@ -20,6 +21,10 @@ LOOP = "torch/loop"
 """See `Freezing.loop_to_submit`. Steps of format 4 lack it."""
 AMENDMENT = "torch/amendment"
 """Only in a step that changes what the job saves. See `_amendments.py`."""
+
+# Before PyTorch 2.10, the native module leaves every tensor to Python, as it does with subclasses and sparse ones.
+if _api := getattr(torch.Tensor, "__dlpack_c_exchange_api__", None):
+    _native.know_tensors((torch.Tensor, torch.nn.Parameter), _api)
 
 
 def gradient_type(parameter: torch.Tensor) -> torch.dtype:
