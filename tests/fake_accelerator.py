@@ -66,6 +66,9 @@ class _Module(backend_registration._DummyBackendModule):
     def get_amp_supported_dtype(self):
         return [torch.float16, torch.bfloat16]
 
+    def set_device(self, device):
+        pass
+
     def current_stream(self, device=None):
         return getattr(_local, "stream", self._default)
 

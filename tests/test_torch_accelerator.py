@@ -8,6 +8,7 @@ from torch import nn
 
 import instep.torch
 from harness import log
+from instep.torch import _device_state
 
 STEPS = 22
 
@@ -31,7 +32,12 @@ def values(model):
     return [each.cpu().tolist() for each in model.state_dict().values()]
 
 
-def train(layers=2, killed_in=None):
+def train(layers=2, killed_in=None, on_device=(1,)):
+    """The workers that are named in `on_device` hash even this small state there, in several groups of chunks."""
+    if int(os.environ["LOCAL_RANK"]) in on_device:
+        _device_state.MOST_FETCHED_BYTES = 0
+        if layers == 2:
+            _device_state._CHUNK_BYTES, _device_state._CHUNKS_AT_ONCE = 512 << 10, 2
     model, optimizer, counts = build(layers)
     with instep.torch.join(model, optimizer, batch=1, clip_grad_norm=0.1) as job:
         for step in job.steps(STEPS):
@@ -58,3 +64,14 @@ def test_it_ends_like_a_plain_loop_through_a_kill_and_a_resume(cluster):
     first.kill()
     assert cluster.host(train, 2, {}, min_workers=2, patience=120, dir=cluster.dir / "host-0").wait(240) == 0
     assert [each.is_exact for each in cluster.events("result")] == [True, True]
+    assert not any("anew" in host.output() for host in cluster.hosts)
+
+
+def test_a_step_moves_little_more_than_the_gradients_each_way_and_waits_for_no_single_tensor(cluster):
+    assert cluster.host(train, 1, {"layers": 24, "on_device": [0]}, patience=120).wait(280) == 0
+    # Some steps also save a snapshot, or search for averages.
+    steps = cluster.events("counted")[1:]
+    moved = min((each.counts["to host"] + each.counts["to device"]) / each.gradients for each in steps)
+    assert 2 < moved < 2.3
+    # The model has 96 parameters and 72 buffers.
+    assert min(each.counts["waits"] for each in steps) < 48

@@ -8,7 +8,9 @@
 //! `{"str": "..."}` for a string. The outermost node has no class, and has the keys of `python/instep/_structure.py`.
 
 use std::fmt::Write;
+use std::ops::Range;
 
+use instep_worker::Shape;
 use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -17,6 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::array::{Element, Pinned};
 use crate::error::{misuse, unsupported};
+use crate::mirror::Mirror;
 use crate::sharing::{self, Layout};
 use crate::tensor::Tensor;
 
@@ -35,13 +38,21 @@ pub struct Leaf {
     /// The keys that lead to the array, joined by slashes.
     pub name: String,
     pub element: &'static Element,
-    pub array: Pinned,
-    /// Where the user's own array begins, if in host memory. `array` may be a copy.
+    pub data: Data,
+    /// Where the user's own array begins, if in host memory. `data` may be a copy.
     pub address: Option<usize>,
+}
+
+pub enum Data {
+    Host(Pinned),
+    /// With its room in the [`Mirror`].
+    Mirrored(Shape, Range<usize>),
 }
 
 #[derive(Default)]
 pub struct Flat {
+    /// Without one, every tensor on an accelerator is copied at once.
+    pub mirror: Option<Mirror>,
     pub tree: String,
     pub leaves: Vec<Leaf>,
     /// See [`sharing::describe`].
@@ -70,12 +81,19 @@ enum Original<'py> {
 ///
 /// Its `portable(value, name)` turns whatever is not a plain NumPy array into its node, such an array, and its
 /// [`Original`] unless it is immutable. Its `describe_class(value, name)` gives the class of a container. Either may raise.
-pub fn flatten(replica: &Bound<'_, PyAny>, views: &mut Views) -> PyResult<Flat> {
+pub fn flatten(replica: &Bound<'_, PyAny>, views: &mut Views, mirror: Option<Mirror>) -> PyResult<Flat> {
     let py = replica.py();
     let state = replica.call_method0(intern!(py, "current"))?;
     let portable = &replica.getattr(intern!(py, "portable"))?;
     let describe_class = &replica.getattr(intern!(py, "describe_class"))?;
-    let mut walk = Walk { flat: Flat::default(), path: String::new(), layouts: Vec::new(), views, portable, describe_class };
+    let mut walk = Walk {
+        flat: Flat { mirror, ..Flat::default() },
+        path: String::new(),
+        layouts: Vec::new(),
+        views,
+        portable,
+        describe_class,
+    };
     walk.value(&state, 0)?;
     walk.views.0.retain(|_, view| std::mem::take(&mut view.is_used));
     let further_keys: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
@@ -99,8 +117,14 @@ type Image<'py> = (String, String, Vec<String>, Vec<Bound<'py, PyUntypedArray>>)
 /// A copy of a replica's state, as its `restore` takes one. With it, a state can be saved and loaded without a job.
 #[pyfunction]
 pub fn image_of<'py>(replica: &Bound<'py, PyAny>) -> PyResult<Image<'py>> {
-    let Flat { tree, leaves, sharing } = flatten(replica, &mut Views::default())?;
-    let arrays = leaves.iter().map(|leaf| leaf.array.copy(replica.py())).collect::<PyResult<_>>()?;
+    let Flat { tree, leaves, sharing, .. } = flatten(replica, &mut Views::default(), None)?;
+    let arrays = leaves
+        .iter()
+        .map(|leaf| match &leaf.data {
+            Data::Host(array) => array.copy(replica.py()),
+            Data::Mirrored(..) => unreachable!("there is no mirror"),
+        })
+        .collect::<PyResult<_>>()?;
     Ok((tree, sharing, leaves.into_iter().map(|leaf| leaf.name).collect(), arrays))
 }
 
@@ -133,11 +157,8 @@ impl<'py> Walk<'_, 'py> {
         }
         let tensor = Tensor::of(value);
         if let Some(tensor) = &tensor
-            // `portable` refuses some attributes.
-            && value.getattr(intern!(value.py(), "__dict__"))?.is_empty()?
-            && let Some(array) = self.kept_view(tensor)
+            && self.known_tensor(value, tensor)?
         {
-            self.leaf(TORCH_NODE, tensor.element, array, Some(Layout::of_tensor(tensor, String::new())));
             Ok(())
         } else if let Ok(array) = value.cast_exact::<PyUntypedArray>()
             && let Some(element) = Element::described_by(&array.dtype())
@@ -180,10 +201,34 @@ impl<'py> Walk<'_, 'py> {
         }
     }
 
+    /// Adds the leaf of a tensor that needs no Python, and says whether it was one.
+    fn known_tensor(&mut self, value: &Bound<'py, PyAny>, tensor: &Tensor) -> PyResult<bool> {
+        // `portable` refuses some attributes.
+        if !value.getattr(intern!(value.py(), "__dict__"))?.is_empty()? {
+            return Ok(false);
+        }
+        let (data, device) = if let Some(array) = self.kept_view(tensor) {
+            (Data::Host(array), None)
+        } else if !tensor.is_on_host()
+            && let Some(mirror) = &mut self.flat.mirror
+        {
+            (
+                Data::Mirrored(tensor.shape.clone(), mirror.add(value, tensor.len())),
+                Some(mirror.device_name(value, tensor.device)?),
+            )
+        } else {
+            return Ok(false);
+        };
+        self.leaf(TORCH_NODE, tensor.element, data, Some(Layout::of_tensor(tensor, device)));
+        Ok(true)
+    }
+
     fn kept_view(&mut self, tensor: &Tensor) -> Option<Pinned> {
         let view = self.views.0.get_mut(&tensor.address).filter(|view| {
-            std::ptr::eq(view.element, tensor.element) && view.array.shape == tensor.shape
-                && tensor.is_on_host() && tensor.is_contiguous()
+            std::ptr::eq(view.element, tensor.element)
+                && view.array.shape == tensor.shape
+                && tensor.is_on_host()
+                && tensor.is_contiguous()
         })?;
         view.is_used = true;
         Some(view.array.clone_ref(self.portable.py()))
@@ -196,15 +241,15 @@ impl<'py> Walk<'_, 'py> {
         array: &Bound<'py, PyUntypedArray>,
         layout: Option<Layout>,
     ) -> PyResult<()> {
-        self.leaf(node, element, Pinned::new(array)?, layout);
+        self.leaf(node, element, Data::Host(Pinned::new(array)?), layout);
         Ok(())
     }
 
-    fn leaf(&mut self, node: &str, element: &'static Element, array: Pinned, layout: Option<Layout>) {
+    fn leaf(&mut self, node: &str, element: &'static Element, data: Data, layout: Option<Layout>) {
         let address = layout.as_ref().and_then(Layout::host_address);
         self.layouts.extend(layout.map(|layout| (self.flat.leaves.len(), layout)));
         self.flat.tree.push_str(node);
-        self.flat.leaves.push(Leaf { name: self.path.clone(), element, array, address });
+        self.flat.leaves.push(Leaf { name: self.path.clone(), element, data, address });
     }
 
     /// Closes the node of a container or a string whose contents have been written.

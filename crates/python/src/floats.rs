@@ -1,17 +1,10 @@
 //! Passes over gradients. Each does all its work on a piece while that is in cache, and large ones use several threads.
 
-use std::num::NonZero;
-use std::sync::LazyLock;
-
 use instep_worker::DType;
-use parking_lot::Mutex;
+use instep_worker::parallel::combine;
 use twox_hash::XxHash3_64;
 
 const PIECE_BYTES: usize = 128 << 10;
-/// Starting a thread costs about a tenth of the time that this takes.
-pub const BYTES_PER_THREAD: usize = 2 << 20;
-static MOST_THREADS: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get).min(8));
 
 /// Shows any change of a gradient, and whether that was a division.
 #[derive(Clone, Copy, Default)]
@@ -58,27 +51,6 @@ pub fn copy_all(transfers: Vec<Transfer<'_>>) -> bool {
         has_non_finite(piece.dtype, piece.source)
     };
     !combine(bytes, pieces, work, |a, b| a | b)
-}
-
-/// Adds up the results of `work` on all pieces, in any order.
-fn combine<P, R: Default + Send>(
-    bytes: usize,
-    pieces: impl Iterator<Item = P> + Send,
-    work: impl Fn(P) -> R + Sync,
-    add: impl Fn(R, R) -> R + Sync,
-) -> R {
-    if bytes < 2 * BYTES_PER_THREAD {
-        return pieces.map(work).fold(R::default(), add);
-    }
-    let pieces = Mutex::new(pieces);
-    let drain = || std::iter::from_fn(|| pieces.lock().next()).map(&work).fold(R::default(), &add);
-    std::thread::scope(|scope| {
-        let helpers = 1..(bytes / BYTES_PER_THREAD).min(*MOST_THREADS);
-        // The others take over the work of a thread that can't be started.
-        let helpers = Vec::from_iter(helpers.flat_map(|_| std::thread::Builder::new().spawn_scoped(scope, drain)));
-        let own = drain();
-        helpers.into_iter().map(|helper| helper.join().expect("the work can't panic")).fold(own, &add)
-    })
 }
 
 fn squares(dtype: DType, bytes: &[u8]) -> f64 {

@@ -190,7 +190,9 @@ impl Hooks {
             }
             match last.mark {
                 Some(Mark::Python(checksum)) => undecided.push((index, checksum)),
-                Some(Mark::Native(checksum)) if read(tensor, |_, bytes| Checksum::hash_of(bytes)) != Some(checksum.hash) => {
+                Some(Mark::Native(checksum))
+                    if read(tensor, |_, bytes| Checksum::hash_of(bytes)) != Some(checksum.hash) =>
+                {
                     edited.push(index);
                 }
                 _ => {}
@@ -262,7 +264,8 @@ impl Hooks {
         gradient: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Option<Checksum>> {
         let py = step.py();
-        let counts = step.getattr(intern!(py, "_weight"))?.is_truthy()? && step.getattr(intern!(py, "samples"))?.is_truthy()?;
+        let counts =
+            step.getattr(intern!(py, "_weight"))?.is_truthy()? && step.getattr(intern!(py, "samples"))?.is_truthy()?;
         if let Some(gradient) = gradient.filter(|_| counts)
             && let Some(tensor) = Tensor::plain_on_host(gradient)
             && self.wire.is_none_or(|wire| std::ptr::eq(wire, tensor.element))

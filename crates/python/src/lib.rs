@@ -11,6 +11,7 @@ mod guarded;
 mod hooks;
 mod job;
 mod memory;
+mod mirror;
 mod receipt;
 mod replica;
 mod results;

@@ -4,6 +4,8 @@
 //! So are the strides of an array that is not in C order, since sums and products round differently in each order.
 //! `python/instep/_restore.py` reads the description back.
 
+use std::rc::Rc;
+
 use numpy::{PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use smallvec::SmallVec;
@@ -11,8 +13,9 @@ use smallvec::SmallVec;
 /// Where an array's elements lie. The fields are those of `instep._tensors.Layout`.
 #[derive(FromPyObject)]
 pub struct Layout {
-    /// Names the address space, and is empty for host memory.
-    device: String,
+    /// Names the address space, unless that is host memory.
+    #[pyo3(from_py_with = extract_device)]
+    device: Option<Rc<str>>,
     /// Of the first element.
     address: i64,
     itemsize: i64,
@@ -27,6 +30,11 @@ struct Axis {
     stride: i64,
 }
 
+fn extract_device(name: &Bound<'_, PyAny>) -> PyResult<Option<Rc<str>>> {
+    let name: &str = name.extract()?;
+    Ok((!name.is_empty()).then(|| name.into()))
+}
+
 fn extract_axes(axes: &Bound<'_, PyAny>) -> PyResult<SmallVec<[Axis; 4]>> {
     let pairs: Vec<(i64, i64)> = axes.extract()?;
     Ok(pairs.into_iter().map(|(extent, stride)| Axis { extent, stride }).collect())
@@ -39,14 +47,14 @@ impl Layout {
             stride: if extent > 1 { stride as i64 } else { 0 },
         };
         Self {
-            device: String::new(),
+            device: None,
             address: crate::array::address(array) as i64,
             itemsize: array.dtype().itemsize() as i64,
             axes: array.shape().iter().zip(array.strides()).map(axis).collect(),
         }
     }
 
-    pub fn of_tensor(tensor: &crate::tensor::Tensor, device: String) -> Self {
+    pub fn of_tensor(tensor: &crate::tensor::Tensor, device: Option<Rc<str>>) -> Self {
         let itemsize = tensor.element.size as i64;
         let axis = |(&extent, &stride): (&u64, &i64)| Axis {
             extent: extent as i64,
@@ -58,7 +66,7 @@ impl Layout {
 
     /// The address of the first element, if there is one and it is in host memory.
     pub fn host_address(&self) -> Option<usize> {
-        (self.device.is_empty() && !self.is_empty()).then_some(self.address as usize)
+        (self.device.is_none() && !self.is_empty()).then_some(self.address as usize)
     }
 
     fn is_empty(&self) -> bool {

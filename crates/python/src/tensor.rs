@@ -54,7 +54,9 @@ static TORCH: PyOnceLock<Torch> = PyOnceLock::new();
 pub fn know_tensors(classes: [Py<PyAny>; 2], api: &Bound<'_, PyAny>) -> PyResult<()> {
     let py = api.py();
     // SAFETY: a capsule of this name holds such a table, which lives as long as the process.
-    let api = unsafe { ffi::PyCapsule_GetPointer(api.as_ptr(), c"dlpack_exchange_api".as_ptr()).cast::<ExchangeApi>().as_ref() };
+    let api = unsafe {
+        ffi::PyCapsule_GetPointer(api.as_ptr(), c"dlpack_exchange_api".as_ptr()).cast::<ExchangeApi>().as_ref()
+    };
     if let ExchangeApi { version: [1, _], describe: Some(describe), .. } = *api.ok_or_else(|| PyErr::fetch(py))? {
         TORCH.get_or_init(py, || Torch { classes, describe });
     }

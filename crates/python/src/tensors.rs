@@ -2,13 +2,14 @@
 
 use std::hash::{Hash, Hasher};
 
+use instep_worker::parallel::BYTES_PER_THREAD;
 use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use twox_hash::XxHash3_64;
 
 use crate::array::{self, Element};
-use crate::floats::{self, BYTES_PER_THREAD, Transfer};
+use crate::floats::{self, Transfer};
 use crate::tensor::Tensor;
 
 /// A hash of the tensors' devices, addresses, types, shapes and strides. `None` unless [`Tensor`] knows them all.

@@ -7,6 +7,8 @@ No step has it, so a restart would lose it.
 """
 
 import contextlib
+import itertools
+from collections import defaultdict
 from collections.abc import Container, Iterator
 from typing import Any
 
@@ -17,8 +19,9 @@ from .._errors import changed_state
 from .._replica import Update
 from .._step import Step
 from .._tensors import Layout
-from ._modules import ModuleTree
-from ._wire import BUFFER, CHANGED, tensor_like
+from ._modules import Detached, ModuleTree
+from ._transfers import Sender, fill
+from ._wire import BUFFER, CHANGED
 
 _LEAST = torch.iinfo(torch.int64).min
 # Those of both forms of `spectral_norm`, and of layers such as BatchNorm.
@@ -28,7 +31,9 @@ _FINAL_SHAPE = "hint: give it a tensor of its final shape and type before join()
 
 
 class Buffers:
-    def __init__(self, tree: ModuleTree) -> None:
+    def __init__(self, tree: ModuleTree, sender: Sender) -> None:
+        self._sender = sender
+        self._detached = Detached()
         self._tree = tree
         self._model = model = tree.model
         saved = {id(value) for value in model.state_dict(keep_vars=True).values()}
@@ -55,10 +60,9 @@ class Buffers:
         """The model's `state_dict`, with shadows in place of buffers."""
         shadow_of = {id(self._live(name)): shadow for name, shadow in self._shadows.items()}
         state = self._tree.state_dict()
-        for key, value in state.items():
-            if isinstance(value, torch.Tensor):
-                state[key] = shadow_of.get(id(value), value).detach()
-        return state
+        if shadow_of:
+            state.update({key: shadow_of[id(value)] for key, value in state.items() if id(value) in shadow_of})
+        return self._detached.of(state)
 
     def adopt(self) -> None:
         """Makes the model's buffers the state."""
@@ -122,7 +126,7 @@ class Buffers:
 
     def put_back(self, values: dict[str, torch.Tensor], may_move: Container[str] | None = None) -> None:
         """Gives the statistics, or `may_move`, these values again. Raises `UsageError` if any other buffer differs."""
-        changed = {name: value for name, value in values.items() if _differ(self._live(name), value)}
+        changed = {name: values[name] for name in self._differing(values)}
         for name in changed:
             if name not in (self._statistics if may_move is None else may_move):
                 raise changed_state(
@@ -131,6 +135,20 @@ class Buffers:
                     "back. To keep the change, make it before join(), inside a step or in on_apply="
                 )
         self._write(changed)
+
+    def _differing(self, values: dict[str, torch.Tensor]) -> list[str]:
+        """The buffers that lack these values. It waits once for each accelerator."""
+        differs: dict[str, bool] = {}
+        flags: dict[torch.device, dict[str, torch.Tensor]] = defaultdict(dict)
+        for name, value in values.items():
+            live = self._live(name)
+            if live.is_cpu or live.shape != value.shape:
+                differs[name] = _differ(live, value)
+            else:
+                flags[live.device][name] = _any_differs(live, value)
+        for each in flags.values():
+            differs.update(zip(each, torch.stack(list(each.values())).tolist(), strict=True))
+        return [name for name in values if differs[name]]
 
     def check_step(self) -> None:
         """Raises `UsageError` if the buffers can't be submitted as the step has left them."""
@@ -144,15 +162,18 @@ class Buffers:
         if not self._shadows:
             return
         changed = np.zeros(len(self._shadows), np.int32)
-        for index, (name, shadow) in enumerate(self._shadows.items()):
+        differing = set(self._differing(self._shadows)) if step.weight > 0 else set()
+        for index, name in enumerate(self._shadows):
             live = self._live(name)
-            changed[index] = step.weight > 0 and _differ(live, shadow)
+            changed[index] = name in differing
             if live.is_floating_point() or live.is_complex():
-                step.submit(BUFFER + name, _real(live), "sample_mean")
+                self._sender.send(step, BUFFER + name, _real(live), "sample_mean")
             else:
                 # An old value must not outweigh a smaller new one.
                 values = live.to(torch.int64)
-                step.submit(BUFFER + name, values if changed[index] else torch.full_like(values, _LEAST), "max")
+                values = values if changed[index] else torch.full_like(values, _LEAST)
+                self._sender.send(step, BUFFER + name, values, "max")
+        self._sender.finish()
         step.submit(CHANGED, changed, "max")
 
     def apply(self, update: Update, *, is_skipped: bool) -> None:
@@ -160,12 +181,15 @@ class Buffers:
         if not self._shadows:
             return
         # The mean of equal numbers may round to another, so a constant would creep if it were always taken.
-        for (name, shadow), changed in zip(self._shadows.items(), update[CHANGED], strict=True):
-            if not changed or (is_skipped and name in self._statistics):
-                continue
-            values = tensor_like(_real(shadow), update[BUFFER + name])
+        changed = itertools.compress(self._shadows, update[CHANGED].tolist())
+        shadows = {
+            name: _real(self._shadows[name]) for name in changed if not (is_skipped and name in self._statistics)
+        }
+        taken = list(map(torch.empty_like, shadows.values()))
+        fill(taken, [update[BUFFER + name] for name in shadows])
+        for shadow, values in zip(shadows.values(), taken, strict=True):
             if not (is_skipped and _has_overflowed(values)):
-                _real(shadow).copy_(values)
+                shadow.copy_(values)
         self.reset()
 
 
@@ -200,8 +224,12 @@ def _real(tensor: torch.Tensor) -> torch.Tensor:
 def _differ(live: torch.Tensor, shadow: torch.Tensor) -> bool:
     if torch.equal(live, shadow):
         return False
+    return live.shape != shadow.shape or bool(_any_differs(live, shadow))
+
+
+def _any_differs(live: torch.Tensor, shadow: torch.Tensor) -> torch.Tensor:
     # A NaN is not equal to itself.
-    return live.shape != shadow.shape or bool(((live != shadow) & ~(live.isnan() & shadow.isnan())).any())
+    return ((live != shadow) & ~(live.isnan() & shadow.isnan())).any()
 
 
 def _has_memory(tensor: torch.Tensor) -> bool:

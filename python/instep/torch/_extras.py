@@ -13,7 +13,7 @@ from torch.amp.grad_scaler import GradScaler
 
 from .._errors import StateMismatch, UnsupportedType
 from .._tensors import adopt_layouts
-from ._modules import ModuleTree
+from ._modules import Detached, ModuleTree
 from ._schedulers import is_scheduler
 from ._wrappers import check_is_unwrapped
 
@@ -30,15 +30,14 @@ class Extra:
         self.is_module = isinstance(part, torch.nn.Module)
         is_plain = self.is_module and type(part).state_dict is torch.nn.Module.state_dict
         self._tree = ModuleTree(part) if is_plain and not any(it._state_dict_hooks for it in part.modules()) else None
+        self._detached = Detached()
         self._listed: object = None
         self._tensors: dict[str, torch.Tensor] = {}
 
     def state_dict(self) -> Any:
         if self._tree is None:
             return _without_collected(self._part.state_dict())
-        state = self._tree.state_dict()
-        state.update({name: value.detach() for name, value in state.items() if isinstance(value, torch.Tensor)})
-        return state
+        return self._detached.of(self._tree.state_dict())
 
     def load_state_dict(self, state: Any) -> None:
         if self.is_module:

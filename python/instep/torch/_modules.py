@@ -1,11 +1,12 @@
 """A model's modules and tensors. To list those of a deep model takes milliseconds, so the lists are kept."""
 
 import copy
+from collections import OrderedDict
 from typing import Any
 
 import torch
 
-from .._native import Watch
+from .._native import Watch, hash_of_layouts
 
 
 class ModuleTree:
@@ -28,7 +29,7 @@ class ModuleTree:
         self.current()
         if self._state is None or not self._saves_plainly:
             self._state = self.model.state_dict(keep_vars=True)
-        return copy.copy(self._state)
+        return _copied(self._state)
 
     def _read(self) -> None:
         self._state = None
@@ -59,6 +60,29 @@ class ModuleTree:
         # A scripted module keeps its tables in native code.
         self._is_watched = all(isinstance(table, dict) for table in tables)
         self._watch.put(0, [*tables, *hooks] if self._is_watched else [])
+
+
+class Detached:
+    """Detaches the tensors of a `state_dict`, and does so again only when one of them lies elsewhere."""
+
+    def __init__(self) -> None:
+        self._state: dict[str, Any] = {}
+
+    def of(self, state: dict[str, Any]) -> dict[str, Any]:
+        layouts = hash_of_layouts(dict.values(state))
+        if layouts is None or layouts != hash_of_layouts(dict.values(self._state)) or list(state) != list(self._state):
+            state.update({name: value.detach() for name, value in state.items() if isinstance(value, torch.Tensor)})
+            self._state = state
+        return _copied(self._state)
+
+
+def _copied(state: dict[str, Any]) -> dict[str, Any]:
+    """`copy.copy` would run bytecode for each item of an `OrderedDict`."""
+    if type(state) is not OrderedDict:
+        return copy.copy(state)
+    copied = state.copy()
+    vars(copied).update(vars(state))
+    return copied
 
 
 def _saves_itself(module: torch.nn.Module) -> bool:

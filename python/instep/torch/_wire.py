@@ -1,10 +1,8 @@
-"""The names that the adapter submits under, and the way back from a result to a tensor."""
+"""The names that the adapter submits under."""
 
-import numpy as np
 import torch
 
 from .. import _native
-from .._tensors import Array, from_torch
 
 GRADIENT = "torch/grad/"
 BUFFER = "torch/buffer/"
@@ -30,10 +28,3 @@ if _api := getattr(torch.Tensor, "__dlpack_c_exchange_api__", None):
 def gradient_type(parameter: torch.Tensor) -> torch.dtype:
     """From PyTorch 2.10 on, it may differ from the parameter's own."""
     return getattr(parameter, "grad_dtype", None) or parameter.dtype
-
-
-def tensor_like(model: torch.Tensor, result: Array, dtype: torch.dtype | None = None) -> torch.Tensor:
-    """A copy of a result, which is read-only and short-lived, with the type, strides and device of `model`."""
-    staged = torch.empty_like(model, dtype=dtype, device="cpu")
-    np.copyto(from_torch(staged, "result"), result, casting="unsafe")
-    return staged.to(model.device)
