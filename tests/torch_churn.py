@@ -1,12 +1,12 @@
 """Runs a recipe while one worker dies in mid-step and two join, and redoes each step in plain PyTorch."""
 
+import ctypes
 import os
 import signal
 import time
 from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
-from unittest import mock
 
 import torch
 from torch.utils.data import DataLoader
@@ -18,6 +18,13 @@ from torch_recipes import CLIP, ITEMS, RECIPES, Program, Recipe
 
 TIED, HASTY, VICTIM, JOINER, LATECOMER = (f"host-{index}" for index in range(5))
 SEED = 5
+
+
+def gradients_in_shared_memory():
+    """How many the agent can see in the queue of this worker's arena. crates/worker/src/shm.rs has its layout."""
+    mapping = next(line for line in Path("/proc/self/maps").read_text().splitlines() if "instep-arena" in line)
+    arena = int(mapping.partition("-")[0], 16)
+    return ctypes.string_at(arena + 4096, ctypes.c_uint64.from_address(arena + 8).value).count(b"torch/grad/")
 
 
 def train(name: str) -> None:
@@ -47,19 +54,16 @@ def train(name: str) -> None:
     sampler = instep.torch.Sampler(job, ITEMS, seed=SEED)
     loader = DataLoader(range(ITEMS), batch_sampler=sampler, num_workers=recipe.loader_workers)
     in_company = with_all = 0
-    submit = mock.Mock(side_effect=instep.Step.submit)
-    # Through a function, since a mock of a native method is not given the step that it is called on.
-    with job, mock.patch.object(instep.Step, "submit", lambda *args, **options: submit(*args, **options)):
+    with job:
         for step, items in sampler.steps(loader):
             torch.save(program.state_dict(), Path(os.environ["HARNESS_DIR"]) / f"state-{step.number - 1}-{me}.pt")
             if flagged("done"):
                 break
             time.sleep(0.02)
-            submit.reset_mock()
             surprise = me == HASTY and in_company >= 4 and items is not None and first_to("surprise")
             if items is not None:
                 program.backward(step.number, items, pieces=2 if surprise else 1)
-            early = submit.call_count
+            early = gradients_in_shared_memory()
             if me == TIED:
                 first_to(f"tied-{step.number}-{len(step.membership.members)}")
             if surprise:
