@@ -15,7 +15,7 @@ use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use crate::array::{Element, Pinned};
 use crate::error::{misuse, unsupported};
@@ -59,16 +59,8 @@ pub struct Flat {
     pub sharing: String,
 }
 
-/// NumPy views of small PyTorch tensors, by their addresses. A view keeps its memory alive, and is slow to make.
-#[derive(Default)]
-pub struct Views(FxHashMap<usize, View>);
-
-struct View {
-    element: &'static Element,
-    array: Pinned,
-    /// In the present walk.
-    is_used: bool,
-}
+/// NumPy views of small PyTorch tensors, by the index of the leaf. A view keeps its memory alive, and is slow to make.
+pub type Views = Vec<Option<(&'static Element, Pinned)>>;
 
 /// Where the user's own value lies, as `portable` tells it.
 #[derive(FromPyObject)]
@@ -95,7 +87,7 @@ pub fn flatten(replica: &Bound<'_, PyAny>, views: &mut Views, mirror: Option<Mir
         describe_class,
     };
     walk.value(&state, 0)?;
-    walk.views.0.retain(|_, view| std::mem::take(&mut view.is_used));
+    walk.views.truncate(walk.flat.leaves.len());
     let further_keys: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
     if !further_keys.is_empty() {
         let tree = &mut walk.flat.tree;
@@ -191,13 +183,14 @@ impl<'py> Walk<'_, 'py> {
                 Original::InHostMemory(array) => Layout::of(&array),
                 Original::OnAccelerator(layout) => layout,
             });
+            self.array(&node, element, &array, layout)?;
             if let Some(tensor) = tensor.filter(|tensor| node == TORCH_NODE && tensor.len() <= LARGEST_KEPT_VIEW)
                 && array.is_c_contiguous()
                 && crate::array::addresses(&array) == tensor.addresses()
             {
-                self.views.0.insert(tensor.address, View { element, array: Pinned::new(&array)?, is_used: true });
+                self.views[self.flat.leaves.len() - 1] = Some((element, Pinned::new(&array)?));
             }
-            self.array(&node, element, &array, layout)
+            Ok(())
         }
     }
 
@@ -223,15 +216,11 @@ impl<'py> Walk<'_, 'py> {
         Ok(true)
     }
 
-    fn kept_view(&mut self, tensor: &Tensor) -> Option<Pinned> {
-        let view = self.views.0.get_mut(&tensor.address).filter(|view| {
-            std::ptr::eq(view.element, tensor.element)
-                && view.array.shape == tensor.shape
-                && tensor.is_on_host()
-                && tensor.is_contiguous()
-        })?;
-        view.is_used = true;
-        Some(view.array.clone_ref(self.portable.py()))
+    fn kept_view(&self, tensor: &Tensor) -> Option<Pinned> {
+        let (element, array) = self.views.get(self.flat.leaves.len())?.as_ref()?;
+        let is_alike = std::ptr::eq(*element, tensor.element) && array.shape.iter().eq(&tensor.shape);
+        (is_alike && array.addresses.start == tensor.address && tensor.is_on_host() && tensor.is_contiguous())
+            .then(|| array.clone_ref(self.portable.py()))
     }
 
     fn array(
@@ -241,6 +230,9 @@ impl<'py> Walk<'_, 'py> {
         array: &Bound<'py, PyUntypedArray>,
         layout: Option<Layout>,
     ) -> PyResult<()> {
+        let index = self.flat.leaves.len();
+        self.views.resize_with(self.views.len().max(index + 1), || None);
+        self.views[index] = None;
         self.leaf(node, element, Data::Host(Pinned::new(array)?), layout);
         Ok(())
     }

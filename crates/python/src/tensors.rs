@@ -46,8 +46,12 @@ pub fn elements_of<'py>(vectors: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'p
 
 fn gather<const N: usize>(vector: &Tensor, bytes: &mut Vec<u8>) {
     let (first, stride) = (vector.address as *const [u8; N], vector.strides[0] as usize);
-    // SAFETY: the live tensor has just reported these elements, and no Python code has run since.
-    bytes.extend((0..vector.shape[0] as usize).flat_map(|index| unsafe { *first.add(index * stride) }));
+    let start = bytes.len();
+    bytes.resize(start + vector.len(), 0);
+    for (index, element) in bytes[start..].as_chunks_mut().0.iter_mut().enumerate() {
+        // SAFETY: the live tensor has just reported these elements, and no Python code has run since.
+        *element = unsafe { *first.add(index * stride) };
+    }
 }
 
 /// Copies each array into its tensor, which nothing else may refer to yet.

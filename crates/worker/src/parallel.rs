@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::sync::{LazyLock, Mutex};
 
 /// Starting a thread costs about a tenth of the time that this takes.
-pub const BYTES_PER_THREAD: usize = 2 << 20;
+pub const BYTES_PER_THREAD: usize = 4 << 20;
 static MOST_THREADS: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get).min(8));
 

@@ -54,6 +54,8 @@ class Guard:
         self._scaler = scaler
         self._state = state
         self._local_names = local_names
+        self._array_names: list[str] = []
+        self._sampled: dict[str, Any] = {}
         self._weights = _Views()
         self._others = _Views()
         self._windows: Iterator[tuple[str, int]] = iter(())
@@ -68,7 +70,10 @@ class Guard:
         self._settings = self._read_settings()
         self._objects = self._state.objects.save()
         arrays = self._objects.arrays
-        self._sampled = {name: it for name, it in arrays.items() if "/state/" not in name or name.startswith("extra/")}
+        if (names := list(arrays)) != self._array_names:
+            self._array_names = names
+            self._sampled = {name: None for name in names if "/state/" not in name or name.startswith("extra/")}
+        self._sampled = {name: arrays[name] for name in self._sampled}
         self._counted = _Versions(arrays)
         self._part_values, tensors = self._read_parts()
         self._others.follow(tensors)
