@@ -132,6 +132,7 @@ fn start_unless_running(dir: &Path, store: Option<String>, security: Security) -
         name: Some(dir.display().to_string()),
         workers: 0,
         source: Source::Absent,
+        zone: None,
         notices: None,
         mended_after: None,
     };
