@@ -2,7 +2,10 @@
 
 import os
 import signal
+import subprocess
+import sys
 
+import pytest
 import torch
 from torch import nn
 
@@ -75,3 +78,26 @@ def test_a_step_moves_little_more_than_the_gradients_each_way_and_waits_for_no_s
     assert 2 < moved < 2.3
     # The model has 96 parameters and 72 buffers.
     assert min(each.counts["waits"] for each in steps) < 48
+
+
+def make_mistakes():
+    mistakes = {
+        "was changed after backward": lambda model, _: model[0].weight.grad.data.neg_(),
+        "0.weight was changed outside": lambda model, _: model[0].weight.data.mul_(2),
+        # Only the state's hash can show this one.
+        "changed": lambda model, optimizer: optimizer.state[model[0].weight]["exp_avg"].data[3, 5].add_(1),
+    }
+    _device_state.MOST_FETCHED_BYTES = 0
+    for message, mistake in mistakes.items():
+        model, optimizer, _ = build(2)
+        with pytest.raises(instep.UsageError, match=message), instep.torch.join(model, optimizer, batch=1) as job:
+            for step in job.steps(4):
+                backward(model, step.number)
+                if step.number == 3:
+                    mistake(model, optimizer)
+                step.advance()
+
+
+def test_hidden_writes_to_a_gradient_a_weight_and_one_element_of_a_moment_are_refused():
+    program = "import test_torch_accelerator as tests; tests.make_mistakes()"
+    subprocess.run([sys.executable, "-c", program], cwd=os.path.dirname(__file__), check=True)

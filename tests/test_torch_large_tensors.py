@@ -4,6 +4,7 @@ import pytest
 import torch
 
 import instep.torch
+from instep.torch._results import clip
 
 ELEMENTS = (3 << 20) + 5
 
@@ -50,3 +51,14 @@ def test_one_infinite_element_skips_the_step(dtype):
             (weight[-1] * (torch.inf if step.number == 2 else 0.5)).backward()
             assert step.advance() and job.skipped == (step.number == 2)
     assert weight[-1] == -1
+
+
+@pytest.mark.parametrize("largest_norm", [0.1, 1000])
+@pytest.mark.parametrize("dtypes", [[torch.bfloat16], [torch.float32, torch.bfloat16, torch.float64]])
+def test_clipping_gives_the_bits_of_pytorchs_own(dtypes, largest_norm):
+    gradients = [torch.randn(50 + index, dtype=dtype) for index in range(9) for dtype in dtypes]
+    parameters = [torch.nn.Parameter(each.clone()) for each in gradients]
+    for parameter in parameters:
+        parameter.grad = parameter.detach().clone()
+    assert clip(gradients, largest_norm) == float(torch.nn.utils.clip_grad_norm_(parameters, largest_norm))
+    assert all(torch.equal(ours, theirs.grad) for ours, theirs in zip(gradients, parameters, strict=True))
