@@ -31,8 +31,7 @@ _FINAL_SHAPE = "hint: give it a tensor of its final shape and type before join()
 
 
 class Buffers:
-    def __init__(self, tree: ModuleTree, sender: Sender) -> None:
-        self._sender = sender
+    def __init__(self, tree: ModuleTree) -> None:
         self._detached = Detached()
         self._tree = tree
         self._model = model = tree.model
@@ -158,7 +157,7 @@ class Buffers:
             if (self._live(name).shape, self._live(name).dtype) != (shadow.shape, shadow.dtype):
                 raise changed_state(f"the buffer {name} has changed its shape or type since join()\n{_FINAL_SHAPE}")
 
-    def submit(self, step: Step) -> None:
+    def submit(self, step: Step, sender: Sender) -> None:
         if not self._shadows:
             return
         changed = np.zeros(len(self._shadows), np.int32)
@@ -167,13 +166,13 @@ class Buffers:
             live = self._live(name)
             changed[index] = name in differing
             if live.is_floating_point() or live.is_complex():
-                self._sender.send(step, BUFFER + name, _real(live), "sample_mean")
+                sender.send(step, BUFFER + name, _real(live), "sample_mean")
             else:
                 # An old value must not outweigh a smaller new one.
                 values = live.to(torch.int64)
                 values = values if changed[index] else torch.full_like(values, _LEAST)
-                self._sender.send(step, BUFFER + name, values, "max")
-        self._sender.finish()
+                sender.send(step, BUFFER + name, values, "max")
+        sender.finish()
         step.submit(CHANGED, changed, "max")
 
     def apply(self, update: Update, *, is_skipped: bool) -> None:
