@@ -124,11 +124,15 @@ fn start_store(workload: &Workload, layout: &Layout) -> Result<Store, String> {
 /// Fails if the workload's store is missing, or is one that the drill can't do to what the workload asks.
 fn check_store(args: &Args, workload: &Workload, layout: &Layout) -> Result<(), String> {
     let is_delayed = workload.fleet.store_ms.is_some_and(|[median, _]| median > 0.0);
+    let is_limited = workload.fleet.store_mb_s.is_some_and(|[connection, _]| connection > 0.0);
     let fault = workload.faults.iter().position(|fault| fault.target == Target::Store);
     match (&args.store, fault) {
         (Some(_), _) if !workload.fleet.store => Err("--store is given, but `fleet.store` is false".to_owned()),
         (Some(_), _) if is_delayed => Err("`fleet.store_ms`: the drill can't delay an external store\n\
              hint: leave out --store, or use the store as it is with --set 'fleet.store_ms=[0,0]'"
+            .to_owned()),
+        (Some(_), _) if is_limited => Err("`fleet.store_mb_s`: the drill can't limit an external store\n\
+             hint: leave out --store, or use the store as it is with --set 'fleet.store_mb_s=[0,0]'"
             .to_owned()),
         (Some(_), Some(index)) => {
             Err(format!("`fault[{index}]`: the drill can't harm an external store\nhint: leave out --store"))

@@ -50,6 +50,9 @@ pub struct Fleet {
     /// The median and the 99th percentile of a log-normal delay that every request to the store suffers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store_ms: Option<[f64; 2]>,
+    /// The most megabytes a second that one connection to the store carries, and that all do together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store_mb_s: Option<[f64; 2]>,
 }
 
 impl Fleet {

@@ -61,6 +61,7 @@ impl Workload {
         let sizes = &fleet.workers_per_host;
         let odd_host = sizes.is_empty() || sizes.iter().any(|size| !(1..=4096).contains(size));
         let two_batches = step.samples_per_worker.is_some() && step.global_batch.is_some();
+        let is_bandwidth = |rates: [f64; 2]| rates == [0.0; 2] || rates.iter().all(|rate| (1e-3..=1e9).contains(rate));
         let is_delay =
             |[median, p99]: [f64; 2]| p99 == 0.0 && median == 0.0 || 0.0 < median && median <= p99 && p99 <= 1e6;
         let flaw = first([
@@ -72,6 +73,12 @@ impl Workload {
             (!(1..=15).contains(&fleet.coordinators), "fleet.coordinators", "must be from 1 to 15"),
             (fleet.store_ms.is_some() && !fleet.store, "fleet.store_ms", "it needs `fleet.store` to be true"),
             (!fleet.store_ms.is_none_or(is_delay), "fleet.store_ms", "must be [median, 99th percentile], or [0, 0]"),
+            (fleet.store_mb_s.is_some() && !fleet.store, "fleet.store_mb_s", "it needs `fleet.store` to be true"),
+            (
+                !fleet.store_mb_s.is_none_or(is_bandwidth),
+                "fleet.store_mb_s",
+                "must be [one connection, all connections], each at least 0.001, or [0, 0]",
+            ),
             (!(1..=1_000_000).contains(&model.tensors), "model.tensors", "must be from 1 to 1,000,000"),
             (!(1..=1 << 44).contains(&model.bytes), "model.bytes", "must be from 1 to 2^44"),
             (model.dtypes.is_empty(), "model.dtypes", "must not be empty"),

@@ -2,6 +2,7 @@
 //!
 //! The runtime reaches it through its ordinary S3 client, and knows nothing of the drill.
 
+mod bandwidth;
 mod bucket;
 mod conditions;
 mod s3;
@@ -14,6 +15,7 @@ use std::net::SocketAddrV4;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use bandwidth::{Bandwidth, Paced};
 use bucket::Bucket;
 use conditions::Conditions;
 use hyper::body::Incoming;
@@ -38,6 +40,7 @@ pub struct Store {
 struct Server {
     bucket: Bucket,
     conditions: Conditions,
+    bandwidth: Option<Bandwidth>,
     traffic: Mutex<StoreTraffic>,
 }
 
@@ -52,6 +55,7 @@ impl Store {
         let server = Arc::new(Server {
             bucket: Bucket::create(folder, name)?,
             conditions: Conditions::new(workload.seed, workload.fleet.store_ms),
+            bandwidth: Bandwidth::new(workload.fleet.store_mb_s),
             traffic: Mutex::default(),
         });
         runtime.spawn(accept(listener, server.clone()));
@@ -93,10 +97,12 @@ async fn accept(listener: BoundedListener, server: Arc<Server>) {
         let service = service_fn(move |request| {
             // A task of its own, so that a request which has arrived takes effect even if its sender has died.
             let answer = tokio::spawn(server.clone().answer(request));
-            let permit = permit.clone();
+            let (server, permit) = (server.clone(), permit.clone());
             async move {
                 let response = answer.await.unwrap_or_else(|error| s3::internal_error(&error));
-                Ok::<_, Infallible>(permit.close_if_crowded(response))
+                Ok::<_, Infallible>(
+                    permit.close_if_crowded(response.map(|body| Paced::new(body, server.bandwidth.as_ref()))),
+                )
             }
         });
         tokio::spawn(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service));
@@ -106,6 +112,7 @@ async fn accept(listener: BoundedListener, server: Arc<Server>) {
 impl Server {
     async fn answer(self: Arc<Self>, request: hyper::Request<Incoming>) -> s3::Response {
         let passage = self.conditions.admit();
+        let request = request.map(|body| Paced::new(body, self.bandwidth.as_ref()));
         let request = match s3::Request::receive(request, &self.bucket).await {
             Ok(request) => request,
             Err(error) => return s3::internal_error(&error),

@@ -13,6 +13,7 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode};
 
+use super::bandwidth::Paced;
 use super::bucket::{Bucket, Object};
 
 /// As on S3, where a long listing takes several requests.
@@ -43,7 +44,7 @@ pub struct Answer {
 const NOT_IMPLEMENTED: Request = Request::Refused { status: StatusCode::NOT_IMPLEMENTED, code: "NotImplemented" };
 
 impl Request {
-    pub async fn receive(request: hyper::Request<Incoming>, bucket: &Bucket) -> io::Result<Self> {
+    pub async fn receive(request: hyper::Request<Paced<Incoming>>, bucket: &Bucket) -> io::Result<Self> {
         let (head, body) = request.into_parts();
         let path = head.uri.path().trim_start_matches('/');
         let (name, key) = path.split_once('/').unwrap_or((path, ""));
@@ -111,7 +112,7 @@ impl Request {
     }
 }
 
-async fn receive_object(mut body: Incoming, mut object: Object) -> io::Result<Object> {
+async fn receive_object(mut body: Paced<Incoming>, mut object: Object) -> io::Result<Object> {
     let mut is_whole = false;
     while !is_whole {
         let (mut parts, mut bytes) = (Vec::new(), 0);

@@ -1,7 +1,7 @@
 //! The store, as a real S3 client sees it.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use instep_workload::Workload;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
@@ -14,7 +14,11 @@ use crate::plan::{Amount, Random};
 
 /// Runs a test against a new store whose requests are delayed like this.
 fn with_store(store_ms: &str, test: impl AsyncFnOnce(&Store, AmazonS3)) {
-    let overrides = [format!("fleet.store_ms={store_ms}")];
+    with_setting(format!("fleet.store_ms={store_ms}"), test);
+}
+
+fn with_setting(setting: String, test: impl AsyncFnOnce(&Store, AmazonS3)) {
+    let overrides = [setting];
     let workload = Workload::parse(include_str!("../../../../workloads/lumenfold.toml"), &overrides).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let store = Store::start(&workload, SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0), folder.path(), "bucket").unwrap();
@@ -133,5 +137,18 @@ fn damage_deletes_some_objects_and_flips_one_bit_of_others() {
             flipped += bytes.iter().map(|byte| byte.count_ones() as usize).sum::<usize>();
         }
         assert!(flipped > 0 && left.len() < 40 && 40 - left.len() + flipped == 20);
+    });
+}
+
+#[test]
+fn puts_and_gets_are_no_faster_than_the_bandwidth() {
+    with_setting("fleet.store_mb_s=[5,20]".into(), async |_, client| {
+        let (path, body) = (Path::from("data/large"), Vec::from_iter((0..1_000_000u32).map(|n| (n % 251) as u8)));
+        let start = Instant::now();
+        client.put(&path, body.clone().into()).await.unwrap();
+        assert!(start.elapsed() >= Duration::from_millis(199));
+        assert!(client.get(&path).await.unwrap().bytes().await.unwrap() == body);
+        assert!(start.elapsed() >= Duration::from_millis(398));
+        assert_eq!(client.head(&path).await.unwrap().size, 1_000_000);
     });
 }
