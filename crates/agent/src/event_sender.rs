@@ -47,6 +47,7 @@ pub enum Event {
     ReserveKept,
     StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),
+    Budget(instep_protocol::budget::Budget),
     Fetched(tokio::task::Id, Wanted, Result<(), FetchFailure>),
     CopyFetched(CopyId, Result<Vec<Piece>, String>),
     Starting(u32),

@@ -17,6 +17,7 @@ pub mod fetch;
 mod kept_slices;
 mod launcher;
 mod locals;
+mod memory;
 mod message;
 mod restarts;
 mod result_buffers;
@@ -61,6 +62,9 @@ pub struct Options {
     pub source: Source,
     /// The operator says that the program no longer changes the state after this step.
     pub mended_after: Option<instep_protocol::Step>,
+    /// `--memory` and `--disk`, in bytes.
+    pub memory: Option<u64>,
+    pub disk: Option<u64>,
 }
 
 /// Where workers come from.

@@ -20,8 +20,9 @@ use crate::lock;
 use crate::traffic::Traffic;
 
 /// Objects that are put at a time. Slices have a limit of their own, which leaves the store room for the log.
-const PARALLEL_PARTS: usize = 16;
-const PARALLEL_SLICES: usize = 4;
+/// A connection to a bucket carries about 85 MB/s, so the parts fill a line of 20 Gbit/s.
+const PARALLEL_PARTS: usize = 32;
+const PARALLEL_SLICES: usize = 16;
 
 #[derive(Clone)]
 pub struct Piece {

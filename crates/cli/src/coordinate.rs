@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use clap::{Args as _, FromArgMatches};
 use instep_coordinator::{LedgerCalls, Monitor, Shell};
 use instep_net::{Listener, Security, SecurityArgs};
-use instep_protocol::coordinator::Config;
+use instep_protocol::coordinator::{Config, SaveMode};
 use instep_protocol::membership::Limits;
 use instep_storage::{Disk, EtcdArgs, Ledger, Store};
 use tokio::runtime::Builder;
@@ -61,6 +61,9 @@ pub struct JobArgs {
     /// On how many hosts each piece of the log and of a snapshot is saved.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     copies: u32,
+    /// How steps are committed. `auto` uses the log while that keeps up, and otherwise saves snapshots back to back.
+    #[arg(long, value_enum, default_value_t = Save::Auto)]
+    save: Save,
     // Keeps slow or briefly silent workers in the job. It is off because each silent loss then stalls the job for this
     // long (a median of 515 ms at 0.5 s, against 245 ms by default in other runs), and one host of eight that was four
     // times slower took goodput down to 0.36. Turn it on if some workers are slow by design. The gain was not measured.
@@ -74,6 +77,13 @@ pub struct JobArgs {
     /// Serve a read-only live page, /metrics and /health here. `instep status` prints the link.
     #[arg(long, value_name = "HOST:PORT", value_parser = crate::address::host_and_port)]
     http: Option<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Save {
+    Auto,
+    Log,
+    Snapshots,
 }
 
 pub fn seconds(text: &str) -> anyhow::Result<Duration> {
@@ -100,10 +110,20 @@ impl JobArgs {
     ) -> anyhow::Result<Shell> {
         let limits = Limits { min_workers: self.min_workers, max_workers: self.max_workers.unwrap_or(u32::MAX) };
         ensure!(limits.min_workers <= limits.max_workers, "--min-workers is more than --max-workers");
+        let save = match self.save {
+            Save::Auto => SaveMode::Auto,
+            Save::Log => SaveMode::Log,
+            Save::Snapshots => SaveMode::Snapshots,
+        };
+        ensure!(
+            save != SaveMode::Snapshots || self.store.is_some() || purpose.is_some(),
+            "a fleet can commit steps by snapshot only in a store\nhint: give --store URL, or leave out --save"
+        );
         let config = Config {
             address: address.clone(),
             limits: (purpose != Some(Purpose::Recover)).then_some(limits),
             copies: self.copies,
+            save,
             patience: self.patience,
             store: self.store.clone(),
             takeover_wait: self.takeover_wait,

@@ -126,6 +126,8 @@ fn start_unless_running(dir: &Path, store: Option<String>, security: Security) -
         name: Some(dir.display().to_string()),
         workers: 0,
         source: Source::Absent,
+        memory: None,
+        disk: None,
         mended_after: None,
     };
     std::thread::Builder::new().name("instep-host".into()).spawn(move || {

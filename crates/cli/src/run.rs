@@ -21,6 +21,12 @@ pub struct Args {
     /// Holds this host's share of what is saved. Run again on it to resume. Without one, nothing outlives the run.
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// The most memory for gradients, results and snapshots on this host, such as 64GB [default: half of what is free].
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<bytesize::ByteSize>,
+    /// The most that the log and snapshots may take in --dir, such as 500GB [default: what is free].
+    #[arg(long, value_name = "SIZE")]
+    disk: Option<bytesize::ByteSize>,
     /// The job's coordinators. Without this, the job is on this machine alone.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = host_and_port, requires = "dir", conflicts_with = "job")]
     join: Vec<String>,
@@ -123,6 +129,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         name,
         workers,
         source,
+        memory: args.memory.map(|size| size.as_u64()),
+        disk: args.disk.map(|size| size.as_u64()),
         mended_after: args.mended.map(instep_protocol::Step),
     });
     if let Err(instep_agent::Error::KeepDisk(..)) = outcome {

@@ -71,6 +71,9 @@ pub struct CommitRecord {
     /// A copy of [`crate::job_state::JobState::damaged`], which outlives the ledger.
     #[serde(default)]
     pub damaged: BTreeSet<ObjectName>,
+    /// Its newest steps were committed by its snapshot alone, and are in no log.
+    #[serde(default)]
+    pub is_unlogged: bool,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -126,6 +129,7 @@ impl Quorums {
 pub struct CommitUpdate {
     /// Oldest first. One whose steps are committed already is named again, with further replica hosts.
     pub segments: Vec<Arc<Segment>>,
+    /// One of a step beyond the log commits all steps up to its own.
     pub snapshot: Option<NewSnapshot>,
     /// `None` if they stay as they were.
     pub quorums: Option<Quorums>,
@@ -146,7 +150,23 @@ pub struct CommitUpdate {
 impl CommitUpdate {
     /// The last step that is committed once this follows `before`.
     pub fn last_step(&self, before: &CommitRecord) -> Step {
+        self.last_logged(before).max(self.snapshot.as_ref().map_or(Step(0), |new| new.manifest.step))
+    }
+
+    fn last_logged(&self, before: &CommitRecord) -> Step {
         self.segments.last().map_or(before.step, |segment| segment.last.max(before.step))
+    }
+
+    /// Whether a new segment fails to begin right after the steps before it, so that no worker could replay the log.
+    pub fn leaves_gap(&self, before: &CommitRecord) -> bool {
+        let mut last = before.step;
+        for segment in self.segments.iter().filter(|segment| segment.last > before.step) {
+            if segment.steps.first().is_none_or(|first| first.step > last.next()) {
+                return true;
+            }
+            last = segment.last;
+        }
+        false
     }
 }
 
@@ -339,7 +359,7 @@ impl CommitRecord {
         }
         for segment in &update.segments {
             if segment.last > self.step {
-                next.step = segment.last;
+                (next.step, next.is_unlogged) = (segment.last, false);
                 next.log.push_back(segment.clone());
             } else if let Some(logged) = next.log.iter_mut().find(|logged| logged.id == segment.id) {
                 logged.clone_from(segment);
@@ -348,7 +368,11 @@ impl CommitRecord {
         if let Some(NewSnapshot { manifest, keep_from }) = &update.snapshot {
             next.snapshot = Some(manifest.clone());
             next.keep_from = *keep_from;
-            next.log.retain(|segment| segment.last > *keep_from);
+            if manifest.step > next.step {
+                // The older log leads to no state that is kept.
+                (next.step, next.keep_from, next.is_unlogged) = (manifest.step, manifest.step, true);
+            }
+            next.log.retain(|segment| segment.last > next.keep_from);
         }
         if let StoreChange::Move(store) = &update.store {
             next.store.clone_from(store);

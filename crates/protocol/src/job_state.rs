@@ -488,7 +488,8 @@ impl JobState {
 
     pub fn apply(&mut self, entry: &Entry) -> Result<(), BrokenChain> {
         let stale = entry.body.proposal().is_some_and(|proposal| proposal.changes != self.epoch());
-        if entry.parent != self.head || stale {
+        let leaves_gap = matches!(&entry.body, Body::Commit(update) if update.leaves_gap(&self.commit));
+        if entry.parent != self.head || leaves_gap || stale {
             return Err(BrokenChain);
         }
         self.head = entry.id();

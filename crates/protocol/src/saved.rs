@@ -187,8 +187,11 @@ pub struct Segment {
     pub steps: Vec<Arc<AgreedStep>>,
     /// The last of those steps that counts. It is an earlier one only after an operator has given steps up.
     pub last: Step,
-    /// For each part.
+    /// Part `i` is on the hosts of entry `i % replicas.len()`.
     pub replicas: Vec<Replicas>,
+    /// How many parts it has beyond one for each of those entries. Only a segment in a store has any.
+    #[serde(default)]
+    pub extra_parts: u16,
 }
 
 /// A shard's place in its segment.
@@ -224,10 +227,19 @@ impl Segment {
         self.steps.iter().map(|step| step.bytes()).fold(0, u64::saturating_add)
     }
 
+    pub fn part_count(&self) -> u32 {
+        (self.replicas.len() as u32).saturating_add(self.extra_parts.into())
+    }
+
+    /// The hosts whose disks have a part.
+    pub fn replicas_of(&self, part: u32) -> Replicas {
+        self.replicas.get(part as usize % self.replicas.len().max(1)).cloned().unwrap_or_default()
+    }
+
     /// Every shard, in order. A part that lies wholly inside one shard gets none.
     pub fn layout(&self) -> impl Iterator<Item = PlacedShard> {
-        let part_bytes = self.bytes().div_ceil(self.replicas.len().max(1) as u64).max(1);
-        let last_part = self.replicas.len().saturating_sub(1) as u64;
+        let part_bytes = self.bytes().div_ceil(self.part_count().max(1).into()).max(1);
+        let last_part = u64::from(self.part_count().saturating_sub(1));
         let (mut before, mut current, mut next_offset) = (0u64, 0, 0u64);
         self.steps.iter().flat_map(|step| step.shards()).map(move |shard| {
             let part = (before / part_bytes).min(last_part) as u32;
@@ -250,7 +262,7 @@ impl Segment {
             key: placed.shard.key,
             len: placed.shard.len,
             hash: None,
-            replicas: self.replicas.get(placed.part as usize).cloned().unwrap_or_default(),
+            replicas: self.replicas_of(placed.part),
             object: self.object(placed.part),
             offset: placed.offset,
         })

@@ -43,6 +43,8 @@ pub struct Status {
     pub data_lost: bool,
     pub finished: bool,
     pub phase: Phase,
+    /// How steps are committed. Only a leader knows.
+    pub saving: Option<Saving>,
     pub snapshotting: bool,
     pub snapshot: Option<Step>,
     /// How many were given up since the last that was saved, and why the last one was.
@@ -174,4 +176,25 @@ pub struct StepTimes {
     pub ledger_ms: f64,
     /// The host that was last to have its tensors.
     pub straggler: String,
+}
+
+/// How steps are committed, and why.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saving {
+    pub by: SavedBy,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SavedBy {
+    Log,
+    Snapshots,
+}
+
+impl std::fmt::Display for Saving {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let by = if self.by == SavedBy::Log { "the log" } else { "snapshots" };
+        write!(f, "by {by}, since {}", self.reason)
+    }
 }

@@ -80,6 +80,7 @@ impl Control {
             limits: Some(if is_stray { Default::default() } else { scenario.limits }),
             copies: scenario.copies,
             store: store.map(StoreId::url),
+            save: scenario.save,
             takeover_wait: scenario.takeover_wait,
             shared_ledger: world.is_shared(ledger),
             embedded: scenario.embedded || is_stray,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use fastrand::Rng;
 use instep_protocol::Step;
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::cursor::Pace;
 use instep_protocol::membership::Limits;
 use instep_reduce::Tuning;
@@ -26,6 +27,8 @@ pub enum Rarity {
     ManySteps,
     /// More disks may be lost than the copies allow for. Otherwise 1 run in 4.
     Reckless,
+    /// A store or one machine, and coordinators with `--save snapshots`. Otherwise no run.
+    Snapshots,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -85,6 +88,7 @@ pub struct Scenario {
     pub embedded: bool,
     /// The job is created with a store.
     pub store: bool,
+    pub save: SaveMode,
     pub takeover_wait: Duration,
     /// Some workers' `apply` gets one word wrong when it replays a step.
     pub faulty_replays: bool,
@@ -103,8 +107,8 @@ pub struct Scenario {
     pub tensors: u32,
     /// One tensor has another name in every step.
     pub renames: bool,
-    /// One tensor is large enough to be worth a round of its own, of two shards.
-    pub ballast: bool,
+    /// One tensor is large enough to be worth a round of its own, of two shards. It is in one step of so many.
+    pub ballast: Option<u64>,
     /// The state's words, and how many bytes each is said to have. Large ones make several slices, and tiny ones make
     /// the log outgrow the state.
     pub words: u64,
@@ -144,13 +148,15 @@ impl Scenario {
         let ending = rng.u32(..8);
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
         let share = pick(rng, &[2, 3, 5, 8, 12]);
+        let by_snapshots = mix.always_has(Rarity::Snapshots);
         let shared_ledger = shared && !embedded;
         Self {
             coordinators: if shared_ledger { pick(rng, &[1, 2, 2, 3]) } else { 1 },
             crews,
             shared_ledger,
             embedded,
-            store,
+            store: store || (by_snapshots && !embedded),
+            save: if by_snapshots { SaveMode::Snapshots } else { SaveMode::Auto },
             takeover_wait: ms(pick(rng, &[1_500, 3_000, 10_000])),
             // In a marathon, steps are so short that a worker which follows the members doesn't hash at each.
             faulty_replays: !marathon && steps.is_multiple_of(2),
@@ -170,7 +176,7 @@ impl Scenario {
             },
             tensors: rng.u32(1..=4),
             renames,
-            ballast: ballast && !marathon,
+            ballast: (ballast && !marathon).then_some(5),
             words: rng.u64(1..=5),
             word_bytes: if huge {
                 3 << 30

@@ -12,7 +12,8 @@ use crate::world::ms;
 
 /// The design's 10 s, and the time between two inspections.
 const LONGEST: Duration = ms(10_000 + 200);
-/// 512 MiB, of which every step counts as at least 512 KiB.
+/// While steps are committed by snapshot, the design allows 60 s.
+const LONGEST_BY_SNAPSHOT: Duration = ms(60_000 + 200);
 const MOST_STEPS: usize = 1_024;
 
 /// The leader's oldest step that no commit record has.
@@ -36,11 +37,13 @@ impl Cluster {
         let paused_until = self.world.seats[leader.seat].paused_until;
         let before = before.filter(|it| (it.term, it.attempt) == (term, attempt) && paused_until < it.since);
         let mut oldest = before.unwrap_or(OldestPending { term, attempt, since: now, closed_at: None });
-        if now > oldest.since + LONGEST {
+        let longest = if leader.machine.has_chosen_snapshots() { LONGEST_BY_SNAPSHOT } else { LONGEST };
+        oldest.closed_at.take_if(|_| now <= oldest.since + longest);
+        if now > oldest.since + longest {
             self.world.tally.add("windows that closed", u64::from(oldest.closed_at.is_none()));
             // One more step may have been on its way to the ledger.
             let last = oldest.closed_at.get_or_insert(agreed).next();
-            demand!(agreed <= last, Bounded, "step {agreed} is agreed while one has waited over {LONGEST:?}");
+            demand!(agreed <= last, Bounded, "step {agreed} is agreed while one has waited over {longest:?}");
         }
         self.progress.oldest_pending = Some(oldest);
         Ok(())

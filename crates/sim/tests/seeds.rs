@@ -1,6 +1,6 @@
 //! A sample of the simulator's seeds. Its binary runs many more.
 
-use instep_sim::{Fault, Mix, Verbosity, run, sweep};
+use instep_sim::{Fault, Mix, Rarity, Verbosity, run, sweep};
 
 const SEEDS_PER_CORE: u64 = 600;
 
@@ -76,6 +76,16 @@ fn the_promises_hold_under_everyday_faults() {
         let times = summary.tally.of(&format!("fault: {fault:?}"));
         assert_eq!(times > 0, fault.is_everyday(), "the sample had {fault:?} {times} times");
     }
+}
+
+#[test]
+fn the_promises_hold_while_steps_are_committed_by_snapshot() {
+    const FIRST: u64 = 2_000_000;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = sweep(FIRST..FIRST + 1_500, &Mix::Always(vec![Rarity::Snapshots], Box::new(Mix::Full)), cores);
+    let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+    assert!(summary.tally.of("records whose steps are in no log") > 1_000);
 }
 
 /// The seed that first showed journal/bugs/leaver-is-asked-about-a-later-step.md.

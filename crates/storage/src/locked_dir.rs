@@ -27,6 +27,10 @@ pub struct LockedDir {
     /// Unset while a full disk keeps the directory from being created.
     handle: OnceLock<File>,
     lock_file: Mutex<LockFile>,
+    /// The most bytes that its files may take.
+    budget: OnceLock<u64>,
+    /// Held while a file grows under that budget.
+    growing: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -44,7 +48,13 @@ impl LockedDir {
     /// Creates or opens `path`, and locks it until this is dropped. On a disk that is full or failing, part of that is put
     /// off until [`Self::claim`].
     pub fn open(path: &Path) -> Result<Self> {
-        let dir = Self { path: path.into(), handle: OnceLock::new(), lock_file: Mutex::default() };
+        let dir = Self {
+            path: path.into(),
+            handle: OnceLock::new(),
+            lock_file: Mutex::default(),
+            budget: OnceLock::new(),
+            growing: Mutex::default(),
+        };
         if let Err(error) = files::create_dir(path) {
             if !error.is_disk_full() {
                 return Err(error);
@@ -68,7 +78,13 @@ impl LockedDir {
     /// Opens `path` without a lock, for a reader that changes nothing.
     pub fn open_unlocked(path: &Path) -> Result<Self> {
         let handle = open_directory(path)?;
-        Ok(Self { path: path.into(), handle: handle.into(), lock_file: Mutex::default() })
+        Ok(Self {
+            path: path.into(),
+            handle: handle.into(),
+            lock_file: Mutex::default(),
+            budget: OnceLock::new(),
+            growing: Mutex::default(),
+        })
     }
 
     /// Makes sure that the directory exists, and that no process on any machine shares it.
@@ -143,7 +159,31 @@ impl LockedDir {
     /// The bytes that this user may still write to the file system. `None` if it doesn't say.
     pub fn free_bytes(&self) -> Option<u64> {
         let facts = rustix::fs::fstatvfs(self.handle.get()?).ok().filter(|facts| facts.f_blocks > 0)?;
-        Some(facts.f_bavail.saturating_mul(facts.f_frsize))
+        Some(facts.f_bavail.saturating_mul(facts.f_frsize).min(self.unspent().unwrap_or(u64::MAX)))
+    }
+
+    /// Only the first call counts.
+    pub fn limit_to(&self, bytes: u64) {
+        self.budget.get_or_init(|| bytes);
+    }
+
+    /// What is left of the budget, if there is one.
+    fn unspent(&self) -> Option<u64> {
+        let budget = self.budget.get()?;
+        Some(budget.saturating_sub(self.names().ok()?.iter().map(|name| self.size_of(name)).sum()))
+    }
+
+    /// Takes the growth of a file from the budget, if there is one, or fails as a full disk does.
+    pub fn grow(&self, file: &File, from: u64, to: u64) -> io::Result<()> {
+        if to <= from {
+            return Ok(());
+        }
+        let _growing = lock(&self.growing);
+        match self.unspent() {
+            None => Ok(()),
+            Some(unspent) if to - from <= unspent => file.set_len(to),
+            Some(_) => Err(io::Error::new(io::ErrorKind::QuotaExceeded, "the directory has reached --disk")),
+        }
     }
 
     /// The size of a file, or 0 if it can't be found.

@@ -3,6 +3,11 @@
 use super::{Context, Coordinator, Role};
 
 impl Coordinator {
+    /// Whether the window has the bounds of commits by snapshot. It is for the simulator.
+    pub fn has_chosen_snapshots(&self) -> bool {
+        matches!(&self.role, Role::Leading(leader) if leader.durability.has_chosen_snapshots(&self.cx))
+    }
+
     /// Panics if the machine has a bug. It is for the simulator.
     pub fn assert_invariants(&self) {
         let Context { job, committed, .. } = &self.cx;

@@ -29,7 +29,7 @@ use self::leader::Leader;
 use self::membership::removal_log::RemovalLog;
 use self::operator::{advancing, explain};
 use self::recovery::Recovery;
-pub use self::shared::action::{Action, Config, FILLERS, Page, StoreAnswer, StoreRequest, Uptime};
+pub use self::shared::action::{Action, Config, FILLERS, Page, SaveMode, StoreAnswer, StoreRequest, Uptime};
 use self::shared::context::{Context, Restart};
 use self::shared::fleet::PING_EVERY;
 use self::shared::fleet::Peer;

@@ -10,6 +10,7 @@ use super::integrity::archive::UncomparedReserve;
 use super::persist::disk::DiskHealth;
 use super::persist::disk_snapshots::DiskSnapshots;
 use super::persist::kept_slices::KeptSnapshot;
+use crate::budget::Budget;
 use crate::commit::CommitRecord;
 use crate::job_state::JobState;
 use crate::local::ToWorker;
@@ -42,6 +43,7 @@ pub struct Context {
     /// See [`super::persist::own_reserve`].
     pub kept_reserve: Option<KeptReserve>,
     pub uncompared_reserve: Option<UncomparedReserve>,
+    pub budget: Budget,
     pub disk: DiskHealth,
     pub disk_snapshots: DiskSnapshots,
     pub kept_snapshots: Vec<KeptSnapshot>,

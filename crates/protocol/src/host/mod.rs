@@ -38,6 +38,7 @@ use self::persist::saving::Saving;
 use self::persist::witness::Witness;
 use self::persist::{copying, disk_snapshots, kept_slices, own_reserve, segments};
 use self::workers::Worker;
+use crate::budget::Budget;
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
@@ -261,7 +262,9 @@ impl Host {
             ToHost::Finished(record) => self.handle_finished(*record),
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
             ToHost::TurnedAway(why) if self.job().is_some() => self.cx.out.push_back(Action::Warn(why)),
-            ToHost::TurnedAway(why) => self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why))),
+            ToHost::TurnedAway(why) | ToHost::OverBudget(why) => {
+                self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why)))
+            }
             ToHost::Ping { leading: false } if !leads => {
                 let (workers, has_followed) = (self.workers.len() as u32, self.job().is_some());
                 let reachable = Reachable { workers, hears_leader: self.has_live_leader(), has_followed };
@@ -685,7 +688,12 @@ impl Host {
 
     /// The bytes that the disk can still take, if that is known.
     pub fn handle_disk_room(&mut self, room: Option<u64>) {
-        self.cx.disk.room = room;
+        self.cx.disk.handle_room(room);
+    }
+
+    /// What the host may use, to be given before its first message and whenever the machine's memory has been measured.
+    pub fn handle_budget(&mut self, budget: Budget) {
+        self.cx.budget = budget;
     }
 
     pub fn handle_record_saved(&mut self, id: RecordId, saved: bool) {
@@ -789,6 +797,7 @@ impl Host {
             has_earlier_copies: self.earlier_copies.confirm(self.cx.id(), &self.cx.job.commit),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             disk_room: self.cx.disk.room,
+            budget: self.cx.budget,
             unreached: self.copying.unreached(&self.cx),
             must_reach: self.must_reach.iter().map(|peer| peer.id).collect(),
             misses_leader: self.cx.since(self.last_heard) >= copying::MISSES_LEADER_AFTER,

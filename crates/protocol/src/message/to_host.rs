@@ -160,4 +160,6 @@ pub enum ToHost {
         why: KeepReason,
         is_moving: bool,
     },
+    /// The job needs more than this host's [budget](crate::budget), so the host must exit with this error.
+    OverBudget(String),
 }

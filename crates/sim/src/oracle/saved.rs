@@ -96,7 +96,7 @@ impl Oracle {
             if self.named_objects.contains(&segment.object(0)) {
                 break;
             }
-            self.named_objects.extend((0..segment.replicas.len() as u32).map(|part| segment.object(part)));
+            self.named_objects.extend((0..segment.part_count()).map(|part| segment.object(part)));
         }
         self.records.lands(authority, ledger, record, is_unapplied(&self.log))
     }

@@ -129,6 +129,7 @@ impl World {
         if self.oracle.other_jobs.contains(&record.job) {
             return self.note_record_of_other_job(authority, control, record);
         }
+        self.tally.add("records whose steps are in no log", record.is_unlogged.into());
         let judged = self.oracle.names_snapshot(record, self.scenario.word_bytes);
         self.check(judged);
         let fence = self.oracle.lands(authority, ledger, record);

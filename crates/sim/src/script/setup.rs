@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use instep_protocol::Step;
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::cursor::Pace;
 use instep_protocol::local::Finish;
 use instep_protocol::membership::Limits;
@@ -43,6 +44,10 @@ pub struct Setup {
     pub store: bool,
     /// `--copies`.
     pub copies: u32,
+    /// `--save`.
+    pub save: SaveMode,
+    /// Each step has half a megabyte of results, and not a few bytes.
+    pub large_steps: bool,
     /// How every worker ends its steps.
     pub finish: Finish,
     /// In place of that, every fourth worker calls `commit` and the others `advance`.
@@ -89,6 +94,8 @@ impl Default for Setup {
             embedded: false,
             store: false,
             copies: 3,
+            save: SaveMode::Auto,
+            large_steps: false,
             finish: Finish::Commit,
             mixes_finishes: false,
             commits_one_in: None,
@@ -179,6 +186,7 @@ impl Setup {
             faulty_replays: false,
             borrows: self.borrows,
             copies: self.copies,
+            save: self.save,
             limits: Limits {
                 min_workers: self.min_workers,
                 max_workers: if self.spares > 0 { members } else { u32::MAX },
@@ -191,7 +199,7 @@ impl Setup {
             tuning: instep_reduce::Tuning { direct_up_to: 48, intake: 4096, links: 1, window: 2 },
             tensors: 2,
             renames: false,
-            ballast: false,
+            ballast: self.large_steps.then_some(1),
             words: WORDS,
             word_bytes: (self.state_bytes / WORDS).max(8),
             // The nemesis never runs. This only has the hosts dial a rival coordinator too.

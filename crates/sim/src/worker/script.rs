@@ -57,7 +57,7 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
     if scenario.renames {
         tensors.push(signature(format!("only in {step}"), DType::I64, Op::Sum, &[dice % 3]));
     }
-    if scenario.ballast && dice % 5 == 0 {
+    if scenario.ballast.is_some_and(|steps| dice % steps == 0) {
         tensors.push(signature("ballast".into(), DType::I64, Op::Sum, &[BALLAST]));
     }
     let mut pivot = (dice % 3 == 0).then_some(0);

@@ -1,6 +1,7 @@
 //! Scripted scenarios, in a file for each area. `instep_sim::script` says how to write one.
 
 mod abandoned_snapshots;
+mod by_snapshot;
 mod copies;
 mod decisions;
 mod early_leavers;

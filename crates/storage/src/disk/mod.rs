@@ -362,6 +362,11 @@ impl Disk {
         self.recycle(&free);
     }
 
+    /// From now on, a write of pieces fails if the directory would take more than this.
+    pub fn limit_to(&self, bytes: u64) {
+        self.dir.limit_to(bytes);
+    }
+
     /// The bytes that can still be written, counting the segments that were let go. `None` if the file system doesn't say.
     pub fn room(&self) -> Option<u64> {
         let spares: u64 = self.writers.iter().flatten().map(Writer::spare_bytes).sum();

@@ -88,7 +88,10 @@ impl Writer {
         let must_close = self.must_close.swap(false, Ordering::Relaxed);
         let segment = segment.filter(|_| !must_close);
         let written = segment.map_or_else(|| self.start_segment(job, snapshot, size), Ok).and_then(|mut segment| {
-            let places = segment.write(buffer, pieces, size, meter).inspect_err(|_| segment.abandon(&self.dir));
+            let grown = self.dir.grow(&segment.file, segment.size, segment.end + size + segment.zeros_after(size));
+            let places = grown
+                .and_then(|()| segment.write(buffer, pieces, size, meter))
+                .inspect_err(|_| segment.abandon(&self.dir));
             let places = places.doing("write", &self.dir.join(&segment.name.file()))?;
             *open = Some(segment);
             Ok(places)
@@ -187,6 +190,10 @@ impl Writer {
 }
 
 impl OpenSegment {
+    fn zeros_after(&self, batch: u64) -> u64 {
+        if self.end + batch > self.size && batch <= SMALL_BATCH { ZEROS_AHEAD as u64 } else { 0 }
+    }
+
     fn has_room_for(&self, batch: u64) -> bool {
         let wanted = (batch * BATCHES_PER_SEGMENT).clamp(MIN_SEGMENT, MAX_SEGMENT).min(self.limit);
         // A recycled segment of a fair size is not grown: the next spare is quicker.
@@ -203,7 +210,7 @@ impl OpenSegment {
     ) -> io::Result<Vec<(PieceKey, Place)>> {
         let mut out = buffer.writer(&self.file, self.end, meter);
         let places = segment::write_batch(&mut out, self.name, self.end, pieces)?;
-        if self.end + size > self.size && size <= SMALL_BATCH {
+        if self.zeros_after(size) > 0 {
             // On a nearly full disk, the batch matters and the zeros don't.
             let _ = out.write_all(&vec![0; ZEROS_AHEAD]).and_then(|()| out.flush());
         }

@@ -17,8 +17,8 @@ use crate::{Error, Result, files, lock, unblock};
 
 /// A running job may delete its newest record between our listing and our read.
 const NEWEST_RECORD_TRIES: usize = 8;
-/// Objects that are looked up at a time. At 30 ms each, the 1,000 slices of a 15.8 GB snapshot take a second.
-const PARALLEL_FINDS: usize = 32;
+/// Objects that are looked up at a time. At 30 ms each, the 314 parts of a step of 5.26 GB take 90 ms.
+const PARALLEL_FINDS: usize = 128;
 
 impl Store {
     /// Tries a request once. [`StoreRequest`] says what each means. A failure gives only its cause, not the store's name.

@@ -47,6 +47,10 @@ impl Durability {
             (Awaited::SnapshotCopy, reason)
         } else if self.is_held_back {
             (Awaited::Snapshot, format!("{}{}", why_unprotected(cx), moving::writes(cx)))
+        } else if self.segments.is_paused() {
+            let is_awaited = self.segments.is_awaited() || self.by_snapshot.is_blocking(cx);
+            is_awaited
+                .then(|| (Awaited::Snapshot, format!("a snapshot, to commit the agreed steps{}", moving::writes(cx))))?
         } else if let Some(step) = self.segments.first_unsaved() {
             let error = self.segments.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
             let reason = match (named(&mut self.segments.awaited().into_iter()), cx.sink()) {

@@ -3,6 +3,8 @@
 //! Hosts write a step's results in a segment, a commit record names the segment, and the job's authority takes the
 //! record. Only then is anybody told.
 
+mod budgets;
+mod by_snapshot;
 mod holdup;
 mod log;
 pub mod piece_map;
@@ -16,6 +18,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::budgets::Budgets;
+use self::by_snapshot::BySnapshot;
+use self::log::segments::Intake;
 pub use self::log::segments::SegmentWriter;
 use self::log::stranded::StrandedSteps;
 use self::log::window::Window;
@@ -47,6 +52,7 @@ use crate::job_state::Body;
 use crate::message::{Answer, ToLeader};
 use crate::piece::PieceKind;
 use crate::saved::AgreedStep;
+use crate::status::Saving;
 use crate::{AttemptId, HostId, Step, Time};
 
 /// How often things are looked at that no message announces.
@@ -59,6 +65,8 @@ const MEMBER_SILENT: Duration = ms(3_000);
 pub struct Durability {
     segments: SegmentWriter,
     pub window: Window,
+    budgets: Budgets,
+    by_snapshot: BySnapshot,
     snapshot_copies: SnapshotCopies,
     handover: Handover,
     pub reserve_copies: ReserveCopies,
@@ -83,6 +91,10 @@ impl Durability {
     pub fn new(cx: &Context, start: &Start) -> Self {
         let (mut segments, mut window) = (SegmentWriter::default(), Window::default());
         segments.await_step(cx.job.agreed);
+        let by_snapshot = BySnapshot::new(cx);
+        if by_snapshot.is_on(cx) {
+            segments.set_intake(Intake::Paused);
+        }
         for (step, holders) in cx.job.pending.iter().zip(&start.holders) {
             segments.push(step, holders.iter().copied());
             window.push(cx.now, step);
@@ -90,6 +102,8 @@ impl Durability {
         Self {
             segments,
             window,
+            budgets: Budgets::default(),
+            by_snapshot,
             snapshot_copies: SnapshotCopies::default(),
             handover: Handover::default(),
             reserve_copies: ReserveCopies::default(),
@@ -113,20 +127,46 @@ impl Durability {
             return false;
         }
         let is_new = self.segments.push(step, cx.job.membership.hosts.iter().map(|crew| crew.host.id));
+        if is_new {
+            self.by_snapshot.handle_summed(cx.now, step);
+            self.budgets.handle_step(cx, step.bytes());
+        }
+        if self.budgets.refuses_a_member(cx) {
+            return false;
+        }
         if step.finishes.commit {
             self.segments.await_step(step.step);
         }
         if is_new && step.finishes.commit {
             self.segments.advance(cx);
         }
+        if !self.window.has_room(cx.now, step, self.by_snapshot.bounds(cx, self.budgets.room_for_results(), step)) {
+            self.by_snapshot.handle_blocked(step.step);
+            return false;
+        }
         // Members that wait for the commit lose nothing by this. While the step is not agreed, it can still be aborted.
-        self.window.has_room(cx.now, step) && (!step.finishes.commit || self.segments.has_saved(step.step))
+        !step.finishes.commit || self.segments.has_saved(step.step)
     }
 
     /// The step is in the ledger, and the hosts have been sent it.
     pub fn handle_agreed(&mut self, cx: &mut Context, step: &AgreedStep) {
         self.window.push(cx.now, step);
+        self.by_snapshot.handle_agreed(cx.now);
         self.segments.advance(cx);
+    }
+
+    /// Unlike [`Self::commits_by_snapshot`], this also holds while the log is written for a learner.
+    pub fn has_chosen_snapshots(&self, cx: &Context) -> bool {
+        self.by_snapshot.is_chosen(cx)
+    }
+
+    pub fn commits_by_snapshot(&self, cx: &Context) -> bool {
+        self.by_snapshot.is_on(cx)
+    }
+
+    /// How steps are committed, and why.
+    pub fn saving(&self, cx: &Context) -> Saving {
+        self.by_snapshot.status(cx)
     }
 
     pub fn save_result_hash(&mut self, hash: ResultHash) {
@@ -296,6 +336,7 @@ impl Durability {
         self.is_stale = true;
         cx.lone_disk.handle_committed();
         self.window.handle_committed(cx.committed.step);
+        self.by_snapshot.handle_committed(cx, before, self.budgets.room_for_results());
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
             cx.store_health.forget_unneeded(&cx.committed);
@@ -313,6 +354,8 @@ impl Durability {
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context, snapshots: &mut Snapshots) {
+        let intake = self.by_snapshot.handle_tick(cx, &mut self.segments, snapshots, self.budgets.room_for_results());
+        self.segments.set_intake(intake);
         self.segments.advance(cx);
         if cx.since(self.last_chores) < CHORES_EVERY {
             return;
@@ -330,6 +373,7 @@ impl Durability {
         self.scrub.restoring.advance(cx, snapshots.is_taking());
         self.scrub.handle_tick(cx);
         self.deleter.handle_tick(cx, &self.ids_being_saved(snapshots));
+        self.budgets.review(cx, snapshots.state_bytes);
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
         self.snapshot_copies.advance(cx, snapshots);
@@ -387,7 +431,7 @@ impl Durability {
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
         let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
         let may_have_news = self.segments.has_saved(cx.job.commit.step.next())
-            || snapshots.is_ready(cx.job.commit.step)
+            || snapshots.is_ready(self.newest_for_snapshot(cx, cx.job.commit.step))
             || self.new_result_hash(cx, cx.job.commit.step).is_some()
             || unsaved_change(cx).is_some()
             || cx.job.unsaved_end(&cx.job.commit).is_some();
@@ -416,12 +460,17 @@ impl Durability {
         lone_disk::due_reserve(cx, saved, is_in_doubt).inspect(|_| self.deleter.handle_proposed_snapshot(saved.id))
     }
 
+    /// The newest step of which a record may name a snapshot, if its log ends at `logged`.
+    fn newest_for_snapshot(&self, cx: &Context, logged: Step) -> Step {
+        if self.commits_by_snapshot(cx) { cx.job.agreed } else { logged }
+    }
+
     /// Everything that is ready to be committed.
     fn next_update(&mut self, cx: &Context, snapshots: &Snapshots) -> CommitUpdate {
         let mut update = CommitUpdate::default();
         if self.records.may_have_data(cx) && !cx.job.commit.is_closing {
             update.segments = self.segments.ready(cx);
-            let snapshot = snapshots.ready(cx, update.last_step(&cx.job.commit));
+            let snapshot = snapshots.ready(cx, self.newest_for_snapshot(cx, update.last_step(&cx.job.commit)));
             update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
             let was_checked = |step: &Arc<AgreedStep>| !cx.job.commit.inherits_unchecked(step);

@@ -216,6 +216,10 @@ impl RecordWriter {
     /// Completes an update that has its segments and snapshot, and starts it on its way. Returns whether it could.
     pub fn begin(&mut self, cx: &mut Context, mut update: CommitUpdate) -> bool {
         let commit = cx.job.commit.clone();
+        if update.leaves_gap(&commit) {
+            cx.restart = Some(Restart { why: "its next record would leave a gap in the log".into(), is_trusted: true });
+            return false;
+        }
         let witnesses = self.witnesses(cx);
         update.epoch_limit = commit.epoch_limit.max(epoch_limit(cx.job.next_epoch));
         if let Some(url) = cx.config.store.clone() {

@@ -39,6 +39,9 @@ impl Leader {
                 if do_all_leave || cx.job.is_over() {
                     self.snapshots.order_last(cx);
                 } else {
+                    if self.durability.commits_by_snapshot(cx) && !step.finishes.commit {
+                        self.snapshots.order_next(cx);
+                    }
                     self.snapshots.consider(cx, self.protection.filter(|_| proposal.is_none()));
                 }
             }

@@ -64,6 +64,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
             Some(negotiation) if negotiation.has_rounds(is_exchanging) => Phase::Round,
             Some(_) => Phase::Compute,
         },
+        saving: leader.map(|leader| leader.durability.saving(cx)),
         snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
         snapshot: snapshot.map(|snapshot| snapshot.step),
         failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
@@ -138,7 +139,7 @@ fn are_all_lost(cx: &Context, leader: &LeaderView) -> bool {
 
 fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
     let job = &cx.job;
-    let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000);
+    let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000) && !leader.durability.commits_by_snapshot(cx);
     let is_stalled = is_behind || cx.since(leader.timing.last_agreed) >= ms(500) || leader.durability.pauses_steps();
     let saving = is_stalled.then(|| leader.durability.holdup(cx)).flatten();
     if job.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {

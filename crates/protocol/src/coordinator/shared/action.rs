@@ -12,6 +12,16 @@ use crate::message::ToHost;
 use crate::piece::{ExportHold, ObjectName, PieceKey};
 use crate::transfer::Failure;
 
+/// How steps are committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum SaveMode {
+    /// By the log while that keeps up, and otherwise by snapshots.
+    #[default]
+    Auto,
+    Log,
+    Snapshots,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Config {
     /// How hosts and operators reach this coordinator.
@@ -19,6 +29,7 @@ pub struct Config {
     /// The limits on its command line. `None` if it only carries out an operator's decision, and leaves them as they are.
     pub limits: Option<Limits>,
     pub copies: u32,
+    pub save: SaveMode,
     /// The least time to wait for a silent or late member.
     pub patience: Option<Duration>,
     /// The URL of the store, with its options.

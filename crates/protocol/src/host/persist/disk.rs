@@ -13,6 +13,8 @@ const HUNG: Duration = ms(5_000);
 pub const RECORD_STUCK: Duration = ms(8_000);
 /// With a store the disk is only a cache. Writes are then skipped beyond this backlog, which they would pin in memory.
 const MOST_CACHE_BACKLOG: u64 = 2 << 30;
+/// A cache leaves one part in so many of the room free, for commit records and for other programs.
+const PARTS_OF_ROOM: u64 = 10;
 
 #[derive(Clone, Copy, Debug)]
 struct Unfinished {
@@ -35,6 +37,8 @@ pub struct DiskHealth {
     promise_since: Option<Time>,
     /// The bytes that it could still take when that was last measured.
     pub room: Option<u64>,
+    /// The most that it has had.
+    most_room: u64,
 }
 
 impl DiskHealth {
@@ -64,8 +68,14 @@ impl DiskHealth {
         self.has_failed && !self.is_hung(now)
     }
 
-    pub fn can_cache(&self, now: Time) -> bool {
-        !self.is_failing(now) && self.backlog() < MOST_CACHE_BACKLOG
+    pub fn handle_room(&mut self, room: Option<u64>) {
+        self.room = room;
+        self.most_room = self.most_room.max(room.unwrap_or(0));
+    }
+
+    pub fn can_cache(&self, now: Time, bytes: u64) -> bool {
+        let wanted = self.backlog().saturating_add(bytes).saturating_add(self.most_room / PARTS_OF_ROOM);
+        self.room.is_none_or(|room| room >= wanted) && !self.is_failing(now) && self.backlog() < MOST_CACHE_BACKLOG
     }
 
     fn backlog(&self) -> u64 {
@@ -117,6 +127,14 @@ impl DiskHealth {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cache_leaves_a_tenth_of_the_room_free() {
+        let mut disk = DiskHealth::default();
+        [1_000, 400].into_iter().for_each(|room| disk.handle_room(Some(room)));
+        disk.write_started(Time::ZERO, WriteId::Part { segment: 1, part: 0 }, 100);
+        assert!(disk.can_cache(Time::ZERO, 200) && !disk.can_cache(Time::ZERO, 201));
+    }
 
     #[test]
     fn a_long_queue_excuses_a_disk_only_while_it_moves() {

@@ -167,7 +167,7 @@ impl Saving {
                 self.writing.insert(slice.index);
             }
             // With a store, the disk is only a cache.
-            if self.order.required == Sink::Disk || cx.disk.can_cache(cx.now) {
+            if self.order.required == Sink::Disk || cx.disk.can_cache(cx.now, len) {
                 self.write(cx, slice.index, Sink::Disk);
             }
         }

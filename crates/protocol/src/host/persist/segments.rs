@@ -29,7 +29,7 @@ pub fn save(cx: &mut Context, order: &SaveOrder) {
         let (write, _) = parts.entry(part).or_insert((blank, 0));
         match sink {
             Sink::Store => write.to_store = Some(segment.object(part)),
-            Sink::Disk if cx.job.commit.store.is_some() => write.to_disk = cx.disk.can_cache(cx.now),
+            Sink::Disk if cx.job.commit.store.is_some() => write.to_disk = true,
             Sink::Disk if cx.disk.is_hung(cx.now) => {
                 let error = Some("its disk doesn't answer".into());
                 cx.send(ToLeader::PartSaved { segment: segment.id, part, sink, error });
@@ -44,7 +44,8 @@ pub fn save(cx: &mut Context, order: &SaveOrder) {
             *bytes = bytes.saturating_add(placed.shard.len);
         }
     }
-    for (write, bytes) in parts.into_values() {
+    for (mut write, bytes) in parts.into_values() {
+        write.to_disk &= cx.job.commit.store.is_none() || cx.disk.can_cache(cx.now, bytes);
         cx.write(write, bytes);
     }
 }

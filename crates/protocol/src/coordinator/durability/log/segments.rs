@@ -14,6 +14,7 @@ use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::durability::replication::placement::Ring;
 use crate::coordinator::shared::fleet::{Peer, StoreAccess};
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
+use crate::format::Format;
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, SaveOrder, Sink, ToHost};
 use crate::piece::{PieceKind, Replicas};
 use crate::saved::{AgreedStep, MOST_PARTS, Segment};
@@ -22,6 +23,8 @@ use crate::{AttemptId, HostId, Step, Time};
 
 /// Smaller parts would cost more requests than their parallel writing gains, and larger ones take too long to repeat.
 const PART_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(64 << 20);
+/// One connection to a bucket carries about 85 MB/s, so a large segment needs many puts at a time.
+const LARGEST_PUT: u64 = 16 << 20;
 /// A write is late after this long, and a millisecond for every so many bytes.
 const LATE: (Duration, u64) = (ms(1_500), 20_000);
 /// Unless somebody waits, segments begin at least this far apart, so that quick steps share their requests.
@@ -55,6 +58,26 @@ struct Writing {
     copies: DiskCopies,
     failed: BTreeMap<HostId, Time>,
     late_after: Duration,
+    /// A write has failed or has been given to another host, so the time taken says nothing of the speed.
+    is_disturbed: bool,
+}
+
+/// A segment that was written without a fault.
+#[derive(Clone, Debug)]
+pub struct Written {
+    pub segment: Arc<Segment>,
+    pub took: Duration,
+}
+
+/// How much of the unsaved log the next segment takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Intake {
+    #[default]
+    Everything,
+    /// One step, and any more that fit in so many bytes.
+    UpTo(u64),
+    /// No segment is begun, unless its first step is one that members wait for in `commit`.
+    Paused,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -70,12 +93,37 @@ pub struct SegmentWriter {
     awaited_step: Step,
     pub last_error: Option<String>,
     put_watch: PutWatch,
+    intake: Intake,
+    written: Vec<Written>,
 }
 
 impl SegmentWriter {
     /// Workers wait for the commit of the steps up to this one.
     pub fn await_step(&mut self, step: Step) {
         self.awaited_step = self.awaited_step.max(step);
+    }
+
+    pub fn set_intake(&mut self, intake: Intake) {
+        self.intake = intake;
+    }
+
+    /// Whether the unsaved steps are left to a snapshot.
+    pub fn is_paused(&self) -> bool {
+        self.intake == Intake::Paused && self.unsaved().next().is_some_and(|first| !first.step.finishes.commit)
+    }
+
+    pub fn take_written(&mut self) -> Vec<Written> {
+        std::mem::take(&mut self.written)
+    }
+
+    /// Whether a worker waits for the commit of a step that is not saved.
+    pub fn is_awaited(&self) -> bool {
+        self.first_unsaved().is_some_and(|step| step <= self.awaited_step)
+    }
+
+    /// The bytes of the unsaved steps up to `last`.
+    pub fn unsaved_bytes(&self, last: Step) -> u64 {
+        self.unsaved().filter(|it| it.step.step <= last).map(|it| it.step.bytes()).fold(0, u64::saturating_add)
     }
 
     /// Takes a step that these hosts have the results of, and returns whether it is new.
@@ -185,6 +233,7 @@ impl SegmentWriter {
     pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, segment: u64, part: u32, error: Option<CopyError>) {
         let Some(writing) = self.writing.as_mut().filter(|writing| writing.segment.id == segment) else { return };
         writing.copies.handle_answer(cx, host, part, error.as_ref());
+        writing.is_disturbed |= error.is_some();
         if let Some(error) = error {
             self.last_error = Some(format!("{}: {error}", cx.fleet.name(host)));
         }
@@ -229,8 +278,7 @@ impl SegmentWriter {
     fn write(&mut self, cx: &mut Context) {
         loop {
             let is_new = self.writing.is_none();
-            let is_awaited = self.first_unsaved().is_some_and(|step| step <= self.awaited_step);
-            if is_new && (is_awaited || cx.since(self.last_began) >= GROUPING) {
+            if is_new && (self.is_awaited() || cx.since(self.last_began) >= GROUPING) {
                 self.writing = self.begin(cx);
                 self.last_began = if self.writing.is_some() { cx.now } else { self.last_began };
             }
@@ -249,7 +297,12 @@ impl SegmentWriter {
             }
             let puts = writing.parts.iter().flat_map(|(part, writes)| writes.iter().map(|write| (*part, write.host)));
             self.lookup.push(puts.map(|(part, host)| (writing.segment.object(part), host)));
-            self.saved.extend(self.writing.take().map(|writing| Arc::new(writing.segment)));
+            let segment = Arc::new(std::mem::take(&mut writing.segment));
+            if !writing.is_disturbed {
+                self.written.push(Written { segment: segment.clone(), took: cx.since(self.last_began) });
+            }
+            self.saved.push(segment);
+            self.writing = None;
             self.last_error = None;
             self.put_watch.handle_saved();
         }
@@ -275,15 +328,21 @@ impl SegmentWriter {
     /// Takes as many of the unsaved steps as have most of their holders in common.
     fn begin(&self, cx: &mut Context) -> Option<Writing> {
         let mut unsaved = self.unsaved().peekable();
+        let mut room = match self.intake {
+            Intake::Everything => u64::MAX,
+            Intake::UpTo(bytes) => bytes,
+            Intake::Paused => unsaved.peek()?.step.finishes.commit.then_some(0)?,
+        };
         let mut holders = unsaved.peek()?.holders.clone();
         holders.retain(|host| cx.fleet.is_heard(cx.now, *host));
         let (enough, mut steps) = (holders.len().div_ceil(2).max(1), Vec::new());
         while let Some(next) = unsaved.next_if(|next| {
             // A step that is not agreed may be waiting for the commit of those before it, so it is saved alone.
-            let may_join = steps.is_empty() || next.step.step <= cx.job.agreed;
+            let may_join = steps.is_empty() || (next.step.step <= cx.job.agreed && next.step.bytes() < room);
             may_join && next.holders.intersection(&holders).count() >= enough
         }) {
             holders.retain(|host| next.holders.contains(host));
+            room = room.saturating_sub(next.step.bytes());
             steps.push(next.step.clone());
         }
         let last = steps.last()?.step;
@@ -291,9 +350,14 @@ impl SegmentWriter {
             Sink::Store => Segment::new_id(last, cx.job.commit.step, cx.random()),
             Sink::Disk => cx.random(),
         };
-        let mut segment = Segment { owner: cx.job.commit.owner(), id, steps, last, replicas: Vec::new() };
+        let mut segment = Segment { owner: cx.job.commit.owner(), id, steps, last, ..Segment::default() };
         let bytes = segment.bytes();
-        let parts = (bytes / PART_BYTES.start()).min(holders.len() as u64).max(bytes.div_ceil(*PART_BYTES.end()));
+        let may_have_extra_parts = cx.sink() == Sink::Store && cx.job.format > Format::V4;
+        let largest = if may_have_extra_parts { LARGEST_PUT } else { *PART_BYTES.end() };
+        let parts = (bytes / PART_BYTES.start()).min(holders.len() as u64).max(bytes.div_ceil(largest));
+        if may_have_extra_parts {
+            segment.extra_parts = parts.saturating_sub(MOST_PARTS.into()).try_into().unwrap_or(u16::MAX);
+        }
         segment.replicas = vec![Replicas::new(); parts.clamp(1, MOST_PARTS.into()) as usize];
         let parts: BTreeMap<_, _> = segment.layout().map(|placed| (placed.part, Vec::new())).collect();
         let copies = if cx.sink() == Sink::Disk { cx.config.copies.into() } else { 1 };
@@ -306,7 +370,7 @@ impl SegmentWriter {
                 (BTreeMap::new(), DiskCopies::new(cx.now, unwritten, segment.id))
             }
         };
-        Some(Writing { segment, holders, parts, copies, failed: BTreeMap::new(), late_after })
+        Some(Writing { segment, holders, parts, copies, failed: BTreeMap::new(), late_after, is_disturbed: false })
     }
 }
 
@@ -362,9 +426,11 @@ impl Writing {
         if is_new {
             let mut caches = self.ring(cx, |peer| !peer.beat.disk_failing);
             for &part in self.parts.keys() {
-                let replicas = caches.place(cx.config.copies);
+                if let Some(replicas) = self.segment.replicas.get_mut(part as usize) {
+                    *replicas = caches.place(cx.config.copies);
+                }
+                let replicas = self.segment.replicas_of(part);
                 replicas.iter().for_each(|host| orders.entry(*host).or_default().push((part, Sink::Disk)));
-                self.segment.replicas[part as usize] = replicas;
             }
         }
         let puts = self.observe_puts(cx);
@@ -380,6 +446,7 @@ impl Writing {
             }
         }
         self.parts = parts;
+        self.is_disturbed |= !is_new && !orders.is_empty();
         let segment = (!orders.is_empty()).then(|| Arc::new(self.segment.clone()));
         for ((host, writes), segment) in orders.into_iter().zip(segment.iter().cycle()) {
             cx.send(host, ToHost::Save(SaveOrder { segment: segment.clone(), writes }));

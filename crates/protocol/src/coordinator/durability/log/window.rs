@@ -10,9 +10,38 @@ use crate::saved::AgreedStep;
 use crate::{Step, Time};
 
 const LONGEST: Duration = ms(10_000);
-const MOST_BYTES: u64 = 512 << 20;
-/// Each step takes room in the job's state, however small its results. This is what it counts as at least.
-const LEAST_STEP_BYTES: u64 = 512 << 10;
+/// A step may have to wait for the snapshot that is being saved, and then for its own.
+const LONGEST_BY_SNAPSHOT: Duration = ms(60_000);
+const USUAL_BYTES: u64 = 512 << 20;
+/// One segment of large steps is being committed, the next is being written, and a third is gathering. Each may have two.
+const LARGE_STEPS: u64 = 6;
+/// Each step takes room in the job's state, however small its results.
+const MOST_STEPS: usize = 1_024;
+
+/// How far the steps may run ahead of the commits.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    longest: Duration,
+    most_bytes: u64,
+}
+
+impl Bounds {
+    /// `room` is what the hosts' budgets leave for results, if that is known.
+    pub fn of_log(room: Option<u64>, step_bytes: u64) -> Self {
+        let wanted = USUAL_BYTES.max(step_bytes.saturating_mul(LARGE_STEPS));
+        Self { longest: LONGEST, most_bytes: room.map_or(wanted, |room| room.min(wanted)) }
+    }
+
+    pub fn of_snapshots(room: Option<u64>) -> Self {
+        Self { longest: LONGEST_BY_SNAPSHOT, most_bytes: room.unwrap_or(USUAL_BYTES) }
+    }
+
+    /// The bytes in a full window, if steps of this size come at this interval.
+    pub fn capacity(self, step_bytes: u64, interval: Duration) -> u64 {
+        let steps = (self.longest.as_micros() / interval.as_micros().max(1)).min(MOST_STEPS as u128);
+        self.most_bytes.min(step_bytes.saturating_mul(steps as u64))
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Entry {
@@ -26,7 +55,7 @@ pub struct Window(VecDeque<Entry>);
 
 impl Window {
     pub fn push(&mut self, now: Time, step: &AgreedStep) {
-        self.0.push_back(Entry { step: step.step, agreed: now, bytes: step.bytes().max(LEAST_STEP_BYTES) });
+        self.0.push_back(Entry { step: step.step, agreed: now, bytes: step.bytes() });
     }
 
     pub fn handle_committed(&mut self, step: Step) {
@@ -39,9 +68,9 @@ impl Window {
     }
 
     /// Whether this step may be agreed now. An empty window takes a step of any size.
-    pub fn has_room(&self, now: Time, step: &AgreedStep) -> bool {
+    pub fn has_room(&self, now: Time, step: &AgreedStep, bounds: Bounds) -> bool {
         let bytes = self.0.iter().map(|entry| entry.bytes).fold(step.bytes(), u64::saturating_add);
-        self.0.is_empty() || (self.lag(now) < LONGEST && bytes <= MOST_BYTES)
+        self.0.is_empty() || (self.lag(now) < bounds.longest && bytes <= bounds.most_bytes && self.0.len() < MOST_STEPS)
     }
 }
 
@@ -56,13 +85,28 @@ mod tests {
 
     #[test]
     fn it_is_bounded_in_time_and_in_bytes_and_holds_one_step_of_any_size() {
-        let mut window = Window::default();
-        assert!(window.has_room(ms(0), &step(1, 5_000)));
+        let (mut window, bounds) = (Window::default(), Bounds::of_log(None, 0));
+        assert!(window.has_room(ms(0), &step(1, 5_000), bounds));
         window.push(ms(0), &step(1, 300));
-        assert!(window.has_room(ms(9_999), &step(2, 200)));
-        assert!(!window.has_room(ms(9_999), &step(2, 300)));
-        assert!(!window.has_room(ms(10_000), &step(2, 0)));
+        assert!(window.has_room(ms(9_999), &step(2, 200), bounds));
+        assert!(!window.has_room(ms(9_999), &step(2, 300), bounds));
+        assert!(!window.has_room(ms(10_000), &step(2, 0), bounds));
         window.handle_committed(Step(1));
-        assert!(window.has_room(ms(10_000), &step(2, 5_000)));
+        assert!(window.has_room(ms(10_000), &step(2, 5_000), bounds));
+    }
+
+    #[test]
+    fn it_holds_six_large_steps_or_as_many_as_the_budget_allows() {
+        let fitting = |mebibytes, bounds| {
+            let mut window = Window::default();
+            while window.has_room(ms(0), &step(0, mebibytes), bounds) {
+                window.push(ms(0), &step(0, mebibytes));
+            }
+            window.0.len()
+        };
+        assert_eq!(fitting(1_024, Bounds::of_log(Some(100 << 30), 1 << 30)), 6);
+        assert_eq!(fitting(1_024, Bounds::of_log(Some(3 << 30), 1 << 30)), 3);
+        assert_eq!(fitting(1_024, Bounds::of_snapshots(Some(100 << 30))), 100);
+        assert_eq!(fitting(0, Bounds::of_snapshots(Some(100 << 30))), MOST_STEPS);
     }
 }

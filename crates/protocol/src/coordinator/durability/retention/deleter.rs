@@ -395,5 +395,5 @@ pub fn handle_refused(cx: &mut Context, call: u64) {
 }
 
 fn parts(segment: &Arc<Segment>) -> impl Iterator<Item = ObjectName> {
-    (0..segment.replicas.len() as u32).map(|part| segment.object(part))
+    (0..segment.part_count()).map(|part| segment.object(part))
 }

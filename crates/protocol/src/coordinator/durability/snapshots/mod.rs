@@ -67,6 +67,8 @@ pub struct Snapshots {
     /// Without a store, the bytes of further steps that fitted on the disks beside `taking` when it was begun.
     room_for_log: Option<u64>,
     next_review: Time,
+    /// When the last one was ordered.
+    began: Time,
     /// When the last one was saved or given up.
     ended: Time,
     /// In a row.
@@ -135,6 +137,11 @@ impl Snapshots {
     /// Whether this host has slices in memory that its disk has yet to take.
     pub fn is_being_written_by(&self, host: HostId) -> bool {
         self.taking.as_ref().is_some_and(|taking| taking.is_being_written_by(host))
+    }
+
+    /// Whether a snapshot has been ordered, or has had slices written, within this time.
+    pub fn has_moved_within(&self, cx: &Context, time: Duration) -> bool {
+        self.taking.as_ref().is_some_and(|taking| taking.idle_for(cx) < time)
     }
 
     /// Whether no snapshot of the members is to be expected soon.
@@ -209,6 +216,13 @@ impl Snapshots {
             || cx.job.commit.log_since_snapshot().count() >= USUAL_SEGMENTS;
         // One that was given up is still due.
         if long || cx.job.commit.replays_format_4() || self.failures > 0 || self.needs_repair(cx, protection) {
+            self.order_from_members(cx);
+        }
+    }
+
+    /// Called before [`Self::consider`] while steps are committed by snapshot.
+    pub fn order_next(&mut self, cx: &mut Context) {
+        if cx.since(self.began) >= BREATHER {
             self.order_from_members(cx);
         }
     }
@@ -301,7 +315,7 @@ impl Snapshots {
     fn begin(&mut self, cx: &mut Context, sources: Sources) {
         // A loop that has no step to compute gains nothing by going on.
         let hold = self.holds_loop || sources.comparison == Comparison::Whole;
-        self.room_for_log = self.present_room(cx);
+        (self.began, self.room_for_log) = (cx.now, self.present_room(cx));
         self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold));
         (self.was_unprovable, self.must_find_drift) = (false, false);
     }

@@ -82,6 +82,8 @@ pub struct Taking {
     half_took: Option<Duration>,
     /// When it last made progress.
     moved: Time,
+    /// When a host or the store was last seen at work on a slice.
+    last_writing: Time,
     /// The last write that failed, unless a slice has been saved since.
     pub write_failure: Option<WriteFailure>,
 }
@@ -135,6 +137,7 @@ impl Taking {
             began: cx.now,
             half_took: None,
             moved: cx.now,
+            last_writing: cx.now,
             write_failure: None,
         };
         taking.send_orders(cx);
@@ -163,6 +166,11 @@ impl Taking {
 
     pub fn is_being_written_by(&self, host: HostId) -> bool {
         self.saved.is_none() && self.slices.are_in_memory_of(host)
+    }
+
+    /// How long it has been since it was ordered, or since any slice was being written.
+    pub fn idle_for(&self, cx: &Context) -> Duration {
+        cx.since(self.last_writing)
     }
 
     pub fn involves(&self, host: HostId) -> bool {
@@ -259,6 +267,9 @@ impl Taking {
         self.keep_writing(cx, &lost)?;
         let is_copying = self.slices.awaited().any(|host| !lost.contains(&host));
         let is_writing = self.slices.is_writing(&lost);
+        if is_writing {
+            self.last_writing = cx.now;
+        }
         let has_all_copies = !(is_copying || is_writing) || cx.since(self.moved) >= LATE;
         if has_all_copies && let Some((state_hash, saved)) = state_hash.zip(self.slices.saved(&lost)) {
             let Saved { checksums: hashes, replicas, rewritten } = saved;

@@ -1,0 +1,63 @@
+//! Holding the job to its hosts' [budgets](crate::budget).
+
+use std::collections::BTreeSet;
+
+use crate::HostId;
+use crate::budget::Sizes;
+use crate::coordinator::Context;
+use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::room::Demand;
+use crate::message::ToHost;
+
+/// What the hosts' last heartbeats allow.
+#[derive(Clone, Debug, Default)]
+pub struct Budgets {
+    /// Of the newest step that has been summed.
+    step_bytes: Option<u64>,
+    /// The least that any member's host has for uncommitted results.
+    room_for_results: Option<u64>,
+    /// The hosts that have been told to exit.
+    refused: BTreeSet<HostId>,
+}
+
+impl Budgets {
+    pub fn room_for_results(&self) -> Option<u64> {
+        self.room_for_results
+    }
+
+    /// Whether a member's host has too little, so that no step may be agreed with it.
+    pub fn refuses_a_member(&self, cx: &Context) -> bool {
+        self.refused.iter().any(|host| cx.job.membership.host(*host).is_some())
+    }
+
+    /// A step of this size is about to be agreed.
+    pub fn handle_step(&mut self, cx: &mut Context, bytes: u64) {
+        if self.step_bytes.replace(bytes) < Some(bytes) {
+            self.review(cx, 0);
+        }
+    }
+
+    /// `state_bytes` is the size of a state that no snapshot or step has shown yet.
+    pub fn review(&mut self, cx: &mut Context, state_bytes: u64) {
+        let demand = Demand::of(cx);
+        let (state, step) = (demand.snapshot.max(state_bytes), self.step_bytes.or(cx.job.step_bytes()));
+        let sizes = |peer: &Peer| {
+            let workers = peer.roster.as_ref().map_or(0, |roster| roster.alive.len() as u64);
+            (workers > 0).then_some(Sizes { state, step, workers })
+        };
+        let members = cx.job.membership.hosts.iter().filter_map(|members| cx.fleet.get(members.host.id));
+        self.room_for_results =
+            members.filter_map(|peer| peer.beat.budget.room_for_results(sizes(peer)?, demand.pending)).min();
+
+        let shortfall =
+            |peer: &Peer| Some((peer.info().id, peer.beat.budget.shortfall(sizes(peer)?, cx.config.store.is_some())?));
+        let before = std::mem::take(&mut self.refused);
+        for (host, why) in Vec::from_iter(cx.fleet.heard(cx.now).filter_map(shortfall)) {
+            if !before.contains(&host) && !cx.config.embedded {
+                cx.note(format!("turned away {}: {}", cx.fleet.name(host), why.lines().next().unwrap_or_default()));
+            }
+            self.refused.insert(host);
+            cx.send(host, ToHost::OverBudget(why));
+        }
+    }
+}
