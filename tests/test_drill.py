@@ -228,6 +228,14 @@ def test_a_slow_store_with_outages(tmp_path, stand_in):
     assert not committed or committed[-1] - committed[0] <= 1
 
 
+def test_a_store_that_is_slower_than_the_log_gets_snapshots_until_the_job_slows_down(tmp_path):
+    faults = [fault("vanish", "host", 6, 1), fault("slow", "host", 10, factor=40, share=1.0)]
+    drill = Drill(tmp_path, 35, faults, hosts=3, workers_per_host=1, store=True, store_mb_s=[1.5, 1.5])
+    drill.passes("--set", "model.bytes=600000", "--set", "model.state_ratio=3")
+    ways = [status["saving"]["by"] for status in drill.events("status") if status.get("saving")]
+    assert "snapshots" in ways and "log" in ways[ways.index("snapshots") :]
+
+
 def test_damage_to_the_store_is_repaired_before_the_final_resume(tmp_path):
     faults = [fault("damage", "store", 1, count=3), fault("damage", "store", 3, share=1.0)]
     drill = Drill(tmp_path, 5, faults, hosts=3, workers_per_host=2, store=True).passes()

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use instep_protocol::coordinator::SaveMode;
 use instep_protocol::local::Finish;
+use instep_protocol::message::Awaited;
 use instep_protocol::status::SavedBy;
 use instep_sim::script::{LedgerBackup, Ongoing, Route, Script, Setup, ms, secs};
 
@@ -119,6 +120,20 @@ fn neither_an_outage_nor_a_distant_store_is_slowness() {
             job.run_for(secs(10));
         }
         assert!(!job.has_logged("by snapshots"));
+    });
+}
+
+#[test]
+fn status_names_a_wait_only_while_no_snapshot_gets_on() {
+    setup().play(|job| {
+        slow_down(job);
+        job.expect_throughout(2 * SNAPSHOT_TIME, "no wait is for saving", |job| {
+            !job.awaits(Awaited::Snapshot) && !job.awaits(Awaited::Store)
+        });
+        job.stop_store();
+        job.expect_within(secs(3), "the wait is named", |job| {
+            job.awaits(Awaited::Snapshot) || job.awaits(Awaited::Store)
+        });
     });
 }
 

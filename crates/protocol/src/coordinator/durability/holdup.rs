@@ -47,8 +47,10 @@ impl Durability {
             (Awaited::SnapshotCopy, reason)
         } else if self.is_held_back {
             (Awaited::Snapshot, format!("{}{}", why_unprotected(cx), moving::writes(cx)))
-        } else if self.segments.is_paused() {
-            let is_awaited = self.segments.is_awaited() || self.by_snapshot.is_blocking(cx);
+        } else if self.segments.is_paused() && cx.store_access_trouble().is_none() {
+            // Steps that wait their turn while snapshots are being written are no holdup.
+            let is_writing = cx.fleet.heard(cx.now).any(|peer| peer.beat.advancing.writes);
+            let is_awaited = self.segments.is_awaited() || self.by_snapshot.is_blocking(cx) || !is_writing;
             is_awaited
                 .then(|| (Awaited::Snapshot, format!("a snapshot, to commit the agreed steps{}", moving::writes(cx))))?
         } else if let Some(step) = self.segments.first_unsaved() {

@@ -142,7 +142,7 @@ fn are_all_lost(cx: &Context, leader: &LeaderView) -> bool {
 
 fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
     let job = &cx.job;
-    let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000) && !leader.durability.commits_by_snapshot(cx);
+    let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000);
     let is_stalled = is_behind || cx.since(leader.timing.last_agreed) >= ms(500) || leader.durability.pauses_steps();
     let saving = is_stalled.then(|| leader.durability.holdup(cx)).flatten();
     if job.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {

@@ -1,0 +1,27 @@
+"""`--save snapshots` on real processes. The drill's tests cover `auto`."""
+
+import pytest
+
+from chronicle import check, kill, train
+
+
+def advance_always(**options):
+    train(advances=lambda step: True, **options)
+
+
+@pytest.mark.parametrize("has_store", [False, True])
+def test_one_machine_resumes_at_or_after_its_last_receipt(cluster, has_store):
+    flags = {"save": "snapshots", "store": cluster.store() if has_store else None, "workers": 2}
+    first = cluster.host(advance_always, **flags)
+    cluster.wait_events("receipt", 100)
+    kill(first)
+    until = max(event["step"] for event in cluster.events("applied")) + 30
+    cluster.finish(cluster.host(advance_always, args={"until": until}, dir=first.dir, **flags))
+    check(cluster)
+
+
+def test_status_says_how_steps_are_committed(cluster):
+    cluster.coordinator(store=cluster.store(), save="snapshots")
+    cluster.host(advance_always)
+    cluster.wait_committed(20)
+    assert cluster.status()["saving"] == {"by": "snapshots", "reason": "--save is `snapshots`"}
