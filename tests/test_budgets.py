@@ -19,7 +19,7 @@ def test_too_little_is_an_error_before_the_first_step_and_the_amount_that_it_nam
     needed = re.search(rf"--{flag} is 26 MB, and it needs (\d+) MB, for a state of", refused.output())
     assert needed and f"hint: raise --{flag}" in refused.output(), refused.output()
     cluster.finish(cluster.host(train, args=ARGS, dir=refused.dir, **{flag: f"{needed[1]}MB"}))
-    assert cluster.events("applied")[-1]["step"] == ARGS["until"]
+    assert cluster.events("applied")[-1].step == ARGS["until"]
 
 
 @pytest.mark.parametrize("flag", ["memory", "disk"])
@@ -30,8 +30,8 @@ def test_a_budget_that_cannot_hold_the_state_is_an_error(cluster, flag):
 
 @pytest.mark.parametrize("has_store", [False, True])
 def test_the_directory_stays_within_its_budget(cluster, has_store):
-    """The log of the whole run is four times as large."""
-    host = cluster.host(train, args=ARGS, disk="66MB", store=cluster.store() if has_store else None)
+    """The log of the whole run is three times as large."""
+    host = cluster.host(train, args=ARGS, disk="80MB", store=cluster.store() if has_store else None)
     sizes = [0]
 
     def has_exited():
@@ -42,4 +42,4 @@ def test_the_directory_stays_within_its_budget(cluster, has_store):
     wait_until(has_exited, "the run to end")
     cluster.finish(host)
     check(cluster)
-    assert 8e6 < max(sizes) <= 66e6
+    assert 8e6 < max(sizes) <= 80e6

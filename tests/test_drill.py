@@ -232,8 +232,8 @@ def test_a_store_that_is_slower_than_the_log_gets_snapshots_until_the_job_slows_
     faults = [fault("vanish", "host", 6, 1), fault("slow", "host", 10, factor=40, share=1.0)]
     drill = Drill(tmp_path, 35, faults, hosts=3, workers_per_host=1, store=True, store_mb_s=[1.5, 1.5])
     drill.passes("--set", "model.bytes=600000", "--set", "model.state_ratio=3")
-    ways = [status["saving"]["by"] for status in drill.events("status") if status.get("saving")]
-    assert "snapshots" in ways and "log" in ways[ways.index("snapshots") :]
+    by_snapshots = [status["by_snapshots"] for status in drill.events("status")]
+    assert True in by_snapshots and False in by_snapshots[by_snapshots.index(True) :]
 
 
 def test_damage_to_the_store_is_repaired_before_the_final_resume(tmp_path):

@@ -15,7 +15,7 @@ def test_one_machine_resumes_at_or_after_its_last_receipt(cluster, has_store):
     first = cluster.host(advance_always, **flags)
     cluster.wait_events("receipt", 100)
     kill(first)
-    until = max(event["step"] for event in cluster.events("applied")) + 30
+    until = max(event.step for event in cluster.events("applied")) + 30
     cluster.finish(cluster.host(advance_always, args={"until": until}, dir=first.dir, **flags))
     check(cluster)
 

@@ -50,6 +50,7 @@ impl StatusSamples {
             epoch: status.epoch.0,
             members: status.members.len() as u32,
             learners: status.learners.len() as u32,
+            by_snapshots: status.saving.as_ref().is_some_and(|it| it.by == instep_protocol::status::SavedBy::Snapshots),
             steps: steps.collect(),
             epochs: epochs.collect(),
             removals: removals.collect(),

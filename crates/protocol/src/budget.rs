@@ -17,6 +17,10 @@ const FEWEST_WINDOW_STEPS: u64 = 3;
 const FEWEST_LOGGED_STEPS: u64 = 8;
 /// Commit records, the hash archive, and the unused ends of files.
 const DISK_OVERHEAD: u64 = 16 << 20;
+/// An optimizer makes its buffers in its first step. With those of Adam, the state is this many times the gradients.
+const GROWN_STATE: u64 = 3;
+/// The names, shapes and counts that come with those buffers.
+const STATE_OVERHEAD: u64 = 2_000_000;
 /// Without `--memory`, the window may take this much however little is free.
 const ALWAYS_FREE: u64 = 512 << 20;
 
@@ -44,6 +48,8 @@ pub struct Sizes {
     /// The results of one step. `None` until the first has been summed.
     pub step: Option<u64>,
     pub workers: u64,
+    /// No step has been applied yet.
+    pub is_initial: bool,
 }
 
 /// So many bytes, and the results of so many steps.
@@ -53,6 +59,13 @@ struct Need {
 }
 
 impl Sizes {
+    /// With the state that is to be expected after the first step, so that an error comes before it.
+    fn grown(self) -> Self {
+        let step = self.step.filter(|_| self.is_initial);
+        let expected = step.map_or(0, |step| step.saturating_mul(GROWN_STATE).saturating_add(STATE_OVERHEAD));
+        Self { state: self.state.max(expected), ..self }
+    }
+
     fn memory(self, window_steps: u64) -> Need {
         Need { bytes: self.state, steps: self.workers.saturating_add(1 + window_steps) }
     }
@@ -69,7 +82,7 @@ impl Sizes {
     fn excess(self, need: &Need, limit: u64) -> Option<String> {
         let (total, state) = (megabytes(self.total(need)), megabytes(self.state));
         (self.total(need) > limit).then(|| match self.step.map(megabytes) {
-            Some(step) => format!("{total} MB, for a state of {state} MB and steps of {step} MB"),
+            Some(step) => format!("{total} MB, for a state of up to {state} MB and steps of {step} MB"),
             None => {
                 format!("{total} MB for a state of {state} MB, and {} times the gradients' size on top", need.steps)
             }
@@ -98,20 +111,22 @@ impl Budget {
     /// Why the host can't run this job, with a hint. With a store, a disk is only a cache, and may be of any size.
     pub fn shortfall(&self, sizes: Sizes, has_store: bool) -> Option<String> {
         let total = self.machine.filter(|_| self.memory.is_none()).map(|machine| machine.total);
-        let limits = [
-            (
-                self.memory,
-                sizes.memory(FEWEST_WINDOW_STEPS),
-                "--memory is",
-                "raise --memory, or run fewer workers on this host",
-            ),
-            (total, sizes.memory(1), "its memory is", "use a larger machine, or run fewer workers on this one"),
-            (self.disk.filter(|_| !has_store), sizes.disk(), "--disk is", "raise --disk, or give the job a store"),
-        ];
-        limits.into_iter().find_map(|(limit, need, name, hint)| {
+        let check = |name: &str, limit: Option<u64>, sizes: Sizes, need: Need, hint: &str| {
             let needed = sizes.excess(&need, limit?)?;
-            Some(format!("{name} {} MB, and it needs {needed}\nhint: {hint}", limit? / 1_000_000))
+            Some(format!("{name} is {} MB, and it needs {needed}\nhint: {hint}", limit? / 1_000_000))
+        };
+        let (grown, disk) = (sizes.grown(), self.disk.filter(|_| !has_store));
+        check(
+            "--memory",
+            self.memory,
+            grown,
+            grown.memory(FEWEST_WINDOW_STEPS),
+            "raise --memory, or run fewer workers here",
+        )
+        .or_else(|| {
+            check("its memory", total, sizes, sizes.memory(1), "use a larger machine, or run fewer workers here")
         })
+        .or_else(|| check("--disk", disk, grown, grown.disk(), "raise --disk, or give the job a store"))
     }
 }
 
@@ -120,7 +135,7 @@ mod tests {
     use super::*;
 
     const GB: u64 = 1_000_000_000;
-    const SIZES: Sizes = Sizes { state: 15 * GB, step: Some(5 * GB), workers: 2 };
+    const SIZES: Sizes = Sizes { state: 15 * GB, step: Some(5 * GB), workers: 2, is_initial: false };
 
     #[test]
     fn the_amount_that_an_error_names_is_enough_for_three_steps() {
@@ -128,6 +143,8 @@ mod tests {
         assert!(budget(45 * GB - 1).shortfall(SIZES, true).unwrap().contains("it needs 45000 MB"));
         assert_eq!(budget(45 * GB).shortfall(SIZES, true), None);
         assert_eq!(budget(45 * GB).room_for_results(SIZES, 0), Some(15 * GB));
+        let fresh = Sizes { state: 5 * GB, is_initial: true, ..SIZES };
+        assert!(budget(44 * GB).shortfall(fresh, true).unwrap().contains("it needs 45002 MB"));
         let early = budget(GB).shortfall(Sizes { step: None, ..SIZES }, true).unwrap();
         assert!(early.contains("15000 MB") && early.contains("6 times"), "{early}");
     }

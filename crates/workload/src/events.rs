@@ -172,6 +172,9 @@ pub struct Status {
     pub epoch: u64,
     pub members: u32,
     pub learners: u32,
+    /// Steps are being committed by snapshot, and not by the log.
+    #[serde(default)]
+    pub by_snapshots: bool,
     /// Those not in an earlier sample.
     pub steps: Vec<StepTimes>,
     /// Those not in an earlier sample.
