@@ -9,6 +9,7 @@ use super::{CopyOrder, Holdup, Inquiry, Order, SaveOrder};
 use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::cursor::Cursor;
 use crate::departure::KeepReason;
+use crate::evaluation::{EvaluationId, EvaluationReply};
 use crate::hash_archive::PageId;
 use crate::job_state::{Entry, JobState};
 use crate::membership::HostInfo;
@@ -162,4 +163,6 @@ pub enum ToHost {
     },
     /// The job needs more than this host's [budget](crate::budget), so the host must exit with this error.
     OverBudget(String),
+    /// For this worker.
+    Evaluation(Serial, EvaluationId, EvaluationReply),
 }
