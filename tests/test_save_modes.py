@@ -2,7 +2,7 @@
 
 import pytest
 
-from chronicle import check, kill, train
+from chronicle import kill, newest_receipt, train
 
 
 def advance_always(**options):
@@ -15,9 +15,12 @@ def test_one_machine_resumes_at_or_after_its_last_receipt(cluster, has_store):
     first = cluster.host(advance_always, **flags)
     cluster.wait_events("receipt", 100)
     kill(first)
-    until = max(event.step for event in cluster.events("applied")) + 30
+    receipt, digests = newest_receipt(cluster), {event.step: event.digest for event in cluster.events("applied")}
+    until = max(digests) + 30
     cluster.finish(cluster.host(advance_always, args={"until": until}, dir=first.dir, **flags))
-    check(cluster)
+    resumed = min((event for event in cluster.events("offered") if event.host == "host-1"), key=lambda it: it.step)
+    assert resumed.step > receipt and resumed.digest == digests[resumed.step - 1]
+    assert newest_receipt(cluster) == until
 
 
 def test_status_says_how_steps_are_committed(cluster):

@@ -124,6 +124,7 @@ impl JobArgs {
             limits: (purpose != Some(Purpose::Recover)).then_some(limits),
             copies: self.copies,
             save,
+            allows_snapshots_on_disks: false,
             patience: self.patience,
             store: self.store.clone(),
             takeover_wait: self.takeover_wait,

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use instep_protocol::coordinator::{Action, Config, Coordinator, Page};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, SaveMode};
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Command, Decision, DecisionKind, Hello, Inquiry, Report, ToHost, ToLeader};
 use instep_protocol::{AttemptId, HostId, Time};
@@ -60,9 +60,18 @@ pub enum Output {
 }
 
 impl Control {
-    pub fn new(process: Process, copies: u32) -> Self {
+    pub fn new(process: Process, copies: u32, by_snapshots: bool) -> Self {
         let (address, seed) = (format!("control-{}", process % PAIR), process as u64);
-        let config = Config { address, copies, shared_ledger: true, seed, ..Config::default() };
+        let save = if by_snapshots { SaveMode::Snapshots } else { SaveMode::Log };
+        let config = Config {
+            address,
+            copies,
+            save,
+            allows_snapshots_on_disks: by_snapshots,
+            shared_ledger: true,
+            seed,
+            ..Config::default()
+        };
         Self {
             machine: Coordinator::new(config),
             now: Time::ZERO,

@@ -56,13 +56,28 @@ pub enum Sight {
     SamplesOwed,
     /// A commit record has fewer witnesses than there are hosts.
     WitnessDropped,
+    /// A record has committed steps that are in no log.
+    CommittedBySnapshot,
+    /// A segment has followed such a record.
+    LogResumed,
 }
 
 /// What a host or its worker does.
 #[derive(Clone, Debug)]
 pub enum Fact {
     Contributed(AttemptId, Rank, Samples),
-    Applied { attempt: AttemptId, step: Step, onto: Step },
+    Applied {
+        attempt: AttemptId,
+        step: Step,
+        onto: Step,
+    },
+    /// A worker in `advance` has applied a step, which need only be agreed.
+    Advanced {
+        attempt: AttemptId,
+        step: Step,
+        onto: Step,
+    },
+    Receipt(AttemptId, Step),
     Refused(AttemptId),
     Carried,
     RecordSynced(DiskId, RecordId),
@@ -116,6 +131,11 @@ impl Oracle {
                 let is_committed = self.agreed.get(onto.0 as usize) == Some(&attempt) && step <= self.committed;
                 self.require(Rule::VerdictsAreTheLedgers, is_committed && step == onto.next());
             }
+            Fact::Advanced { attempt, step, onto } => {
+                let is_agreed = self.agreed.get(onto.0 as usize) == Some(&attempt);
+                self.require(Rule::VerdictsAreTheLedgers, is_agreed && step == onto.next());
+            }
+            Fact::Receipt(attempt, step) => self.observe(&Fact::Applied { attempt, step, onto: Step(step.0 - 1) }),
             Fact::Refused(attempt) => {
                 self.require(Rule::VerdictsAreTheLedgers, !self.agreed.contains(&attempt));
                 self.refused.insert(attempt);

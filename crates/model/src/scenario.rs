@@ -61,6 +61,8 @@ pub struct Scenario {
     pub faults: Faults,
     /// After a blackout the job must finish its steps. Otherwise the path ends with the new leader's fence.
     pub resumes: bool,
+    /// Workers call `advance`, and the coordinators have `--save snapshots`.
+    pub by_snapshots: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -99,9 +101,9 @@ impl Sight {
         world.sight == Some(self)
     }
 
-    fn all() -> [(Self, &'static str, Property<Stage>); 10] {
+    fn all() -> [(Self, &'static str, Property<Stage>); 12] {
         named!(Sight: AgreementFenced, CommitFenced, ClaimOvertaken, LateAppend, StepRecovered, AgreedStepKept,
-            AgreedStepGivenUp, GradientsCarried, SamplesOwed, WitnessDropped; Property::sometimes)
+            AgreedStepGivenUp, GradientsCarried, SamplesOwed, WitnessDropped, CommittedBySnapshot, LogResumed; Property::sometimes)
     }
 }
 
@@ -137,6 +139,10 @@ impl Model for Stage {
     fn init_states(&self) -> Vec<World> {
         let mut world = World::new(self);
         world.run_in_order(self, WARM_UP);
+        if self.scenario.by_snapshots {
+            // The next snapshot is due only some time after the last.
+            world.wait(self, 0, None);
+        }
         assert_eq!(world.oracle.committed(), WARM_UP, "the job did not start");
         if self.scenario.flaw.is_some() {
             // Whatever it has done so far, the search must find for itself.

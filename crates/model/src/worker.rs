@@ -20,6 +20,8 @@ const SOUND: &str = "nothing in the model makes a worker fail";
 pub struct Worker {
     machine: worker::Worker<Buffer>,
     memory: Memory,
+    /// It ends its steps with `advance`, and not with `commit`.
+    pub advances: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -37,6 +39,7 @@ struct Memory {
 struct Modelled<'a> {
     memory: &'a mut Memory,
     flaw: Option<Flaw>,
+    advances: bool,
     facts: &'a mut Vec<Fact>,
     sent: Vec<ToAgent>,
 }
@@ -54,8 +57,9 @@ impl Worker {
         };
         facts.push(Fact::Contributed(attempt.start().attempt, attempt.start().rank, computed.clone()));
         self.memory.contributed = true;
-        let mut process = Modelled { memory: &mut self.memory, flaw: None, facts, sent: Vec::new() };
-        assert!(self.machine.poll_commit(&mut process).expect(SOUND).is_pending());
+        let mut process =
+            Modelled { memory: &mut self.memory, flaw: None, advances: self.advances, facts, sent: Vec::new() };
+        assert!(!finish(&mut self.machine, &mut process));
         process.sent
     }
 
@@ -70,18 +74,33 @@ impl Worker {
         if !matches!(message, ToWorker::End(_)) {
             self.machine.receive(message);
         }
-        let mut process = Modelled { memory: &mut self.memory, flaw, facts, sent: Vec::new() };
+        let mut process = Modelled { memory: &mut self.memory, flaw, advances: self.advances, facts, sent: Vec::new() };
         loop {
             if self.machine.attempt().is_none() {
                 if self.machine.poll_next_step(&mut process, None).expect(SOUND) == Next::Pending {
-                    return process.sent;
+                    break;
                 }
             } else if self.machine.update_attempt(&mut process).expect(SOUND).outcome().is_some() {
-                assert!(self.machine.poll_commit(&mut process).expect(SOUND).is_ready());
+                assert!(finish(&mut self.machine, &mut process));
             } else {
-                return process.sent;
+                break;
             }
         }
+        while self.advances
+            && let Some(receipt) = self.machine.take_receipt()
+        {
+            process.facts.push(Fact::Receipt(receipt.start.attempt, receipt.start.step));
+        }
+        process.sent
+    }
+}
+
+/// Calls `commit` or `advance`, and returns whether the call has ended.
+fn finish(machine: &mut worker::Worker<Buffer>, process: &mut Modelled) -> bool {
+    if process.advances {
+        machine.poll_advance(process).expect(SOUND).is_ready()
+    } else {
+        machine.poll_commit(process).expect(SOUND).is_ready()
     }
 }
 
@@ -118,7 +137,12 @@ impl Process for Modelled<'_> {
     }
 
     fn apply(&mut self, StepResults { attempt, step, .. }: StepResults<Buffer>) -> Result<(), Error> {
-        self.facts.push(Fact::Applied { attempt, step, onto: self.memory.applied });
+        let onto = self.memory.applied;
+        self.facts.push(if self.advances {
+            Fact::Advanced { attempt, step, onto }
+        } else {
+            Fact::Applied { attempt, step, onto }
+        });
         self.memory.applied = step;
         self.memory.computed = None;
         Ok(())

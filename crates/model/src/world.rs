@@ -112,8 +112,13 @@ impl World {
 
     fn boot(stage: &Stage, boots: usize, sites: [Site; PAIR], ledger: Ledger, oracle: Keyed<Oracle>) -> Self {
         let copies = stage.scenario.copies.unwrap_or(PAIR as u32);
-        let controls = std::array::from_fn(|link| Keyed::by_debug(Control::new(boots * PAIR + link, copies)));
-        let sites = sites.map(Keyed::by_debug);
+        let controls = std::array::from_fn(|link| {
+            Keyed::by_debug(Control::new(boots * PAIR + link, copies, stage.scenario.by_snapshots))
+        });
+        let sites = sites.map(|mut site| {
+            site.worker.advances = stage.scenario.by_snapshots;
+            Keyed::by_debug(site)
+        });
         let (answers, crashed, wires, recovered, faults, sight) = Default::default();
         let mut world =
             Self { controls, answers, sites, crashed, wires, ledger, boots, recovered, faults, oracle, sight };
@@ -273,7 +278,7 @@ impl World {
     }
 
     /// `None` if the coordinator did nothing.
-    fn wait(&mut self, stage: &Stage, link: Link, silent: Option<usize>) -> Option<Arc<[control::Output]>> {
+    pub fn wait(&mut self, stage: &Stage, link: Link, silent: Option<usize>) -> Option<Arc<[control::Output]>> {
         let outputs = self.feed_control(stage, link, control::Input::Wait(self.heard(silent)));
         (!outputs.is_empty() || !self.controls[link].is_leader()).then_some(outputs)
     }
@@ -315,6 +320,18 @@ impl World {
         }
         self.sight = match &*item {
             _ if !lives => taken.then_some(Sight::LateAppend),
+            Item::Entry(entry)
+                if taken
+                    && stage.scenario.by_snapshots
+                    && let Body::Commit(update) = &entry.body =>
+            {
+                let last = ledger::fold(&before).commit;
+                match (last.is_unlogged, last.updated(update).is_unlogged) {
+                    (false, true) => Some(Sight::CommittedBySnapshot),
+                    (true, false) => Some(Sight::LogResumed),
+                    _ => None,
+                }
+            }
             Item::Entry(entry) => sight_of(&entry.body, taken),
             Item::Checkpoint(_) if !taken || stage.scenario.flaw.is_some() => None,
             Item::Checkpoint(state) if state.agreed < agreed => Some(Sight::AgreedStepGivenUp),

@@ -226,3 +226,22 @@ fn carrying_gradients_of_other_samples_skips_some() {
 fn trusting_an_old_ledger_loses_a_commit() {
     breaks(Flaw::TrustTheLedger, steps(1, BLACKOUT), Rule::NoCommitIsLost);
 }
+
+fn by_snapshots(count: u64, faults: Faults) -> Scenario {
+    Scenario { by_snapshots: true, ..steps(count, faults) }
+}
+
+#[test]
+fn by_snapshots_a_step_is_committed_and_the_log_follows_without_a_gap() {
+    holds(by_snapshots(2, NONE), &[Sight::CommittedBySnapshot, Sight::LogResumed]);
+}
+
+#[test]
+fn by_snapshots_a_standby_takes_over() {
+    holds(by_snapshots(1, TAKEOVER), &[Sight::CommittedBySnapshot, Sight::AgreedStepKept]);
+}
+
+#[test]
+fn by_snapshots_no_commit_is_lost_in_a_blackout() {
+    holds(Scenario { resumes: true, ..by_snapshots(1, BLACKOUT) }, &[Sight::CommittedBySnapshot, Sight::StepRecovered]);
+}

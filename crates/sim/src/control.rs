@@ -81,6 +81,7 @@ impl Control {
             copies: scenario.copies,
             store: store.map(StoreId::url),
             save: scenario.save,
+            allows_snapshots_on_disks: false,
             takeover_wait: scenario.takeover_wait,
             shared_ledger: world.is_shared(ledger),
             embedded: scenario.embedded || is_stray,

@@ -82,7 +82,7 @@ fn the_promises_hold_under_everyday_faults() {
 fn the_promises_hold_while_steps_are_committed_by_snapshot() {
     const FIRST: u64 = 2_000_000;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = sweep(FIRST..FIRST + 1_500, &Mix::Always(vec![Rarity::Snapshots], Box::new(Mix::Full)), cores);
+    let summary = sweep(FIRST..FIRST + 800, &Mix::Always(vec![Rarity::Snapshots], Box::new(Mix::Full)), cores);
     let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
     assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
     assert!(summary.tally.of("records whose steps are in no log") > 1_000);

@@ -30,6 +30,8 @@ pub struct Config {
     pub limits: Option<Limits>,
     pub copies: u32,
     pub save: SaveMode,
+    /// Lets a fleet without a store commit by snapshot. Only the model checker sets it, since its world has no store.
+    pub allows_snapshots_on_disks: bool,
     /// The least time to wait for a silent or late member.
     pub patience: Option<Duration>,
     /// The URL of the store, with its options.

@@ -5,7 +5,7 @@
 //!
 //! | while steps are committed by | the job switches after |
 //! | --- | --- |
-//! | the log | two segments in a row that took longer than their steps |
+//! | the log | two segments in a row that took longer than their steps, at about the same rate |
 //! | snapshots | two snapshots in a row at twice the log's rate, and a stay that doubles with each return |
 
 use std::time::Duration;
@@ -42,8 +42,13 @@ impl Sample {
 
 #[derive(Clone, Copy, Debug)]
 enum State {
-    Log { was_slow: bool },
-    Snapshots { was_quick: bool },
+    /// With the last segment, if that was slow.
+    Log {
+        slow: Option<Sample>,
+    },
+    Snapshots {
+        was_quick: bool,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -57,7 +62,7 @@ pub struct Choice {
 impl Choice {
     /// A new leader goes on as the last one did.
     pub fn new(now: Time, by_snapshots: bool) -> Self {
-        let state = if by_snapshots { State::Snapshots { was_quick: false } } else { State::Log { was_slow: false } };
+        let state = if by_snapshots { State::Snapshots { was_quick: false } } else { State::Log { slow: None } };
         Self { state, since: now, stay: None }
     }
 
@@ -65,17 +70,18 @@ impl Choice {
         matches!(self.state, State::Snapshots { .. })
     }
 
-    /// Whether the last segment was slow.
-    pub fn is_in_doubt(&self) -> bool {
-        matches!(self.state, State::Log { was_slow: true })
+    /// The last segment, if it was slow.
+    pub fn slow_segment(&self) -> Option<Sample> {
+        if let State::Log { slow } = self.state { slow } else { None }
     }
 
     /// A segment has been saved. `would_gain` says that snapshots would be fewer bytes than the log.
     pub fn handle_segment(&mut self, now: Time, sample: Sample, would_gain: bool) {
-        let State::Log { was_slow } = self.state else { return };
+        let State::Log { slow } = self.state else { return };
         let is_slow = would_gain && sample.bytes >= LEAST_BYTES && !sample.reaches(1.0);
-        self.state = State::Log { was_slow: is_slow };
-        if is_slow && was_slow {
+        self.state = State::Log { slow: is_slow.then_some(sample) };
+        // While the rate rises with the size, it is latency that takes the time.
+        if is_slow && slow.is_some_and(|before| sample.rate() < 1.5 * before.rate()) {
             let recent = self.stay.filter(|_| now.saturating_sub(self.since) < LONGEST_STAY);
             let stay = recent.map_or(SHORTEST_STAY, |stay| LONGEST_STAY.min(2 * stay));
             *self = Self { stay: Some(stay), ..Self::new(now, true) };
@@ -109,7 +115,7 @@ mod tests {
             ("a third of the rate", [sample(1, 3_000), sample(1, 3_000)], true, true),
             ("the same, with a huge state", [sample(1, 3_000), sample(1, 3_000)], false, false),
             ("an outage", [sample(1, 30_000), sample(1, 200)], true, false),
-            ("a latency of two seconds", [sample(1, 2_000), sample(2, 2_100)], true, false),
+            ("a latency of four seconds", [sample(1, 4_000), sample(2, 4_100)], true, false),
         ];
         for (case, samples, would_gain, expected) in rows {
             let mut choice = Choice::new(ms(0), false);

@@ -192,8 +192,10 @@ impl BySnapshot {
             }
         }
         if !self.is_chosen(cx) {
-            let may_switch = self.choice.is_in_doubt() && cx.config.save == SaveMode::Auto && is_possible(cx);
-            return if may_switch { Intake::UpTo(SHORT_SEGMENT) } else { Intake::Everything };
+            let slow = self.choice.slow_segment().filter(|_| cx.config.save == SaveMode::Auto && is_possible(cx));
+            // One of twice the size shows whether it was the bandwidth.
+            return slow
+                .map_or(Intake::Everything, |slow| Intake::UpTo(SHORT_SEGMENT.min(slow.bytes.saturating_mul(2))));
         }
         if let Some(id) = snapshots.taking_id().filter(|id| self.begun.is_none_or(|(known, _)| known != *id)) {
             self.begun = Some((id, cx.now));
@@ -209,7 +211,12 @@ impl BySnapshot {
             snapshots.order_from_members(cx);
         }
         let is_paused = next == Next::AwaitSnapshot || (next == Next::OrderSnapshot && snapshots.is_taking());
-        if is_paused { Intake::Paused } else { Intake::UpTo(SHORT_SEGMENT) }
+        let one_second = self.last_sample.map_or(0, |sample| sample.rate() as u64);
+        if is_paused {
+            Intake::Paused
+        } else {
+            Intake::UpTo(one_second.max(snapshots.state_bytes.clamp(1 << 20, SHORT_SEGMENT)))
+        }
     }
 
     fn facts(&self, cx: &Context, log: &SegmentWriter, snapshots: &Snapshots) -> Facts {
@@ -250,7 +257,8 @@ impl BySnapshot {
 
 /// A fleet without a store has rules of its own for the copies of each step. Format 4 can't describe such a commit.
 fn is_possible(cx: &Context) -> bool {
-    (cx.config.store.is_some() || cx.config.embedded) && cx.job.format > Format::V4 && cx.job.commit.snapshot.is_some()
+    let has_place = cx.config.store.is_some() || cx.config.embedded || cx.config.allows_snapshots_on_disks;
+    has_place && cx.job.format > Format::V4 && cx.job.commit.snapshot.is_some()
 }
 
 /// Whether some host is catching up from a state before the committed one.

@@ -338,7 +338,7 @@ impl SegmentWriter {
         let (enough, mut steps) = (holders.len().div_ceil(2).max(1), Vec::new());
         while let Some(next) = unsaved.next_if(|next| {
             // A step that is not agreed may be waiting for the commit of those before it, so it is saved alone.
-            let may_join = steps.is_empty() || (next.step.step <= cx.job.agreed && next.step.bytes() < room);
+            let may_join = steps.is_empty() || (next.step.step <= cx.job.agreed && next.step.bytes() <= room);
             may_join && next.holders.intersection(&holders).count() >= enough
         }) {
             holders.retain(|host| next.holders.contains(host));
