@@ -1,9 +1,13 @@
 //! What `instep status` shows. The field names are its JSON keys.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::job_state::EpochNote;
 use crate::message::Awaited;
+use crate::removal::RemovalCause;
+use crate::transfer::CatchingUp;
 use crate::{Epoch, Generation, Rank, Step, Term};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,10 +34,14 @@ pub struct Status {
     pub page: Option<String>,
     /// Since the last commit, or since the leader took office.
     pub since_commit_ms: u64,
+    /// For how long the oldest agreed step has waited to be committed.
+    pub commit_lag_ms: u64,
     pub waiting_for: Option<String>,
     /// The same as a type, for the simulator. It is not shown, so its cases can change.
     #[serde(skip)]
     pub awaited: Option<Awaited>,
+    /// What an operator should see to, such as samples that crash whoever reads them.
+    pub warnings: Vec<String>,
     /// Which failures the committed steps survive now.
     pub survives: String,
     /// The fewest copies on reachable hosts of any piece that is still needed.
@@ -61,9 +69,20 @@ pub struct Status {
     pub epochs: Vec<EpochNote>,
     /// The members that have left in the last minute.
     pub removals: Vec<Removal>,
+    /// The members that the coordinator which answers has removed since it started.
+    pub removals_by_cause: BTreeMap<RemovalCause, u64>,
     pub steps: Vec<StepTimes>,
+    /// Of the last steps that had any, oldest first.
+    pub scalars: Vec<StepScalars>,
     /// Of the coordinator that answers.
     pub network: NetworkCounts,
+}
+
+/// The results of one agreed step that are single numbers. In JSON, one that is not finite is `null`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepScalars {
+    pub step: Step,
+    pub values: BTreeMap<String, f64>,
 }
 
 /// The members that one epoch has removed, for whatever reason.
@@ -116,9 +135,12 @@ pub struct HostStatus {
     pub address: String,
     pub silent_ms: u64,
     pub disk_failing: bool,
+    /// It has had a notice of preemption, and is leaving.
+    pub has_notice: bool,
     /// The names of the hosts that it can't reach, if that keeps its workers out of the job.
     pub cannot_reach: Vec<String>,
     pub workers: Vec<(String, WorkerState)>,
+    pub catching_up: Option<CatchingUp>,
     pub network: NetworkCounts,
 }
 

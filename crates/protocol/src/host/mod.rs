@@ -10,6 +10,7 @@ mod attempt;
 mod context;
 mod departure;
 mod evaluations;
+pub mod hang;
 mod held_messages;
 mod integrity;
 mod learning;
@@ -30,6 +31,7 @@ use self::context::Context;
 use self::departure::{Departure, LINGER_ALONE};
 use self::integrity::result_hashes::ResultHashes;
 use self::integrity::{archive, failed_replays};
+pub use self::learning::listener::Listener;
 use self::learning::supply::Supply;
 use self::learning::trial_read::TrialRead;
 use self::persist::copying::Copying;
@@ -378,11 +380,7 @@ impl Host {
                 self.for_workers(&serials, Worker::heal);
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
-            ToHost::Tied { serial, .. } if !self.workers.get(&serial).is_some_and(Worker::may_be_judged) => {}
-            ToHost::Tied { serial, step, hash } => {
-                self.for_workers(&[serial], |worker| worker.handle_tie(step, Some(hash)));
-                self.cx.tell(serial, ToWorker::Drifted);
-            }
+            ToHost::Tied { serial, step, hash } => self.handle_tied(serial, step, hash),
             ToHost::FailedFirstTry(serials) => self.refuse_first_state(serials),
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);
@@ -404,7 +402,7 @@ impl Host {
                 }
             }
             ToHost::HashResult(attempt) => self.result_hashes.handle_request(&mut self.cx, &self.workers, attempt),
-            ToHost::TrialRead(attempt) => self.trial_read.handle_request(self.cx.now, attempt),
+            ToHost::TrialRead(attempt) => self.trial_read.handle_request(&self.cx, attempt),
             ToHost::SnapshotFailed { is_unproved } => {
                 self.pass_on(&ToWorker::SnapshotFailed { is_unproved }, Worker::waits_for_commit)
             }
@@ -463,6 +461,7 @@ impl Host {
             state: (job.job.is_some() && !is_known).then(|| Box::new(job.clone())),
             held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
             applied: self.workers.values().filter_map(Worker::applied).max(),
+            has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
             has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.given_up),
             is_resuming: self.workers.values().any(Worker::is_resuming),
             reserve: self.reserve_status(),
@@ -490,6 +489,9 @@ impl Host {
         }
         let is_new_leader = record.commit.ballot() != self.cx.job.commit.ballot();
         self.replace_record(record);
+        if is_new_leader {
+            self.forget_ties();
+        }
         (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
         self.cx.has_answered_inquiry = false;
         self.cx.starting_leader = None;
@@ -730,6 +732,14 @@ impl Host {
         self.tend_workers();
     }
 
+    /// A member has passed on a shard of so many bytes, which is now in its buffer.
+    pub fn handle_passed(&mut self, now: Time, attempt: AttemptId, bytes: u64) {
+        self.cx.now = self.clock.advance(now);
+        if self.supply.handle_passed(self.cx.now, attempt, bytes) {
+            self.tend_workers();
+        }
+    }
+
     /// Whether the pieces of this copy are still awaited. A second fetch of them may end after the first has succeeded.
     pub fn is_fetching_copy(&self, id: CopyId) -> bool {
         self.copying.is_fetching(id)
@@ -818,6 +828,7 @@ impl Host {
             moved: self.cx.activity.moved(),
             saving: self.cx.saving_progress(),
             downloading: self.supply.image_progress(&self.cx),
+            catching_up: self.supply.catching_up,
             advancing: self.write_failures.advancing(&self.cx),
             ..Heartbeat::default()
         };

@@ -23,6 +23,7 @@ use super::{Recovery, resume};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::shared::start::Start;
+use crate::job_state::Dispute;
 use crate::job_state::JobState;
 use crate::loss::Doubt;
 use crate::message::{Answer, Awaited, Decision, DecisionKind, Holdup};
@@ -63,8 +64,8 @@ impl Recovery {
         };
         let listing = self.list_store(cx, store.as_deref(), abandons_store)?;
         let Some(job) = self.find_job(cx, listing.as_ref())? else { return self.create(cx, decision, listing) };
-        if let Some(Decision { kind: DecisionKind::Init, id, .. }) = decision.as_ref().filter(|it| it.id != job.0) {
-            cx.decisions.conclude(*id, Answer::Refused(format!("there is a job already, {job}")));
+        if let Some(init) = decision.as_ref().filter(|it| it.kind == DecisionKind::Init && it.id != job.0) {
+            cx.decisions.conclude(init.id, init.answer_for_existing(job));
         }
         let recovering = decision.filter(|it| it.kind == DecisionKind::Recover || abandons_store);
 
@@ -196,6 +197,9 @@ impl Recovery {
         let mut start = self.start(cx, accepted.record, store, listing.as_ref(), is_new_generation);
         start.state.forecast = None;
         start.state.contest = self.remaining_contest(cx, &start.state).map(Into::into);
+        if self.is_one_side_left(cx) {
+            start.state.dispute = Dispute::None;
+        }
         start.outcome = Some((decision.id, accepted.report));
         Ok(Plan::Begin(Box::new(start)))
     }
