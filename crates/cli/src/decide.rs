@@ -134,6 +134,7 @@ fn start_unless_running(dir: &Path, store: Option<String>, security: Security) -
         source: Source::Absent,
         memory: None,
         disk: None,
+        zone: None,
         notices: None,
         mended_after: None,
     };

@@ -371,7 +371,7 @@ impl Durability {
         self.store_change = change.and_then(|it| it.advance(cx));
         checks::start_due(cx, self.scrub.fence().id);
         self.scrub.restoring.advance(cx, snapshots.is_taking());
-        self.scrub.handle_tick(cx);
+        self.scrub.handle_tick(cx, self.segments.is_paused());
         self.deleter.handle_tick(cx, &self.ids_being_saved(snapshots));
         self.budgets.review(cx, snapshots.state_bytes);
         self.segments.find_holders(cx);

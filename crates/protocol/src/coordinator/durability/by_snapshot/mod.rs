@@ -35,6 +35,7 @@ use crate::{Step, Time};
 
 /// A segment of a log that may be slow is kept this small, so that it is soon out of a snapshot's way.
 const SHORT_SEGMENT: u64 = 64 << 20;
+const SHORTEST_SEGMENT: u64 = 1 << 20;
 /// Steps or a snapshot stand still after this long, and two typical steps, without progress.
 const STANDSTILL: Duration = ms(1_000);
 /// The log is written for learners that so many commits in a row have left behind.
@@ -192,10 +193,7 @@ impl BySnapshot {
             }
         }
         if !self.is_chosen(cx) {
-            let slow = self.choice.slow_segment().filter(|_| cx.config.save == SaveMode::Auto && is_possible(cx));
-            // One of twice the size shows whether it was the bandwidth.
-            return slow
-                .map_or(Intake::Everything, |slow| Intake::UpTo(SHORT_SEGMENT.min(slow.bytes.saturating_mul(2))));
+            return self.log_intake(cx);
         }
         if let Some(id) = snapshots.taking_id().filter(|id| self.begun.is_none_or(|(known, _)| known != *id)) {
             self.begun = Some((id, cx.now));
@@ -215,7 +213,18 @@ impl BySnapshot {
         if is_paused {
             Intake::Paused
         } else {
-            Intake::UpTo(one_second.max(snapshots.state_bytes.clamp(1 << 20, SHORT_SEGMENT)))
+            Intake::UpTo(one_second.max(snapshots.state_bytes.clamp(SHORTEST_SEGMENT, SHORT_SEGMENT)))
+        }
+    }
+
+    /// Only a segment that has ended shows a slow store, so none may be much larger than the last has shown to be quick.
+    fn log_intake(&self, cx: &Context) -> Intake {
+        let twice = |sample: Sample| sample.bytes.saturating_mul(2);
+        match (self.choice.slow_segment(), self.last_sample) {
+            _ if cx.config.save != SaveMode::Auto || !is_possible(cx) => Intake::Everything,
+            (Some(slow), _) => Intake::UpTo(twice(slow).min(SHORT_SEGMENT)),
+            (None, Some(last)) => Intake::UpTo(twice(last).max((2.0 * last.rate()) as u64).max(SHORTEST_SEGMENT)),
+            (None, None) => Intake::UpTo(SHORT_SEGMENT),
         }
     }
 
@@ -228,8 +237,10 @@ impl BySnapshot {
         } else {
             SnapshotState::None
         };
+        // A takeover has already made the receipts late.
+        let is_first_of_term = Some(cx.job.commit.step) <= cx.job.commit.lineage.current().kept;
         Facts {
-            is_awaited: log.is_awaited() || self.is_blocking(cx),
+            is_awaited: is_first_of_term || log.is_awaited() || self.is_blocking(cx),
             is_log_smaller: log.unsaved_bytes(cx.job.agreed) <= snapshots.state_bytes,
             snapshot,
             do_steps_run: cx.job.can_step() && cx.since(self.log_rate.last_agreed.max(self.unblocked)) < patience,
