@@ -105,7 +105,7 @@ fn failed_to(what: impl Into<String>) -> impl FnOnce(std::io::Error) -> Error {
 
 /// Runs a host until its workers are done and the job can do without it.
 pub fn run(options: Options) -> Result<Outcome, Error> {
-    limit_malloc_arenas();
+    limit_malloc_arenas(4);
     let disk = Arc::new(Disk::open(&options.dir)?);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut data = runtime::Builder::new_multi_thread();
@@ -169,11 +169,11 @@ fn free_shared_memory(heap: Arc<Heap>, control_thread: &JoinHandle<()>) {
 }
 
 /// The blocking pool's threads come and go, and each would get an arena of its own, which never shrinks.
-fn limit_malloc_arenas() {
+pub fn limit_malloc_arenas(arenas: i32) {
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a number that `malloc` reads.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 4);
+        libc::mallopt(libc::M_ARENA_MAX, arenas);
     }
 }
 

@@ -1,52 +1,56 @@
-//! What goes into an exported safetensors file, and how it is written.
+//! What goes into an exported safetensors file, and where.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use anyhow::{anyhow, ensure};
 use instep_protocol::saved::Manifest;
-use instep_worker::{Array, Image};
-use safetensors::tensor::TensorView;
+use instep_worker::{Outline, SavedArray};
+use safetensors::tensor::{Dtype, Metadata, TensorInfo};
 
+use super::stream::{Layout, Part};
 use super::weights;
 
 /// The file that `from_pretrained` reads. It gives random values to every weight that it doesn't find there by name.
 const PRETRAINED_FILE: &str = "model.safetensors";
+/// Readers of safetensors refuse a longer one.
+const LONGEST_HEADER: usize = 100_000_000;
 
 pub struct Contents<'a> {
-    arrays: Vec<(String, &'a Array<'a>)>,
+    arrays: Vec<(String, &'a SavedArray<'a>)>,
     metadata: HashMap<String, String>,
 }
 
 impl<'a> Contents<'a> {
-    pub fn all(image: &'a Image<'a>) -> Self {
-        let arrays = image.arrays.iter().map(|array| (array.name.into(), array)).collect();
-        Self::new(image, arrays, ("meta", image.meta))
+    pub fn all(outline: &'a Outline<'a>) -> Self {
+        let arrays = outline.arrays.iter().map(|array| (array.name.into(), array)).collect();
+        Self::new(outline, arrays, ("meta", outline.meta))
     }
 
-    pub fn weights(image: &'a Image<'a>) -> anyhow::Result<Self> {
-        let array = |(name, index): (String, usize)| match image.arrays.get(index) {
+    pub fn weights(outline: &'a Outline<'a>) -> anyhow::Result<Self> {
+        let array = |(name, index): (String, usize)| match outline.arrays.get(index) {
             Some(array) => Ok((name, array)),
             None => Err(anyhow!("the snapshot lacks the array {name:?}")),
         };
-        let arrays = weights::find(image.meta)?.into_iter().map(array).collect::<anyhow::Result<_>>()?;
+        let arrays = weights::find(outline.meta)?.into_iter().map(array).collect::<anyhow::Result<_>>()?;
         // Version 4 of transformers refuses a file whose metadata lacks this.
-        let format = if weights::has_torch_tensors(image.meta) { "pt" } else { "np" };
-        Ok(Self::new(image, arrays, ("format", format)))
+        let format = if weights::has_torch_tensors(outline.meta) { "pt" } else { "np" };
+        Ok(Self::new(outline, arrays, ("format", format)))
     }
 
     /// The whole state, unless the file would then be taken for a model's weights.
-    pub fn by_default(image: &'a Image<'a>, out: &Path) -> anyhow::Result<Self> {
+    pub fn by_default(outline: &'a Outline<'a>, out: &Path) -> anyhow::Result<Self> {
         ensure!(
-            !(out.ends_with(PRETRAINED_FILE) && weights::has_torch_tensors(image.meta)),
+            !(out.ends_with(PRETRAINED_FILE) && weights::has_torch_tensors(outline.meta)),
             "`from_pretrained` takes a file named {PRETRAINED_FILE} for a model's weights, and this job's whole state has \
              other names\nhint: add --weights for the model alone, or --all for the whole state"
         );
-        Ok(Self::all(image))
+        Ok(Self::all(outline))
     }
 
-    fn new(image: &Image<'_>, arrays: Vec<(String, &'a Array<'a>)>, (key, value): (&str, &str)) -> Self {
-        let mut as_bytes = saved_as_bytes(image);
+    fn new(outline: &Outline<'_>, arrays: Vec<(String, &'a SavedArray<'a>)>, (key, value): (&str, &str)) -> Self {
+        let mut as_bytes = saved_as_bytes(outline);
         as_bytes.retain(|name| arrays.iter().any(|(_, array)| array.name == *name));
         if !as_bytes.is_empty() {
             eprintln!(
@@ -57,36 +61,46 @@ impl<'a> Contents<'a> {
         Self { arrays, metadata: HashMap::from([(key.into(), value.into())]) }
     }
 
-    /// Replaces `out` only with a file that is whole and synced.
-    pub fn write(mut self, out: &Path, manifest: &Manifest) -> anyhow::Result<()> {
-        let mut tensors = BTreeMap::new();
+    pub fn lay_out(mut self, manifest: &Manifest) -> anyhow::Result<Layout> {
+        let mut by_name = BTreeMap::new();
         for (name, array) in &self.arrays {
-            let dtype = serde_json::from_value(array.dtype.into())
+            let dtype: Dtype = serde_json::from_value(array.dtype.into())
                 .map_err(|_| anyhow!("{name:?} has a type that safetensors lacks, {}", array.dtype))?;
-            let shape = array.shape.iter().map(|&extent| extent as usize).collect();
-            let earlier = tensors.insert(name, TensorView::new(dtype, shape, array.data)?);
-            ensure!(earlier.is_none(), "the state has two arrays named {name:?}");
+            ensure!(by_name.insert(name, (dtype, array)).is_none(), "the state has two arrays named {name:?}");
         }
+        // The format allows no padding, so the widest types come first, which keeps every tensor aligned.
+        let mut in_order = Vec::from_iter(by_name);
+        in_order.sort_by_key(|(_, (dtype, _))| Reverse(*dtype));
+        let (mut tensors, mut parts, mut end) = (Vec::new(), Vec::new(), 0);
+        for (name, (dtype, SavedArray { shape, range, .. })) in in_order {
+            let start = end;
+            end += (range.end - range.start) as usize;
+            let shape = shape.iter().map(|&extent| extent as usize).collect();
+            tensors.push((name.clone(), TensorInfo { dtype, shape, data_offsets: (start, end) }));
+            parts.push(Part { in_state: range.clone(), file_offset: start as u64 });
+        }
+
         let owed: Vec<_> = manifest.cursor.owed.ranges().iter().map(|range| [range.start, range.end]).collect();
         self.metadata.extend([
             ("step".into(), manifest.step.to_string()),
             ("cursor".into(), serde_json::json!({ "next": manifest.cursor.next, "owed": owed }).to_string()),
         ]);
 
-        let folder = out.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let scratch = tempfile::Builder::new().prefix(".instep-export-").tempdir_in(folder)?;
-        let draft = scratch.path().join("draft");
-        safetensors::serialize_to_file(tensors, Some(self.metadata), &draft)?;
-        std::fs::File::open(&draft)?.sync_all()?;
-        std::fs::rename(&draft, out)?;
-        Ok(std::fs::File::open(folder)?.sync_all()?)
+        let mut json = serde_json::to_vec(&Metadata::new(Some(self.metadata), tensors)?)?;
+        json.resize(json.len().next_multiple_of(8), b' ');
+        ensure!(json.len() <= LONGEST_HEADER, "the state's metadata is more than a safetensors file can hold");
+        let header = [&(json.len() as u64).to_le_bytes()[..], &json].concat();
+        parts.retain(|part| !part.in_state.is_empty());
+        parts.iter_mut().for_each(|part| part.file_offset += header.len() as u64);
+        parts.sort_by_key(|part| part.in_state.start);
+        Ok(Layout { header, parts })
     }
 }
 
 /// The arrays whose nodes in a Python worker's tree have a type of their own: see `python/instep/_state.py`.
-fn saved_as_bytes<'a>(image: &Image<'a>) -> Vec<&'a str> {
+fn saved_as_bytes<'a>(outline: &Outline<'a>) -> Vec<&'a str> {
     // Quotes inside the tree's strings are escaped, so only an array's node has this text.
-    let nodes = image.meta.split(r#"{"array":""#).skip(1);
+    let nodes = outline.meta.split(r#"{"array":""#).skip(1);
     let has_own_type = |node: &str| node.split_once('"').is_some_and(|(_kind, rest)| rest.starts_with(r#","dtype":"#));
-    nodes.zip(&image.arrays).filter(|(node, _)| has_own_type(node)).map(|(_, array)| array.name).collect()
+    nodes.zip(&outline.arrays).filter(|(node, _)| has_own_type(node)).map(|(_, array)| array.name).collect()
 }

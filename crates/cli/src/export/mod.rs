@@ -6,9 +6,9 @@
 
 mod file;
 mod hold;
+mod stream;
 mod weights;
 
-use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
@@ -26,11 +26,13 @@ use instep_protocol::message::{Answer, Command};
 use instep_protocol::piece::ExportHold;
 use instep_protocol::saved::Manifest;
 use instep_storage::{Disk, Store};
-use instep_worker::Image;
+use instep_worker::Outline;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use self::file::Contents;
 use self::hold::{Hold, Route};
+use self::stream::{Failure, Layout};
 
 /// A running job may let its snapshot go before it has heard of our hold, or because it is short of room.
 const TRIES: usize = 5;
@@ -86,16 +88,18 @@ struct Found {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Every file of every directory's snapshots is kept open, and so is a connection to every host.
     crate::raise_limit_on_open_files();
+    instep_agent::limit_malloc_arenas(1);
     let cannot_write = |error| anyhow!("can't write {}: {error}", args.out.display());
     let out = destination(&args.out).map_err(cannot_write)?;
-    let (manifest, state, found) = crate::block_on(newest(&args))?;
-    let image = Image::parse(&state).context("the snapshot is in a form that this version doesn't know")?;
-    let contents = match (args.weights, args.all) {
-        (true, _) => Contents::weights(&image)?,
-        (_, true) => Contents::all(&image),
-        _ => Contents::by_default(&image, &args.out)?,
-    };
-    contents.write(&out, &manifest).map_err(cannot_write)?;
+    let (manifest, found) = crate::block_on(async {
+        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        // Dropping the export removes its draft, which may be large.
+        tokio::select! {
+            exported = newest(&args, &out) => exported,
+            _ = interrupt.recv() => bail!("interrupted, so nothing was written"),
+            _ = terminate.recv() => bail!("terminated, so nothing was written"),
+        }
+    })?;
     eprintln!("exported step {} to {}", manifest.step, args.out.display());
     if found.committed > manifest.step {
         eprintln!("warning: steps up to {} are committed, but only as a log, so the file lacks them", found.committed);
@@ -123,8 +127,8 @@ fn destination(out: &Path) -> anyhow::Result<PathBuf> {
     }
 }
 
-/// The newest snapshot that can be read whole.
-async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> {
+/// Exports the newest snapshot that can be read.
+async fn newest(args: &Args, out: &Path) -> anyhow::Result<(Arc<Manifest>, Found)> {
     let store = args.store.as_deref().map(Store::open).transpose()?;
     let client = Client::new(if args.join.is_empty() { Default::default() } else { args.security.load()? });
     let (mut tried, mut first_missing) = (Vec::new(), None);
@@ -148,9 +152,11 @@ async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> 
                 manifest.step
             );
         }
-        match read_held(&found, &manifest).await {
-            Ok(state) => return Ok((manifest, state, found)),
-            Err(missing) => {
+        match export_held(args, out, &found, &manifest).await {
+            Ok(()) => return Ok((manifest, found)),
+            Err(Failure::Write(error)) => bail!("can't write {}: {error}", args.out.display()),
+            Err(Failure::Other(error)) => return Err(error),
+            Err(Failure::Missing(missing)) => {
                 eprintln!("warning: found no sound copy of {missing}");
                 first_missing.get_or_insert(missing);
             }
@@ -235,31 +241,38 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found
     Ok(Found { manifests, fetcher, route, committed, recorded: newest.step, ended_at, warnings })
 }
 
-/// Reads a snapshot, while a running job is asked to keep it. A job that has ended needs no hold, so the reading never
+/// Exports a snapshot, while a running job is asked to keep it. A job that has ended needs no hold, so the reading never
 /// waits for one.
-async fn read_held(found: &Found, manifest: &Manifest) -> Result<Vec<u8>, String> {
+async fn export_held(args: &Args, out: &Path, found: &Found, manifest: &Manifest) -> Result<(), Failure> {
     let (job, export) = (manifest.owner.job, instep_agent::random());
     let hold = ExportHold { job, export, snapshot: manifest.id, step: manifest.step, bytes_read: 0 };
     let mut hold = Hold::new(found.route.clone(), hold);
-    let state = tokio::select! {
-        state = read(&found.fetcher, manifest) => state,
+    let outcome = tokio::select! {
+        outcome = write_file(args, out, &found.fetcher, manifest) => outcome,
         never = hold.keep(&found.fetcher) => match never {},
     };
     hold.release().await;
-    if let (Err(_), Some(why)) = (&state, &hold.refusal) {
+    if let (Err(Failure::Missing(_)), Some(why)) = (&outcome, &hold.refusal) {
         eprintln!("warning: the job could not be asked to keep its snapshot: {why}");
         eprintln!("hint: to export a running job, use --join, or allow writes to `holds/` in its store");
     }
-    state
+    outcome
 }
 
-/// The error says which slice is missing.
-async fn read(fetcher: &Fetcher, manifest: &Manifest) -> Result<Vec<u8>, String> {
-    let state = RefCell::new(vec![0; manifest.bytes as usize]);
-    let place = async |index: u32, slice: bytes::Bytes| {
-        let range = manifest.range(index);
-        state.borrow_mut()[range.start as usize..range.end as usize].copy_from_slice(&slice);
+async fn write_file(args: &Args, out: &Path, fetcher: &Fetcher, manifest: &Manifest) -> Result<(), Failure> {
+    let header = stream::read_header(fetcher, manifest).await?;
+    let layout = lay_out(args, &header, manifest).map_err(Failure::Other)?;
+    drop(header);
+    stream::write(fetcher, manifest, &layout, out).await
+}
+
+fn lay_out(args: &Args, header: &[u8], manifest: &Manifest) -> anyhow::Result<Layout> {
+    let outline =
+        Outline::parse(header, manifest.bytes).context("the snapshot is in a form that this version doesn't know")?;
+    let contents = match (args.weights, args.all) {
+        (true, _) => Contents::weights(&outline)?,
+        (_, true) => Contents::all(&outline),
+        _ => Contents::by_default(&outline, &args.out)?,
     };
-    fetcher.slices(manifest.locations().collect(), place).await?;
-    Ok(state.into_inner())
+    contents.lay_out(manifest)
 }
