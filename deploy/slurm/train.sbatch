@@ -9,7 +9,7 @@
 #SBATCH --exclusive
 #SBATCH --requeue
 #SBATCH --no-kill
-#SBATCH --signal=USR1@120
+#SBATCH --signal=B:USR1@120
 #SBATCH --open-mode=append
 set -euo pipefail
 
@@ -31,19 +31,30 @@ mkdir -p "$run"
 
 # Slurm kills the coordinator when this script ends, so the script must outlast the hosts' notice.
 trap 'is_ended_by_slurm=1' TERM
+# The warning of the time limit comes only to this script, which passes it on as the hosts' notice.
+trap 'is_out_of_time=1; scancel --signal=USR1 "$SLURM_JOB_ID" || true' USR1
 instep coordinator --listen "$coordinator" --dir "$scratch/coordinator" --store "$store" --token-file "$run/token" &
-trap 'kill $! 2>/dev/null || true; wait' EXIT
+coordinator_pid=$!
+trap 'kill $coordinator_pid 2>/dev/null || true; wait' EXIT
 instep init --if-missing --join "$coordinator" --token-file "$run/token"
 
-code=0
 # shellcheck disable=SC2016  # Each node expands its own name.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 \
     sh -c 'exec instep run --name "$SLURMD_NODENAME" --dir "$0/$SLURMD_NODENAME" "$@"' "$scratch" \
     --join "$coordinator" --token-file "$run/token" --workers "$workers" --exit-code-on-notice $preempted \
-    -- "$@" || code=$?
+    -- "$@" &
+srun_pid=$!
+# A signal ends a `wait` early.
+while kill -0 $srun_pid 2>/dev/null; do wait $srun_pid || true; done
+wait $srun_pid && code=0 || code=$?
+
+# srun gives the highest of the hosts' codes, so a node that was lost earlier hides the others' notice.
+if [[ -n ${is_out_of_time:-} ]] && ((code > preempted)); then
+    code=$preempted
+fi
 
 # After SIGTERM, Slurm has requeued or cancelled the job already. After the warning of the time limit, it has not.
 if ((code == preempted)) && [[ -z ${is_ended_by_slurm:-} ]]; then
     scontrol requeue "$SLURM_JOB_ID"
 fi
-exit $code
+exit "$code"

@@ -2,10 +2,13 @@
 
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import time
 from pathlib import Path
+
+import pytest
 
 import exact_sums
 from harness import INSTEP, Cluster, log, wait_until
@@ -76,12 +79,12 @@ class Slurm:
         """Slurm would hold a requeued job back for two minutes."""
         self.wait_state(job, "PENDING")
         shutil.rmtree(self.cluster.dir / "scratch")
-        self.command("scontrol", "update", f"JobId={job}", "StartTime=now+2")
+        self.command("scontrol", "update", f"JobId={job}", "StartTime=now+2", "TimeLimit=60")
 
 
 def train():
     start = int(os.environ.get("SLURM_RESTART_COUNT", 0))
-    log("started", start=start)
+    log("started", start=start, node=os.environ["SLURMD_NODENAME"], agent=os.getppid())
     exact_sums.train(tensors=2, compute_s=0.2)
     time.sleep(3)  # Shows that `srun` does not cut the notice short.
     log("left", start=start)
@@ -103,9 +106,11 @@ def train_through_requeues(cluster):
     assert len(cluster.events("left", start=0)) == 4, "a preemption's SIGTERM has killed a worker"
 
     wait_for_steps_of_all_workers(cluster, 1)
-    slurm.command("scancel", "--signal=USR1", job)
+    os.kill(cluster.events("started", start=1, node="n2")[0].agent, signal.SIGKILL)
+    cluster.wait_events("receipt", len(cluster.events("receipt")) + 12)
+    slurm.command("scontrol", "update", f"JobId={job}", "TimeLimit=3")
     slurm.start_again(job)
-    assert len(cluster.events("left", start=1)) == 4, "the warning of the time limit has killed a worker"
+    assert len(cluster.events("left", start=1)) == 2, "the warning of the time limit has killed a worker"
 
     wait_for_steps_of_all_workers(cluster, 2)
     cluster.flag("stop")
@@ -123,5 +128,6 @@ def run(directory):
                 print(f"--- {file}", *file.read_text().splitlines()[-60:], sep="\n")
 
 
-def test_no_step_is_lost_or_repeated_through_a_preemption_and_a_time_limit(tmp_path_factory):
+@pytest.mark.timeout(900)
+def test_no_step_is_lost_or_repeated_through_a_preemption_a_kill_and_a_time_limit(tmp_path_factory):
     run_isolated(run, directory=str(tmp_path_factory.mktemp("slurm")))
