@@ -1,6 +1,7 @@
 //! A link to each coordinator, leader or not, kept up for as long as the agent runs.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -48,6 +49,20 @@ pub fn link_all(addresses: Vec<String>, job: Option<JobId>, security: &Security,
             list: list.clone(),
         };
         tokio::spawn(dialler.keep_linked());
+    }
+}
+
+/// What has come from a link's coordinator through a delegate since the link's last ping. The link itself is idle meanwhile.
+#[derive(Default)]
+pub struct IndirectTraffic {
+    has_any: AtomicBool,
+    has_entry: AtomicBool,
+}
+
+impl IndirectTraffic {
+    pub fn note(&self, message: &ToHost) {
+        self.has_any.store(true, Relaxed);
+        self.has_entry.fetch_or(matches!(message, ToHost::Entry(_)), Relaxed);
     }
 }
 
@@ -257,7 +272,8 @@ impl Dialler {
     async fn converse(&self, Connection { mut reader, writer, identity }: Connection) -> Option<Connection> {
         let (link, event_sender) = (self.link, &self.event_sender);
         let (outbox, queue) = Outbox::channel();
-        event_sender.post(Event::Linked(link, outbox.clone()));
+        let indirect = Arc::new(IndirectTraffic::default());
+        event_sender.post(Event::Linked(link, outbox.clone(), indirect.clone()));
         let (writing, redial) = (writer.drain(queue), self.dial());
         let instance = identity.map(|identity| identity.instance);
         let leader = self.seek_leader(reader.peer_addr(), instance);
@@ -293,8 +309,15 @@ impl Dialler {
                     }
                 }
                 _ = pings.tick() => {
+                    if indirect.has_entry.swap(false, Relaxed) {
+                        lock(&self.list).handle_entry();
+                    }
+                    let is_heard = indirect.has_any.swap(false, Relaxed);
+                    if is_heard {
+                        lock(&self.list).set_term(link, term);
+                    }
                     // A new connection would begin a large message again, on a line that is slow already.
-                    if progress.is_arriving(&reader) && quiet.end() {
+                    if (progress.is_arriving(&reader) || is_heard) && quiet.end() {
                         redial.set(self.dial());
                         lock(&self.list).set_instance(link, instance);
                     }
@@ -304,7 +327,7 @@ impl Dialler {
                         lock(&self.list).set_term(link, None);
                     }
                     // Not before the greeting, which the control loop sends.
-                    event_sender.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
+                    event_sender.post(Event::Say(link, ToLeader::Ping));
                 }
                 connection = &mut redial, if quiet.is_too_long() => return Some(connection),
                 connection = &mut leader => return Some(connection),

@@ -8,7 +8,6 @@ use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use instep_net::Frame;
 use instep_protocol::commit::{CommitRecord, ResultHash};
 use instep_protocol::host::{Link, WriteId};
 use instep_protocol::lineage::Ballot;
@@ -258,7 +257,7 @@ fn maintain(disk: &Disk, event_sender: &EventSender, tasks: &mpsc::Receiver<Main
             Maintenance::Trim { before, spared } => disk.trim_sparing(before, &spared),
             Maintenance::Probe => event_sender.post(Event::DiskProbed(disk.probe().is_ok())),
             Maintenance::ListPieces(link) => {
-                event_sender.post(Event::Say(link, Frame::of(&ToLeader::Pieces(disk.verify()))));
+                event_sender.post(Event::Say(link, ToLeader::Pieces(disk.verify())));
             }
         }
     }

@@ -2,26 +2,31 @@
 
 use std::sync::Arc;
 
-use instep_net::{Frame, Outbox};
+use instep_net::Outbox;
 use instep_protocol::commit::RecordId;
+use instep_protocol::delegation::PeerMessage;
 use instep_protocol::host::{Link, NonFinitePart, Wanted, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
-use instep_protocol::message::{CopyId, LinkReport, Sink, ToHost};
+use instep_protocol::message::{CopyId, LinkReport, Sink, ToHost, ToLeader};
 use instep_protocol::piece::ObjectName;
 use instep_protocol::tensor::Signature;
 use instep_protocol::transfer::{Failure, FetchFailure};
 use instep_protocol::{AttemptId, HostId, Serial};
 use tokio::sync::mpsc;
 
+use crate::coordinators::IndirectTraffic;
 use crate::locals::Local;
 use crate::saver::Piece;
 
 pub enum Event {
-    Linked(Link, Outbox),
+    Linked(Link, Outbox, Arc<IndirectTraffic>),
     Unlinked(Link),
     Heard(Link, ToHost),
-    Say(Link, Frame),
+    Say(Link, ToLeader),
+    /// A host has dialled this one as its delegate.
+    GroupMember(HostId, Outbox),
+    Delegated(HostId, PeerMessage),
     /// The addresses of the coordinators are of no use: all reject the host's token or version, or they lead to two jobs.
     Rejected(String),
     Attached(Serial, Introduction, Local),

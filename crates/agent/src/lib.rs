@@ -9,6 +9,7 @@ mod collective;
 mod control;
 mod coordinator_list;
 mod coordinators;
+mod delegates;
 mod disk_scheduler;
 mod disk_writer;
 mod environment;

@@ -14,6 +14,8 @@ pub enum Purpose {
     Fetch,
     /// Answered with the host's id.
     Probe,
+    /// `PeerMessage`s follow both ways, between a host and its delegate.
+    Delegate { from: HostId },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

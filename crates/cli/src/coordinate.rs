@@ -9,6 +9,7 @@ use clap::{Args as _, FromArgMatches};
 use instep_coordinator::{LedgerCalls, Monitor, Shell};
 use instep_net::{Listener, Security, SecurityArgs};
 use instep_protocol::coordinator::Config;
+use instep_protocol::delegation::Grouping;
 use instep_protocol::membership::Limits;
 use instep_storage::{Disk, EtcdArgs, Ledger, Store};
 use tokio::runtime::Builder;
@@ -71,6 +72,9 @@ pub struct JobArgs {
     /// Wait at least this many seconds for a silent or late worker, and let none go for being steadily slow.
     #[arg(long, value_name = "S", value_parser = seconds)]
     patience: Option<Duration>,
+    /// From this many hosts on, they speak to the leader through delegates. For tests and measurements.
+    #[arg(long, value_name = "N", hide = true, default_value_t = Grouping::default().from_hosts)]
+    delegates_from: usize,
     // Lets browsers and Prometheus watch the job. It is off because it opens another port. Turn it on for any job that
     // is monitored. The gain was not measured; a status costs the leader about 0.5 ms, twice a second. See
     // journal/observability.md.
@@ -113,6 +117,7 @@ impl JobArgs {
             shared_ledger: ledger.is_shared(),
             embedded: purpose == Some(Purpose::Run),
             listens_beyond_loopback: !listener.local_addr().ip().to_canonical().is_loopback(),
+            grouping: Grouping { from_hosts: self.delegates_from, ..Grouping::default() },
             seed: instep_agent::random(),
         };
         // A wrong URL is reported at once. The store is created only with the job.

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use instep_net::{Frame, Listener};
 use instep_protocol::HostId;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK};
+use instep_protocol::delegation::{Dispatch, Dispatcher};
 use instep_protocol::demand::Demand;
 use instep_protocol::job_state::Item;
-use instep_protocol::message::{Answer, Command, Identity};
+use instep_protocol::message::{Answer, Command, Identity, ToLeader};
 use instep_protocol::transfer::FailureKind;
 use instep_storage::Store;
 use rustc_hash::FxHashMap;
@@ -30,6 +31,7 @@ struct OpenStore {
 
 pub struct Shell {
     machine: Coordinator,
+    dispatcher: Dispatcher,
     ledger: LedgerCalls,
     /// By URL. There is another only when an operator names one.
     stores: FxHashMap<String, OpenStore>,
@@ -52,6 +54,7 @@ impl Shell {
         Self {
             embedded: config.embedded,
             instance: config.seed,
+            dispatcher: Dispatcher::new(config.grouping, config.seed),
             machine: Coordinator::new(config),
             ledger,
             stores: FxHashMap::default(),
@@ -81,9 +84,7 @@ impl Shell {
         loop {
             self.answer_held();
             self.answer_stopping();
-            while let Some(action) = self.machine.poll() {
-                self.perform(action);
-            }
+            self.perform_all();
             let outcome = tokio::select! {
                 biased;
                 Some(answer) = self.ledger.next_answer() => self.handle(answer),
@@ -132,6 +133,8 @@ impl Shell {
         for (url, _) in self.stores.iter().filter(|(_, open)| open.has_moved.swap(false, Relaxed)) {
             self.machine.handle_store_moved(url);
         }
+        self.machine.tick_dispatcher(self.now(), &mut self.dispatcher);
+        self.perform_all();
         self.machine.handle_tick(self.now());
         let period = self.machine.tick_every();
         self.schedule_tick((due + period).max(Instant::now() + period / 2));
@@ -145,17 +148,18 @@ impl Shell {
             Event::Hello(hello, link) => {
                 tracing::debug!("{} connected from {}", hello.host.name, hello.host.address);
                 // What was meant for the old link must not go to the new one.
-                while let Some(action) = self.machine.poll() {
-                    self.perform(action);
-                }
+                self.perform_all();
+                self.dispatcher.handle_linked(hello.host.id);
                 self.links.insert(hello.host.id, link);
                 self.machine.handle_hello(now, hello);
             }
-            Event::Message(host, number, message) if is_current(host, number) => {
-                self.machine.handle_message(now, host, message)
-            }
+            Event::Message(host, number, message) if is_current(host, number) => match message {
+                ToLeader::Delegation(message) => self.dispatcher.handle_message(now, host, message),
+                message => self.machine.handle_message(now, host, message),
+            },
             Event::Closed(host, number) if is_current(host, number) => {
                 self.links.remove(&host);
+                self.dispatcher.handle_unlinked(host);
                 self.machine.handle_closed(now, host);
             }
             Event::Message(..) | Event::Closed(..) => {}
@@ -200,14 +204,32 @@ impl Shell {
         Ok(())
     }
 
+    fn perform_all(&mut self) {
+        loop {
+            while let Some(action) = self.machine.poll() {
+                self.perform(action);
+            }
+            match self.dispatcher.poll() {
+                Some(Dispatch::Send(hosts, message)) => {
+                    let frame = Frame::of(&message);
+                    hosts
+                        .iter()
+                        .filter_map(|host| self.links.get(host))
+                        .for_each(|link| link.outbox.push(frame.clone()));
+                }
+                Some(Dispatch::Disconnect(host)) => drop(self.links.remove(&host)),
+                Some(Dispatch::Deliver(host, message)) => self.machine.handle_message(self.now(), host, message),
+                Some(Dispatch::Rerouted(host)) => self.machine.handle_rerouted(host),
+                None => return,
+            }
+        }
+    }
+
     fn perform(&mut self, action: Action) {
         let event_sender = self.event_sender.clone();
         match action {
-            Action::Send(hosts, message) => {
-                let frame = Frame::of(&message);
-                hosts.iter().filter_map(|host| self.links.get(host)).for_each(|link| link.outbox.push(frame.clone()));
-            }
-            Action::Disconnect(host) => drop(self.links.remove(&host)),
+            Action::Send(hosts, message) => self.dispatcher.send(hosts, message),
+            Action::Disconnect(host) => self.dispatcher.disconnect(host),
             Action::Note(note) => {
                 let record = self.machine.record();
                 tracing::info!(

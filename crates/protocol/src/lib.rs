@@ -7,6 +7,7 @@ mod clock;
 pub mod commit;
 pub mod coordinator;
 pub mod cursor;
+pub mod delegation;
 pub mod demand;
 pub mod departure;
 pub mod evaluation;

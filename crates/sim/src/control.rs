@@ -7,6 +7,7 @@ use std::sync::Arc;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::commit::StoreChange;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK, Uptime};
+use instep_protocol::delegation::{Dispatch, Dispatcher};
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::message::{Answer, Command, Decision, Hello, ToHost, ToLeader};
 use instep_protocol::{HostId, Time, encode};
@@ -62,6 +63,7 @@ pub struct Control {
     /// Where a closing record of this process sends the job. The process may have taken that for its `--store`.
     moving_to: Option<Option<StoreId>>,
     links: BTreeMap<HostId, usize>,
+    pub dispatcher: Dispatcher,
     /// For how long its clock has stood still, as that of a suspended machine does.
     pub clock_lag: Time,
 }
@@ -106,7 +108,8 @@ impl Control {
             accepted: None,
         });
         world.within(TICK, Event::Control(pid, Input::Tick { waited: Time::ZERO }));
-        Self { pid, seat, machine, store, moving_to: None, links: BTreeMap::new(), clock_lag: Time::ZERO }
+        let dispatcher = Dispatcher::new(world.scenario.grouping, (pid as u64) << 32);
+        Self { pid, seat, machine, dispatcher, store, moving_to: None, links: BTreeMap::new(), clock_lag: Time::ZERO }
     }
 
     pub fn may_use_other_store(&self, store: Option<StoreId>) -> bool {
@@ -118,6 +121,8 @@ impl Control {
         match input {
             Input::Tick { waited } => {
                 self.machine.handle_backlog(waited);
+                self.machine.tick_dispatcher(now, &mut self.dispatcher);
+                self.perform_all(world);
                 self.machine.handle_tick(now);
                 // A standby has little to do, and ticks are most of a run's cost.
                 let period = if self.machine.is_leader() { self.machine.tick_every() } else { 4 * TICK };
@@ -177,6 +182,41 @@ impl Control {
             *remembered = Some(record.commit.clone());
         }
         self.machine.assert_invariants();
+        self.perform_all(world);
+    }
+
+    fn perform_all(&mut self, world: &mut World) {
+        self.perform_actions(world);
+        while let Some(dispatch) = self.dispatcher.poll() {
+            match dispatch {
+                Dispatch::Send(hosts, message) => {
+                    for connection in hosts.iter().filter_map(|host| self.links.get(host)) {
+                        self.count_message(world);
+                        world.send_down(*connection, Some(message.clone()));
+                    }
+                }
+                Dispatch::Disconnect(host) => {
+                    world.knowledge[control].heard.entry(host.disk).and_modify(|heard| heard.has_left = true);
+                    self.links.remove(&host).into_iter().for_each(|link| world.send_down(link, None))
+                }
+                Dispatch::Deliver(host, message) => {
+                    world.count("messages through delegates");
+                    self.machine.handle_message(world.now - self.clock_lag, host, message);
+                }
+                Dispatch::Rerouted(host) => {
+                    world.count("hosts that lost their delegates");
+                    self.machine.handle_rerouted(host);
+                }
+            }
+            self.perform_actions(world);
+        }
+    }
+
+    fn count_message(&self, world: &mut World) {
+        world.tally.add("messages of leaders", self.machine.is_leader().into());
+    }
+
+    fn perform_actions(&mut self, world: &mut World) {
         while let Some(action) = self.machine.poll() {
             if let Action::Append { item: Item::Entry(entry), .. } = &action
                 && let Body::Commit(update) = &entry.body
@@ -196,6 +236,7 @@ impl Control {
                 if let Some(replaced) = self.links.insert(host, connection) {
                     world.send_down(replaced, None);
                 }
+                self.dispatcher.handle_linked(host);
                 self.machine.handle_hello(world.now - self.clock_lag, hello);
             }
             Packet::Inventory(message, mut knowledge) if current && !reset => {
@@ -217,11 +258,17 @@ impl Control {
             }
             Packet::Message(message) if current && !reset => {
                 trace!(world, Messages, "c{} <- a{}: {message:?}", self.seat, host.boot);
-                self.machine.handle_message(world.now - self.clock_lag, host, message);
+                self.count_message(world);
+                let now = world.now - self.clock_lag;
+                match message {
+                    ToLeader::Delegation(message) => self.dispatcher.handle_message(now, host, message),
+                    message => self.machine.handle_message(now, host, message),
+                }
             }
             Packet::Closed if current => {
                 self.links.remove(&host);
                 world.knowledge[self.pid].heard.entry(host.disk).and_modify(|heard| heard.has_left = true);
+                self.dispatcher.handle_unlinked(host);
                 self.machine.handle_closed(world.now - self.clock_lag, host);
             }
             _ => {}
@@ -275,14 +322,9 @@ impl Control {
                     }
                     _ => {}
                 }
-                for connection in hosts.iter().filter_map(|host| self.links.get(host)) {
-                    world.send_down(*connection, Some(message.clone()));
-                }
+                self.dispatcher.send(hosts, message);
             }
-            Action::Disconnect(host) => {
-                world.knowledge[control].heard.entry(host.disk).and_modify(|heard| heard.has_left = true);
-                self.links.remove(&host).into_iter().for_each(|link| world.send_down(link, None))
-            }
+            Action::Disconnect(host) => self.dispatcher.disconnect(host),
             Action::Append { position, after, item } => {
                 if let Item::Checkpoint(state) = &item {
                     self.judge_steps_kept(world, &state.commit);

@@ -46,6 +46,7 @@ impl World {
             Event::Agent(pid, input) => self.machines[self.homes[*pid]].processor.enqueue(now, |costs| match input {
                 agent::Input::Peer(_, PeerPacket::Greeting(_) | PeerPacket::Proof(_)) => costs.handshake,
                 agent::Input::Peer(..) | agent::Input::Link(..) | agent::Input::Passed(_) => costs.message,
+                agent::Input::Delegated(..) => costs.message,
                 _ => Duration::ZERO,
             }),
             // As in the real shell, the ledger's answers don't wait behind the hosts' messages.

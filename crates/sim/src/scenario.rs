@@ -6,6 +6,7 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use instep_protocol::Step;
 use instep_protocol::cursor::Pace;
+use instep_protocol::delegation::Grouping;
 use instep_protocol::membership::Limits;
 use instep_reduce::Tuning;
 
@@ -102,6 +103,7 @@ pub struct Scenario {
     pub tuning: Tuning,
     /// Machines are dealt out to so many zones in turn.
     pub zones: usize,
+    pub grouping: Grouping,
     pub tensors: u32,
     /// One tensor has another name in every step.
     pub renames: bool,
@@ -165,6 +167,7 @@ impl Scenario {
             compute,
             latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
             zones: if steps % 7 < 5 { 1 } else { steps as usize % 7 - 3 },
+            grouping: if steps % 3 == 1 { Grouping { from_hosts: 2, group_size: 3 } } else { Grouping::default() },
             tuning: Tuning {
                 direct_up_to: pick(rng, &[3, 48]),
                 intake: pick(rng, &[16, 4096]),

@@ -39,6 +39,9 @@ impl Server {
                 match timeout(DIAL, reader.recv()).await {
                     Ok(Ok((Purpose::Exchange { from, to }, _))) if to == server.me => server.listen(from, reader).await,
                     Ok(Ok((Purpose::Fetch, _))) => server.pieces.serve(reader, writer).await,
+                    Ok(Ok((Purpose::Delegate { from }, _))) => {
+                        crate::delegates::serve(from, reader, writer, &server.event_sender).await
+                    }
                     Ok(Ok((Purpose::Probe, _))) => answer_probe(server.me, writer).await,
                     _ => {}
                 }

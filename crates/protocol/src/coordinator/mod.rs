@@ -38,6 +38,7 @@ use self::shared::start::Start;
 use self::shared::store_health::StoreHealth;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
+use crate::delegation::Dispatcher;
 use crate::job_state::{Body, Entry, Item, JobState};
 use crate::message::{Cadence, Hello, ToHost, ToLeader};
 use crate::transfer::FailureKind;
@@ -197,6 +198,20 @@ impl Coordinator {
             _ => PING_EVERY,
         };
         self.cx.fleet.overload.handle_delay(self.cx.now, host, silence.saturating_sub(period));
+    }
+
+    /// Has the dispatcher follow the job. It is to be called before a tick, and the dispatcher's actions carried out.
+    pub fn tick_dispatcher(&self, now: Time, dispatcher: &mut Dispatcher) {
+        let job = matches!(self.role, Role::Leading(_)).then_some(&self.cx.job);
+        dispatcher.handle_tick(now, job, self.cx.fleet.slack());
+    }
+
+    /// The host has been told to do without its delegate, whose fault its silence may be. It gets the time to answer.
+    pub fn handle_rerouted(&mut self, host: HostId) {
+        let counted = Cadence::of(self.cx.job.membership.hosts.len()).heartbeat * 3 / 2 + self.cx.fleet.slack() / 2;
+        if let Some(peer) = self.cx.fleet.get_mut(host) {
+            peer.heard = peer.heard.max(self.cx.now.saturating_sub(counted));
+        }
     }
 
     /// Bytes of a request to this store have moved since the last call. It is to be called before a tick.

@@ -420,7 +420,7 @@ impl Host {
             }
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
-            ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) => {}
+            ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) | ToHost::Delegation(_) => {}
         }
     }
 

@@ -41,6 +41,8 @@ pub enum ToHost {
         store: Option<String>,
     },
     Entry(Entry),
+    /// For the host's [`Uplink`](crate::delegation::Uplink).
+    Delegation(crate::delegation::Down),
     /// The newest commit record in the ledger is committed, so its steps may be reported.
     Committed(RecordId),
     Save(SaveOrder),

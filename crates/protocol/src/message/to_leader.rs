@@ -23,6 +23,8 @@ pub enum ToLeader {
     Reachable(Reachable),
     Heartbeat(Box<Heartbeat>),
     Roster(Box<Roster>),
+    /// For the coordinator's [`Dispatcher`](crate::delegation::Dispatcher).
+    Delegation(crate::delegation::Up),
     /// About the open attempt. Anything about another is dropped unread.
     Report(AttemptId, Report),
     Signatures(Vec<Arc<Signature>>),

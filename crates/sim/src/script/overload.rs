@@ -1,9 +1,18 @@
 //! A script's starved processes, and its faults of single connections between hosts.
 
+use instep_protocol::HostId;
+
 use super::{Costs, Ongoing, Script};
 use crate::nemesis::Reach;
 
 impl Script {
+    /// The host through which this one speaks to the leader, which may be itself.
+    pub fn delegate_of(&self, host: usize) -> Option<usize> {
+        let world = &self.cluster.world;
+        let id = HostId { disk: self.disk_id(host), boot: world.machines[host].process? as u32 };
+        Some(world.homes[self.cluster.leader()?.dispatcher.delegate_of(id)?.boot as usize])
+    }
+
     /// Every host has too little processor time. Each spends between once and twice these costs.
     pub fn starve_hosts(&mut self, costs: Costs) -> Ongoing {
         self.begin(&format!("the hosts are starved: {costs:?}"), Reach::Shared, |cluster, until| {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use instep_protocol::Step;
 use instep_protocol::cursor::Pace;
+use instep_protocol::delegation::Grouping;
 use instep_protocol::local::Finish;
 use instep_protocol::membership::Limits;
 use instep_protocol::message::DecisionKind;
@@ -31,6 +32,8 @@ pub struct Setup {
     pub late_hosts: usize,
     /// Hosts are dealt out to so many zones in turn.
     pub zones: usize,
+    /// When hosts get delegates.
+    pub grouping: Grouping,
     /// How many workers each host runs.
     pub workers_per_host: u32,
     /// `--min-workers`.
@@ -87,6 +90,7 @@ impl Default for Setup {
             spares: 0,
             late_hosts: 0,
             zones: 1,
+            grouping: Grouping::default(),
             workers_per_host: 1,
             min_workers: 1,
             coordinators: 1,
@@ -199,6 +203,7 @@ impl Setup {
             compute: self.compute.mul_f64(perturbation.compute),
             latency: perturbation.latency,
             zones: self.zones,
+            grouping: self.grouping,
             tuning: instep_reduce::Tuning { direct_up_to: 48, radix: 6, intake: 4096, links: 1, window: 2 },
             tensors: 2,
             renames: false,

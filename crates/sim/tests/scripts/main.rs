@@ -3,6 +3,7 @@
 mod abandoned_snapshots;
 mod copies;
 mod decisions;
+mod delegates;
 mod early_leavers;
 mod evaluation;
 mod excuses;

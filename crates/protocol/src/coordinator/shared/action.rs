@@ -32,6 +32,8 @@ pub struct Config {
     pub embedded: bool,
     /// Other machines can reach it, so its hosts may be preemptible. It creates no job without a store unless told to.
     pub listens_beyond_loopback: bool,
+    /// For the shell's [`Dispatcher`](crate::delegation::Dispatcher).
+    pub grouping: crate::delegation::Grouping,
     /// Random, and different for every process.
     pub seed: u64,
 }

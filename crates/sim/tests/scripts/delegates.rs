@@ -1,0 +1,136 @@
+//! Wide jobs, whose hosts speak to the leader through delegates.
+
+use std::time::Duration;
+
+use instep_protocol::delegation::Grouping;
+use instep_protocol::local::Finish;
+use instep_sim::script::{Costs, Node, Script, Setup, ms, secs};
+
+const HOSTS: usize = 24;
+
+fn fleet(hosts: usize) -> Setup {
+    let (finish, compute) = (Finish::Advance, ms(300));
+    Setup { hosts, coordinators: 3, store: true, finish, compute, steady: true, timings: 2, ..Setup::default() }
+}
+
+fn small_groups() -> Setup {
+    Setup { grouping: Grouping { from_hosts: 8, group_size: 8 }, ..fleet(HOSTS) }
+}
+
+fn members(job: &Script) -> usize {
+    job.ledger().membership.len()
+}
+
+fn run_until_grouped(job: &mut Script, hosts: impl Iterator<Item = usize> + Clone) {
+    job.run_until("all have delegates", |job| hosts.clone().all(|host| job.delegate_of(host).is_some()));
+}
+
+/// A delegate, and another host of its group.
+fn pair(job: &mut Script) -> (usize, usize) {
+    run_until_grouped(job, 0..HOSTS);
+    (0..HOSTS).map(|host| (job.delegate_of(host).unwrap(), host)).find(|(delegate, host)| delegate != host).unwrap()
+}
+
+#[track_caller]
+fn go_on(job: &mut Script, steps: u64, least_members: usize) {
+    let goal = job.committed() + steps;
+    job.run_until("the steps are committed", |job| {
+        assert!(members(job) >= least_members, "a healthy host is removed");
+        job.committed() >= goal
+    });
+}
+
+fn handshakes(job: &Script) -> u64 {
+    job.count("handshakes between hosts") + job.count("handshakes with delegates")
+}
+
+#[test]
+fn among_a_thousand_hosts_the_leader_has_few_messages_and_a_change_takes_few_handshakes() {
+    Setup { timings: 1, coordinators: 1, ..fleet(1_000) }.play(|job| {
+        run_until_grouped(job, (0..1_000).rev());
+        job.run_steps(4);
+        let messages = job.count("messages of leaders");
+        go_on(job, 4, 1_000);
+        let messages = (job.count("messages of leaders") - messages) / 4;
+        let (lost, before) = (job.delegate_of(500).unwrap(), handshakes(job));
+        job.power_off_host(lost);
+        go_on(job, 4, 999);
+        let for_loss = handshakes(job) - before;
+        job.start_host(lost);
+        job.run_until_members(1_000);
+        go_on(job, 2, 1_000);
+        let for_join = handshakes(job) - before - for_loss;
+        println!("{messages} messages a step; {for_loss} handshakes for a loss, and {for_join} for a join");
+        assert!(messages < 1_000 && for_loss < 200 && for_join < 200);
+    });
+}
+
+#[test]
+fn a_lost_or_paused_delegate_is_removed_as_soon_as_any_host_and_its_group_is_not() {
+    type Fault = fn(&mut Script, usize);
+    let faults: [(Fault, Duration); 4] = [
+        (Script::kill_host, ms(50)),
+        (Script::power_off_host, ms(600)),
+        (|job, host| _ = job.pause_host(host), ms(600)),
+        (|job, host| _ = job.isolate_host(host), ms(600)),
+    ];
+    for ((strike, limit), is_delegate) in faults.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
+        small_groups().play(|job| {
+            let (delegate, other) = pair(job);
+            let victim = if is_delegate { delegate } else { other };
+            job.run_steps(1);
+            job.run_into_next_step();
+            strike(job, victim);
+            job.expect_within(limit, "it is removed", |job| members(job) < HOSTS);
+            go_on(job, 5, HOSTS - 1);
+            run_until_grouped(job, (0..HOSTS).filter(|host| *host != victim));
+        });
+    }
+}
+
+#[test]
+fn a_host_that_cannot_reach_its_delegate_costs_no_attempt() {
+    small_groups().play(|job| {
+        let (delegate, other) = pair(job);
+        let epoch = job.ledger().epoch();
+        job.cut(&[Node::Host(delegate)], &[Node::Host(other)]);
+        go_on(job, 10, HOSTS);
+        assert!(job.delegate_of(other).is_none() && job.ledger().epoch() == epoch && !job.has_logged("runs again"));
+    });
+}
+
+#[test]
+fn a_mismatch_behind_a_delegate_names_its_worker() {
+    small_groups().play(|job| {
+        let (_, other) = pair(job);
+        job.make_stale(other, 0);
+        job.run_until("the mismatch is found", |job| job.ledger().cause.is_some());
+        let cause = job.ledger().cause.as_ref().unwrap().to_string();
+        assert!(cause.contains(&format!("m{other}/")) && cause.contains("rank"), "{cause}");
+    });
+}
+
+#[test]
+fn a_new_leader_forms_groups_of_its_own() {
+    small_groups().play(|job| {
+        run_until_grouped(job, 0..HOSTS);
+        let old = job.leader().unwrap();
+        let pause = job.pause_coordinator(old);
+        job.run_until("a standby leads", |job| job.leader().is_some_and(|new| new != old));
+        go_on(job, 3, HOSTS);
+        run_until_grouped(job, 0..HOSTS);
+        job.end(pause);
+        go_on(job, 3, HOSTS);
+    });
+}
+
+#[test]
+fn a_starved_fleet_with_delegates_removes_nobody_else() {
+    Setup { timings: 1, ..fleet(200) }.play(|job| {
+        run_until_grouped(job, 0..200);
+        job.starve_hosts(Costs { message: ms(1), handshake: ms(20) });
+        go_on(job, 5, 200);
+        job.power_off_host(job.delegate_of(100).unwrap());
+        go_on(job, 10, 199);
+    });
+}
