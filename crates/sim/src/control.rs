@@ -196,7 +196,7 @@ impl Control {
                     }
                 }
                 Dispatch::Disconnect(host) => {
-                    world.knowledge[control].heard.entry(host.disk).and_modify(|heard| heard.has_left = true);
+                    world.knowledge[self.pid].heard.entry(host.disk).and_modify(|heard| heard.has_left = true);
                     self.links.remove(&host).into_iter().for_each(|link| world.send_down(link, None))
                 }
                 Dispatch::Deliver(host, message) => {

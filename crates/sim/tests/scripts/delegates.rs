@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use instep_protocol::delegation::Grouping;
 use instep_protocol::local::Finish;
-use instep_sim::script::{Costs, Node, Script, Setup, ms, secs};
+use instep_sim::script::{Costs, Node, Script, Setup, ms};
 
 const HOSTS: usize = 24;
 
@@ -128,9 +128,10 @@ fn a_new_leader_forms_groups_of_its_own() {
 fn a_starved_fleet_with_delegates_removes_nobody_else() {
     Setup { timings: 1, ..fleet(200) }.play(|job| {
         run_until_grouped(job, 0..200);
+        let delegate = job.delegate_of(100).unwrap();
         job.starve_hosts(Costs { message: ms(1), handshake: ms(20) });
         go_on(job, 5, 200);
-        job.power_off_host(job.delegate_of(100).unwrap());
+        job.power_off_host(delegate);
         go_on(job, 10, 199);
     });
 }
