@@ -4,6 +4,7 @@ mod abandoned_snapshots;
 mod by_snapshot;
 mod copies;
 mod decisions;
+mod delegates;
 mod early_leavers;
 mod evaluation;
 mod excuses;
