@@ -41,6 +41,8 @@ pub enum ToHost {
         store: Option<String>,
     },
     Entry(Entry),
+    /// For the host's [`Uplink`](crate::delegation::Uplink).
+    Delegation(crate::delegation::Down),
     /// The newest commit record in the ledger is committed, so its steps may be reported.
     Committed(RecordId),
     Save(SaveOrder),
@@ -161,6 +163,8 @@ pub enum ToHost {
         why: KeepReason,
         is_moving: bool,
     },
+    /// The job needs more than this host's [budget](crate::budget), so the host must exit with this error.
+    OverBudget(String),
     /// For this worker.
     Evaluation(Serial, EvaluationId, EvaluationReply),
 }
