@@ -9,6 +9,7 @@ mod collective;
 mod control;
 mod coordinator_list;
 mod coordinators;
+mod delegates;
 mod disk_scheduler;
 mod disk_writer;
 mod environment;
@@ -19,6 +20,7 @@ mod kept_slices;
 mod launcher;
 mod limits;
 mod locals;
+mod memory;
 mod message;
 mod notices;
 mod restarts;
@@ -69,6 +71,9 @@ pub struct Options {
     pub notices: Option<Notices>,
     /// The operator says that the program no longer changes the state after this step.
     pub mended_after: Option<instep_protocol::Step>,
+    /// `--memory` and `--disk`, in bytes.
+    pub memory: Option<u64>,
+    pub disk: Option<u64>,
 }
 
 /// Where workers come from.
@@ -106,7 +111,7 @@ fn failed_to(what: impl Into<String>) -> impl FnOnce(std::io::Error) -> Error {
 
 /// Runs a host until its workers are done and the job can do without it.
 pub fn run(options: Options) -> Result<Outcome, Error> {
-    limit_malloc_arenas();
+    limit_malloc_arenas(4);
     let disk = Arc::new(Disk::open(&options.dir)?);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut data = runtime::Builder::new_multi_thread();
@@ -170,11 +175,11 @@ fn free_shared_memory(heap: Arc<Heap>, control_thread: &JoinHandle<()>) {
 }
 
 /// The blocking pool's threads come and go, and each would get an arena of its own, which never shrinks.
-fn limit_malloc_arenas() {
+pub fn limit_malloc_arenas(arenas: i32) {
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a number that `malloc` reads.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 4);
+        libc::mallopt(libc::M_ARENA_MAX, arenas);
     }
 }
 

@@ -8,7 +8,9 @@
 //! `{"str": "..."}` for a string. The outermost node has no class, and has the keys of `python/instep/_structure.py`.
 
 use std::fmt::Write;
+use std::ops::Range;
 
+use instep_worker::Shape;
 use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -17,7 +19,14 @@ use rustc_hash::FxHashSet;
 
 use crate::array::{Element, Pinned};
 use crate::error::{misuse, unsupported};
+use crate::mirror::Mirror;
 use crate::sharing::{self, Layout};
+use crate::tensor::Tensor;
+
+/// The view of a larger tensor is not kept, so that its memory is freed as soon as `apply` replaces it.
+const LARGEST_KEPT_VIEW: usize = 256 << 10;
+
+const TORCH_NODE: &str = r#"{"array":"torch"}"#;
 
 /// Deeper than any real state, and shallow enough that a container that holds itself can't overflow the stack.
 const MAX_DEPTH: usize = 64;
@@ -29,18 +38,29 @@ pub struct Leaf {
     /// The keys that lead to the array, joined by slashes.
     pub name: String,
     pub element: &'static Element,
-    pub array: Pinned,
-    /// Where the user's own array begins, if in host memory. `array` may be a copy.
+    pub data: Data,
+    /// Where the user's own array begins, if in host memory. `data` may be a copy.
     pub address: Option<usize>,
+}
+
+pub enum Data {
+    Host(Pinned),
+    /// With its room in the [`Mirror`].
+    Mirrored(Shape, Range<usize>),
 }
 
 #[derive(Default)]
 pub struct Flat {
+    /// Without one, every tensor on an accelerator is copied at once.
+    pub mirror: Option<Mirror>,
     pub tree: String,
     pub leaves: Vec<Leaf>,
     /// See [`sharing::describe`].
     pub sharing: String,
 }
+
+/// NumPy views of small PyTorch tensors, by the index of the leaf. A view keeps its memory alive, and is slow to make.
+pub type Views = Vec<Option<(&'static Element, Pinned)>>;
 
 /// Where the user's own value lies, as `portable` tells it.
 #[derive(FromPyObject)]
@@ -53,13 +73,21 @@ enum Original<'py> {
 ///
 /// Its `portable(value, name)` turns whatever is not a plain NumPy array into its node, such an array, and its
 /// [`Original`] unless it is immutable. Its `describe_class(value, name)` gives the class of a container. Either may raise.
-pub fn flatten(replica: &Bound<'_, PyAny>) -> PyResult<Flat> {
+pub fn flatten(replica: &Bound<'_, PyAny>, views: &mut Views, mirror: Option<Mirror>) -> PyResult<Flat> {
     let py = replica.py();
     let state = replica.call_method0(intern!(py, "current"))?;
     let portable = &replica.getattr(intern!(py, "portable"))?;
     let describe_class = &replica.getattr(intern!(py, "describe_class"))?;
-    let mut walk = Walk { flat: Flat::default(), path: String::new(), layouts: Vec::new(), portable, describe_class };
+    let mut walk = Walk {
+        flat: Flat { mirror, ..Flat::default() },
+        path: String::new(),
+        layouts: Vec::new(),
+        views,
+        portable,
+        describe_class,
+    };
     walk.value(&state, 0)?;
+    walk.views.truncate(walk.flat.leaves.len());
     let further_keys: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
     if !further_keys.is_empty() {
         let tree = &mut walk.flat.tree;
@@ -81,8 +109,14 @@ type Image<'py> = (String, String, Vec<String>, Vec<Bound<'py, PyUntypedArray>>)
 /// A copy of a replica's state, as its `restore` takes one. With it, a state can be saved and loaded without a job.
 #[pyfunction]
 pub fn image_of<'py>(replica: &Bound<'py, PyAny>) -> PyResult<Image<'py>> {
-    let Flat { tree, leaves, sharing } = flatten(replica)?;
-    let arrays = leaves.iter().map(|leaf| leaf.array.copy(replica.py())).collect::<PyResult<_>>()?;
+    let Flat { tree, leaves, sharing, .. } = flatten(replica, &mut Views::default(), None)?;
+    let arrays = leaves
+        .iter()
+        .map(|leaf| match &leaf.data {
+            Data::Host(array) => array.copy(replica.py()),
+            Data::Mirrored(..) => unreachable!("there is no mirror"),
+        })
+        .collect::<PyResult<_>>()?;
     Ok((tree, sharing, leaves.into_iter().map(|leaf| leaf.name).collect(), arrays))
 }
 
@@ -103,6 +137,7 @@ struct Walk<'a, 'py> {
     path: String,
     /// With the index of the leaf.
     layouts: Vec<(usize, Layout)>,
+    views: &'a mut Views,
     portable: &'a Bound<'py, PyAny>,
     describe_class: &'a Bound<'py, PyAny>,
 }
@@ -112,7 +147,12 @@ impl<'py> Walk<'_, 'py> {
         if depth > MAX_DEPTH {
             return Err(misuse(format!("the state is nested over {MAX_DEPTH} deep; does it contain itself?")));
         }
-        if let Ok(array) = value.cast_exact::<PyUntypedArray>()
+        let tensor = Tensor::of(value);
+        if let Some(tensor) = &tensor
+            && self.known_tensor(value, tensor)?
+        {
+            Ok(())
+        } else if let Ok(array) = value.cast_exact::<PyUntypedArray>()
             && let Some(element) = Element::described_by(&array.dtype())
         {
             self.array(r#"{"array":"numpy"}"#, element, array, Some(Layout::of(array)))
@@ -143,8 +183,44 @@ impl<'py> Walk<'_, 'py> {
                 Original::InHostMemory(array) => Layout::of(&array),
                 Original::OnAccelerator(layout) => layout,
             });
-            self.array(&node, element, &array, layout)
+            self.array(&node, element, &array, layout)?;
+            if let Some(tensor) = tensor.filter(|tensor| node == TORCH_NODE && tensor.len() <= LARGEST_KEPT_VIEW)
+                && array.is_c_contiguous()
+                && crate::array::addresses(&array) == tensor.addresses()
+            {
+                self.views[self.flat.leaves.len() - 1] = Some((element, Pinned::new(&array)?));
+            }
+            Ok(())
         }
+    }
+
+    /// Adds the leaf of a tensor that needs no Python, and says whether it was one.
+    fn known_tensor(&mut self, value: &Bound<'py, PyAny>, tensor: &Tensor) -> PyResult<bool> {
+        // `portable` refuses some attributes.
+        if !value.getattr(intern!(value.py(), "__dict__"))?.is_empty()? {
+            return Ok(false);
+        }
+        let (data, device) = if let Some(array) = self.kept_view(tensor) {
+            (Data::Host(array), None)
+        } else if !tensor.is_on_host()
+            && let Some(mirror) = &mut self.flat.mirror
+        {
+            (
+                Data::Mirrored(tensor.shape.clone(), mirror.add(value, tensor.len())),
+                Some(mirror.device_name(value, tensor.device)?),
+            )
+        } else {
+            return Ok(false);
+        };
+        self.leaf(TORCH_NODE, tensor.element, data, Some(Layout::of_tensor(tensor, device)));
+        Ok(true)
+    }
+
+    fn kept_view(&self, tensor: &Tensor) -> Option<Pinned> {
+        let (element, array) = self.views.get(self.flat.leaves.len())?.as_ref()?;
+        let is_alike = std::ptr::eq(*element, tensor.element) && array.shape.iter().eq(&tensor.shape);
+        (is_alike && array.addresses.start == tensor.address && tensor.is_on_host() && tensor.is_contiguous())
+            .then(|| array.clone_ref(self.portable.py()))
     }
 
     fn array(
@@ -154,11 +230,18 @@ impl<'py> Walk<'_, 'py> {
         array: &Bound<'py, PyUntypedArray>,
         layout: Option<Layout>,
     ) -> PyResult<()> {
+        let index = self.flat.leaves.len();
+        self.views.resize_with(self.views.len().max(index + 1), || None);
+        self.views[index] = None;
+        self.leaf(node, element, Data::Host(Pinned::new(array)?), layout);
+        Ok(())
+    }
+
+    fn leaf(&mut self, node: &str, element: &'static Element, data: Data, layout: Option<Layout>) {
         let address = layout.as_ref().and_then(Layout::host_address);
         self.layouts.extend(layout.map(|layout| (self.flat.leaves.len(), layout)));
         self.flat.tree.push_str(node);
-        self.flat.leaves.push(Leaf { name: self.path.clone(), element, array: Pinned::new(array)?, address });
-        Ok(())
+        self.flat.leaves.push(Leaf { name: self.path.clone(), element, data, address });
     }
 
     /// Closes the node of a container or a string whose contents have been written.

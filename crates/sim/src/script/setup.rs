@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use instep_protocol::Step;
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::cursor::Pace;
+use instep_protocol::delegation::Grouping;
 use instep_protocol::local::Finish;
 use instep_protocol::membership::Limits;
 use instep_protocol::message::DecisionKind;
@@ -31,6 +33,8 @@ pub struct Setup {
     pub late_hosts: usize,
     /// Hosts are dealt out to so many zones in turn.
     pub zones: usize,
+    /// When hosts get delegates.
+    pub grouping: Grouping,
     /// How many workers each host runs.
     pub workers_per_host: u32,
     /// `--min-workers`.
@@ -45,6 +49,10 @@ pub struct Setup {
     pub store: bool,
     /// `--copies`.
     pub copies: u32,
+    /// `--save`.
+    pub save: SaveMode,
+    /// Each step has half a megabyte of results, and not a few bytes.
+    pub large_steps: bool,
     /// How every worker ends its steps.
     pub finish: Finish,
     /// In place of that, every fourth worker calls `commit` and the others `advance`.
@@ -89,6 +97,7 @@ impl Default for Setup {
             spares: 0,
             late_hosts: 0,
             zones: 1,
+            grouping: Grouping::default(),
             workers_per_host: 1,
             min_workers: 1,
             coordinators: 1,
@@ -96,6 +105,8 @@ impl Default for Setup {
             embedded: false,
             store: false,
             copies: 3,
+            save: SaveMode::Auto,
+            large_steps: false,
             finish: Finish::Commit,
             mixes_finishes: false,
             commits_one_in: None,
@@ -188,6 +199,7 @@ impl Setup {
             faulty_replays: false,
             borrows: self.borrows,
             copies: self.copies,
+            save: self.save,
             limits: Limits {
                 min_workers: self.min_workers,
                 max_workers: if self.spares > 0 { members } else { u32::MAX },
@@ -202,10 +214,11 @@ impl Setup {
             compute: self.compute.mul_f64(perturbation.compute),
             latency: perturbation.latency,
             zones: self.zones,
+            grouping: self.grouping,
             tuning: instep_reduce::Tuning { direct_up_to: 48, radix: 6, intake: 4096, links: 1, window: 2 },
             tensors: 2,
             renames: false,
-            ballast: false,
+            ballast: self.large_steps.then_some(1),
             prefers_frozen_states: self.prefers_frozen_states,
             words: WORDS,
             word_bytes: (self.state_bytes / WORDS).max(8),

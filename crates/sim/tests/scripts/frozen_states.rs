@@ -1,8 +1,9 @@
 //! Joiners that copy the state from the members' memory. See journal/joiners-from-memory.md.
 
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{JoinMessage, ToHost};
-use instep_sim::script::{Hold, Request, Script, Setup, secs};
+use instep_sim::script::{Hold, Request, Route, Script, Setup, ms, secs};
 
 fn setup(hosts: usize, finish: Finish) -> Setup {
     let state_bytes = 64 << 20;
@@ -85,6 +86,44 @@ fn a_joiner_gets_in_whatever_is_lost_while_it_copies() {
             job.release(offer);
             job.expect_within(secs(15), "it is a member", |job| is_member(job, 3));
             job.settle();
+        });
+    }
+}
+
+#[test]
+fn without_a_log_a_new_host_and_a_paused_one_get_in_although_the_store_is_slow() {
+    let setup = Setup { prefers_frozen_states: false, ..setup(3, Finish::Advance) };
+    Setup { store: true, save: SaveMode::Snapshots, ..setup }.play(|job| {
+        job.make_line_thin(Route::Store, 32 << 20, ms(10));
+        job.run_until("steps are committed by snapshot", |job| job.ledger().commit.is_unlogged);
+        let is_in = |job: &Script, host| {
+            assert!(job.ledger().commit.is_unlogged, "the job has gone back to the log");
+            is_member(job, host)
+        };
+        job.start_host(3);
+        job.expect_within(ms(1_500), "the new host is a member", |job| is_in(job, 3));
+        let pause = job.pause_worker(1, 0);
+        job.run_for(secs(10));
+        assert!(!is_member(job, 1));
+        job.end(pause);
+        job.expect_within(ms(1_500), "the paused one is back", |job| is_in(job, 1));
+        assert_eq!(job.count("frozen states loaded"), 2);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_long_log_is_skipped_only_if_the_link_is_modest() {
+    for is_modest in [false, true] {
+        let setup = Setup { prefers_frozen_states: false, large_steps: true, timings: 1, ..setup(3, Finish::Advance) };
+        setup.play(|job| {
+            job.run_steps(100);
+            if is_modest {
+                job.make_line_thin(Route::Hosts, 20 << 20, ms(1));
+            }
+            job.start_host(3);
+            job.expect_within(secs(6), "it is a member", |job| is_member(job, 3));
+            assert_eq!(job.count("frozen states loaded"), u64::from(is_modest));
         });
     }
 }

@@ -65,6 +65,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
             Some(negotiation) if negotiation.has_rounds(is_exchanging) => Phase::Round,
             Some(_) => Phase::Compute,
         },
+        saving: leader.map(|leader| leader.durability.saving(cx)),
         snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
         snapshot: snapshot.map(|snapshot| snapshot.step),
         failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),

@@ -120,7 +120,7 @@ impl Supply {
             if matches!(own.stage, Stage::Asking) {
                 own.last_use.0 = cx.now;
             }
-            if is_unlogged(cx) {
+            if cx.committed.is_unlogged {
                 return None;
             }
         }
@@ -153,7 +153,7 @@ impl Supply {
 
     /// While there is a log, a host whose worker has an uncommitted step must be able to save that step.
     fn may_load(&self, cx: &Context, frozen: &Manifest) -> bool {
-        let may_be_ahead = is_unlogged(cx) && !cx.has_answered_inquiry;
+        let may_be_ahead = cx.committed.is_unlogged && !cx.has_answered_inquiry;
         let last = if may_be_ahead { cx.released() } else { cx.committed.step };
         self.is_proved(cx, frozen) == Some(true) && frozen.step <= last
     }
@@ -173,7 +173,7 @@ impl Supply {
         }
         let way = match state.filter(|state| has_log_after(cx, *state)) {
             Some(state) => self.way_from(cx, state, 0),
-            None if is_unlogged(cx) || self.from_members.is_preferred => return true,
+            None if cx.committed.is_unlogged || self.from_members.is_preferred => return true,
             None => match &self.image {
                 Some((image, _)) => self.way_from(cx, image.step, self.image_bytes_left(cx).unwrap_or(0)),
                 None => self.way_from(cx, snapshot.step, snapshot.bytes),
@@ -261,9 +261,4 @@ impl Supply {
 
 fn has_log_after(cx: &Context, state: Step) -> bool {
     state > cx.committed.step || cx.committed.replays_from(state)
-}
-
-/// Whether the newest committed step is in no log.
-fn is_unlogged(cx: &Context) -> bool {
-    cx.committed.step > Step(0) && cx.committed.logged(cx.committed.step).is_none()
 }
