@@ -119,6 +119,7 @@ test-oldest: test-tools .venv/oldest-trainers/installed
 .venv/oldest-trainers/installed: pyproject.toml .venv/created
 	rm -rf $(@D)
 	$(BIN)/pip install --quiet --no-deps --target $(@D) --group oldest-trainers
+	$(BIN)/pip install --quiet --no-warn-conflicts --upgrade --target $(@D) --group oldest-transformers
 	touch $@
 
 .PHONY: promises

@@ -198,7 +198,8 @@ class TrainerRun(Run):
         vars(trainer.state).update(counters["state"])
         vars(trainer).update(counters["trainer"])
         trainer._tr_loss.fill_(counters["loss"])
-        self._learning_rate, self._began = counters["learning_rate"], time.time() - counters["seconds"]
+        self._learning_rate = counters["learning_rate"]
+        self._began = min(self._began, time.time() - counters["seconds"])
         saved = json.loads(self.notes.latest["callbacks"])
         for callback, (name, attributes) in zip(self._stateful_callbacks(), saved, strict=False):
             if type(callback).__name__ == name:
