@@ -132,6 +132,8 @@ fn start_unless_running(dir: &Path, store: Option<String>, security: Security) -
         name: Some(dir.display().to_string()),
         workers: 0,
         source: Source::Absent,
+        memory: None,
+        disk: None,
         zone: None,
         notices: None,
         mended_after: None,
