@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 from pathlib import Path
 
 import pytest
@@ -10,7 +11,7 @@ import transformers
 from safetensors.torch import load_file
 
 import instep.transformers
-from harness import log
+from harness import first_to, log
 from in_process import Killed, run_here
 from through_faults import meet_faults, run_through_faults
 
@@ -95,6 +96,45 @@ def test_a_run_with_faults_equals_the_stock_trainers(cluster):
     entries = len(stock.state.log_history)
     assert sorted((it.is_writer, it.entries) for it in cluster.events("end")) == [(False, entries), (True, entries)]
     transformers.LlamaForCausalLM.from_pretrained(cluster.dir / "ours/checkpoint-24")
+
+
+def stop_from_one_worker():
+    class Stop(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            control.should_training_stop |= state.is_world_process_zero and state.global_step == 7
+
+    # A step is one batch, which is split between the workers.
+    settings = {"per_device_train_batch_size": 8, "gradient_accumulation_steps": 1}
+    trainer = fine_tune(
+        instep.transformers.Trainer, Path(os.environ["HARNESS_DIR"], "ours"), settings, callbacks=[Stop]
+    )
+    log("end", step=trainer.state.global_step, is_writer=trainer.is_world_process_zero())
+
+
+@pytest.mark.timeout(900)
+def test_a_callback_that_stops_one_worker_stops_all_after_the_next_step(cluster):
+    cluster.finish(cluster.host(stop_from_one_worker, 2))
+    assert sorted((it.step, it.is_writer) for it in cluster.events("end")) == [(8, False), (8, True)]
+    fine_tune(transformers.Trainer, cluster.dir / "stock")
+    ours, stock = (load_file(cluster.dir / name / "checkpoint-6/model.safetensors") for name in ("ours", "stock"))
+    torch.testing.assert_close(ours, stock, atol=1e-4, rtol=0)
+
+
+def test_logs_that_are_too_long_for_one_step_outlive_a_restart(cluster):
+    class Verbose(transformers.TrainerCallback):
+        def on_log(self, args, state, control, **_):
+            state.log_history[-1]["text"] = random.Random(state.global_step).randbytes(9000).hex()
+
+        def on_step_begin(self, args, state, control, **_):
+            if state.global_step == 12 and first_to("kill"):
+                raise Killed
+
+    def run():
+        return fine_tune(instep.transformers.Trainer, cluster.dir / "ours", callbacks=[Verbose]).state.log_history
+
+    assert run_here(cluster, run, env=ALONE) is None
+    history = run_here(cluster, run, env=ALONE)
+    assert [entry["step"] for entry in history if len(entry["text"]) == 18000] == [5, 6, 10, 12, 15, 18, 20, 24, 24]
 
 
 def classification():

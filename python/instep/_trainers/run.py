@@ -43,7 +43,9 @@ class Run(abc.ABC):
         self._ended: int | None = None
         """The last step that `end_step` was called for."""
         self._has_written = False
+        self._members = 0
         self._is_advancing = False
+        self._wants_to_stop = False
 
     @abc.abstractmethod
     def join(self) -> Job: ...
@@ -61,11 +63,11 @@ class Run(abc.ABC):
 
     @abc.abstractmethod
     def compute(self, step: Step, batches: list[MicroBatch]) -> Sequence[float]:
-        """Computes the gradients. Returns numbers to be summed into `notes.sums`."""
+        """Computes the gradients. Returns numbers to be summed over all members for `end_step`."""
 
     @abc.abstractmethod
-    def end_step(self, step: int) -> bool:
-        """Does what follows the optimizer's step. Returns whether training goes on."""
+    def end_step(self, step: int, sums: list[float], *, must_stop: bool) -> bool:
+        """Does what follows the optimizer's step. Returns whether this worker wants to stop training."""
 
     @abc.abstractmethod
     def write_notes(self) -> tuple[dict[str, str], Sequence[object]]: ...
@@ -85,11 +87,12 @@ class Run(abc.ABC):
 
     def _take_steps(self) -> None:
         for step, batches in self.loader.steps(self.job, self._last_step):
+            self._members = len(step.membership.members)
             if not self._between_steps(step.membership.rank == 0):
                 break
             if not step.samples:
                 warnings.warn("this worker is idle, since global_batch has too few batches for all", stacklevel=1)
-            numbers = self.compute(step, batches or [])
+            numbers = [self._wants_to_stop, *self.compute(step, batches or [])]
             self.notes.submit(step, numbers, *(self.write_notes() if self.is_writer else (None, ())))
             self._is_advancing = True
             step.advance()
@@ -112,10 +115,20 @@ class Run(abc.ABC):
             self.begin_writing()
         self._has_written |= is_writer
         if step and step != self._ended:
-            goes_on = self.end_step(step)
+            must_stop, *sums = self.notes.sums.tolist()
+            self._wants_to_stop = self.end_step(step, sums, must_stop=must_stop > 0)
+            goes_on = not (must_stop or step == self._last_step or (self._wants_to_stop and self._do_all_stop()))
         self._ended, self.is_between_steps = step, False
         self.job.excuse(0)
         return goes_on
+
+    def _do_all_stop(self) -> bool:
+        """A callback may stop only one worker. The others go on, so the next step carries the wish to them.
+
+        Each member that calls this gets one item. Those of members that don't are dealt to the others.
+        """
+        voters = self.job.evaluate(lambda _: {self.job.worker: 1}, self._members, name="stop")
+        return len(voters) == self._members
 
     def once(self, name: str, work: Callable[[], object]) -> Any:
         """Has one worker do the work, usually the writer, and another if that is lost. All get its result as JSON."""

@@ -182,10 +182,10 @@ class FitRun(Run):
         result = closure.consume_result()
         return {} if result.loss is None else result.asdict(), batch, index
 
-    def end_step(self, step: int) -> bool:
+    def end_step(self, step: int, sums: list[float], *, must_stop: bool) -> bool:
         trainer, (epoch, indices) = self._trainer, self._batches_of(step)
-        should_stop, *numbers = self.notes.sums.tolist()
-        trainer.should_stop |= should_stop > 0
+        should_stop, *numbers = sums
+        trainer.should_stop |= must_stop or should_stop > 0
         self._open_loggers()
         self._move_to(step, epoch, indices.stop)
         self._enter_epoch(epoch)
@@ -204,7 +204,7 @@ class FitRun(Run):
         if indices.stop == self.loader.batches_in_epoch or step == trainer.max_steps or self._is_stopping():
             self._metrics.end_epoch()
             self._end_epoch()
-        return not self._is_stopping()
+        return self._is_stopping()
 
     def _is_stopping(self) -> bool:
         return bool(self._trainer.should_stop and self._trainer.fit_loop._can_stop_early)

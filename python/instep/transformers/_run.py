@@ -142,9 +142,10 @@ class TrainerRun(Run):
         seen, state.num_input_tokens_seen = state.num_input_tokens_seen - seen_before, seen_before
         return float(sum(losses)) * step.weight if step.weight else 0, step.weight, flos, seen
 
-    def end_step(self, step: int) -> bool:
+    def end_step(self, step: int, sums: list[float], *, must_stop: bool) -> bool:
         trainer = self._trainer
-        total, weight, flos, seen = self.notes.sums.tolist()
+        total, weight, flos, seen = sums
+        trainer.control.should_training_stop |= must_stop
         loss = total / weight if weight else 0
         if trainer.args.logging_nan_inf_filter and not math.isfinite(loss):
             loss = trainer._tr_loss / (step - trainer._globalstep_last_logged)
@@ -161,7 +162,7 @@ class TrainerRun(Run):
             self._log_evaluate_and_save()
         elif trainer.control.should_epoch_stop:
             raise unsupported("should_epoch_stop", "the job skips no sample, so make the data set shorter instead")
-        return not trainer.control.should_training_stop
+        return bool(trainer.control.should_training_stop)
 
     def _log_evaluate_and_save(self) -> None:
         trainer = self._trainer

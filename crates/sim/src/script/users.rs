@@ -54,8 +54,13 @@ impl Script {
 
     /// One worker calls `evaluate` after its next step, and takes this long for each share.
     pub fn make_evaluate(&mut self, host: usize, worker: usize, time: Duration) {
+        self.make_evaluate_after(host, worker, Duration::ZERO, time);
+    }
+
+    /// The same, after other work that takes `delay`.
+    pub fn make_evaluate_after(&mut self, host: usize, worker: usize, delay: Duration, time: Duration) {
         self.note(&format!("worker {worker} of m{host} will evaluate"), Reach::Workers);
-        self.user(host, worker).whim = Some(Whim::Evaluate(time));
+        self.user(host, worker).whim = Some(Whim::Evaluate(delay, time));
     }
 
     /// One worker calls `excuse` after its next step, and then works for `time`.

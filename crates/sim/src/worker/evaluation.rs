@@ -19,20 +19,25 @@ const ITEMS: u64 = 40;
 pub struct Evaluating {
     time_for_share: Duration,
     computed: Option<Range<u64>>,
+    has_begun: bool,
+}
+
+impl Evaluating {
+    pub fn new(time_for_share: Duration) -> Self {
+        Self { time_for_share, computed: None, has_begun: false }
+    }
 }
 
 impl Worker {
-    pub(super) fn begin_evaluation(&mut self, world: &mut World, time_for_share: Duration) -> Result<(), Error> {
-        self.evaluating = Some(Evaluating { time_for_share, computed: None });
-        self.machine.begin_evaluation(&mut Simulated::new(self.id, &mut self.user, world), 0, ITEMS)
-    }
-
     pub(super) fn evaluate(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
         // Each item has a sum of its own, which also shows the state that it was computed on.
         let value = Number::Integer((self.user.state.0[0] >> 8) as i64 + 1);
         let sums_of = |items: Range<u64>| Sums::from_iter(items.map(|item| (item.to_string(), value)));
         let call = self.evaluating.as_mut().expect("it evaluates");
         let process = &mut Simulated::new(self.id, &mut self.user, world);
+        if !std::mem::replace(&mut call.has_begun, true) {
+            self.machine.begin_evaluation(process, 0, ITEMS)?;
+        }
         if let Some(items) = call.computed.take() {
             self.machine.finish_share(process, sums_of(items))?;
         }

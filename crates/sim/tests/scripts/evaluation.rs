@@ -43,6 +43,20 @@ fn members_that_do_not_call_wait_for_the_one_that_does() {
 }
 
 #[test]
+fn a_worker_that_asks_after_the_others_have_exited_gets_their_sums() {
+    Setup { hosts: 2, ..setup() }.play(|job| {
+        job.run_steps(5);
+        job.run_into_next_step();
+        job.make_evaluate(0, 0, secs(1));
+        job.make_evaluate_after(1, 0, secs(20), secs(1));
+        job.run_until("the first has the sums", |job| job.count(RETURNED) == 1);
+        job.kill_host(0);
+        job.run_until("the second has them", |job| job.count(RETURNED) == 2);
+        assert_eq!(job.count(SHARES), 2);
+    });
+}
+
+#[test]
 fn the_share_of_a_lost_worker_is_dealt_again() {
     let faults: [fn(&mut Script); 4] = [
         |job| job.kill_worker(1, 0),

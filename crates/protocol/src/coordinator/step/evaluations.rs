@@ -17,7 +17,7 @@ use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, Share, Sums};
 use crate::message::ToHost;
-use crate::{Time, WorkerId};
+use crate::{HostId, Serial, Time, WorkerId};
 
 /// How long a share is kept for a member that is in its own code.
 const ARRIVAL: Duration = ms(5_000);
@@ -58,7 +58,20 @@ struct Evaluation {
 struct Finished {
     sums: Sums,
     /// Those that computed it. Once all have exited, the same id may come from another program.
-    workers: BTreeSet<WorkerId>,
+    authors: BTreeSet<WorkerId>,
+    /// Each host's newest worker when it finished. Those up to it run the same program in any case.
+    attached: BTreeMap<HostId, Serial>,
+}
+
+impl Finished {
+    fn new(cx: &Context, sums: Sums, authors: BTreeSet<WorkerId>) -> Self {
+        let newest = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, *peer.roster.as_ref()?.alive.last()?)));
+        Self { sums, authors, attached: newest.collect() }
+    }
+
+    fn serves(&self, cx: &Context, worker: WorkerId) -> bool {
+        Some(&worker.serial) <= self.attached.get(&worker.host) || self.authors.iter().any(|it| is_alive(cx, *it))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -76,7 +89,7 @@ impl Evaluations {
             self.running.values_mut().for_each(|evaluation| evaluation.withdraw(worker));
             return self.running.retain(|_, evaluation| !evaluation.workers.is_empty());
         };
-        if let Some(finished) = self.finished.get(&id).filter(|it| it.workers.iter().any(|it| is_alive(cx, *it))) {
+        if let Some(finished) = self.finished.get(&id).filter(|it| it.serves(cx, worker)) {
             return reply(cx, worker, id, EvaluationReply::Finished(finished.sums.clone()));
         }
         let evaluation = self.running.entry(id).or_insert_with(|| Evaluation::new(cx, id));
@@ -89,12 +102,12 @@ impl Evaluations {
             evaluation.deal_to(cx, id, worker);
             return;
         };
-        let workers = std::mem::take(&mut evaluation.authors);
+        let authors = std::mem::take(&mut evaluation.authors);
         for worker in &evaluation.workers {
             reply(cx, *worker, id, EvaluationReply::Finished(sums.clone()));
         }
         self.running.remove(&id);
-        self.finished.insert(id, Finished { sums, workers });
+        self.finished.insert(id, Finished::new(cx, sums, authors));
         if self.finished.len() > MOST_FINISHED {
             self.finished.pop_first();
         }
