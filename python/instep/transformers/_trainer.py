@@ -16,7 +16,7 @@ from ..torch import Job
 from ..torch._plain import sharding_error
 from ._run import TrainerRun
 
-require_version("transformers>=5.3,<6", "instep.transformers builds on methods that other versions lack")
+require_version("transformers>=5.5.4,<6", "instep.transformers builds on methods that other versions lack")
 
 
 class Trainer(transformers.Trainer):
