@@ -10,7 +10,9 @@ use pyo3::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::array::Element;
+use crate::error::exception;
 use crate::floats::Checksum;
+use crate::job::{LONG_COPY_BYTES, Worker};
 use crate::step::Submitter;
 use crate::tensor::{Tensor, storage_of};
 
@@ -266,19 +268,31 @@ impl Hooks {
         let py = step.py();
         let counts =
             step.getattr(intern!(py, "_weight"))?.is_truthy()? && step.getattr(intern!(py, "samples"))?.is_truthy()?;
+        let Submitter { job, ticket } = step.get();
         if let Some(gradient) = gradient.filter(|_| counts)
-            && let Some(tensor) = Tensor::plain_on_host(gradient)
-            && self.wire.is_none_or(|wire| std::ptr::eq(wire, tensor.element))
-            && let Some(dtype) = tensor.element.combinable
+            && let Some(checksum) = job.get().with_worker(py, *ticket, |worker| self.submit(worker, index, gradient))?
         {
-            // Other threads may run while this one waits for the job, or copies.
-            let _storage = storage_of(gradient)?;
-            // SAFETY: it is plain, and its storage is held.
-            let fill = |room: &mut [u8]| Checksum::of(dtype, unsafe { tensor.bytes() }, room);
-            let (name, Submitter { job, ticket }) = (self.parameters[index].name.as_str(), step.get());
-            return job.get().submit_with(py, *ticket, (name, dtype, &tensor.shape, Op::SampleMean), fill).map(Some);
+            return Ok(Some(checksum));
         }
         self.call_owner(py, "convert_and_send", index).map(|_| None)
+    }
+
+    /// `None` if the gradient must be converted first.
+    fn submit(&self, worker: &mut Worker, index: usize, gradient: &Bound<'_, PyAny>) -> PyResult<Option<Checksum>> {
+        let (py, name) = (gradient.py(), &self.parameters[index].name);
+        let Some(tensor) = Tensor::plain_on_host(gradient) else { return Ok(None) };
+        let fits_the_wire = self.wire.is_none_or(|wire| std::ptr::eq(wire, tensor.element));
+        let Some(dtype) = tensor.element.combinable.filter(|_| fits_the_wire) else { return Ok(None) };
+        let (reserved, room) =
+            worker.reserve(name, dtype, &tensor.shape, Op::SampleMean).map_err(|error| exception(py, error))?;
+        // SAFETY: it is plain, and no Python code runs unless its storage is held.
+        let mut copy = || Checksum::of(dtype, unsafe { tensor.bytes() }, room);
+        let checksum = if tensor.len() < LONG_COPY_BYTES {
+            copy()
+        } else {
+            storage_of(gradient).map(|_storage| py.detach(copy))?
+        };
+        worker.publish(reserved).map(|_| Some(checksum)).map_err(|error| exception(py, error))
     }
 }
 

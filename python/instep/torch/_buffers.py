@@ -23,6 +23,7 @@ from ._modules import Detached, ModuleTree
 from ._transfers import Sender, fill
 from ._wire import BUFFER, CHANGED
 
+_MOST_JOINED_ELEMENTS = 1 << 16
 _LEAST = torch.iinfo(torch.int64).min
 # Those of both forms of `spectral_norm`, and of layers such as BatchNorm.
 _SINGULAR_VECTORS = ("_u", "_v", "weight_u", "weight_v")
@@ -103,9 +104,9 @@ class Buffers:
 
     def _write(self, values: dict[str, torch.Tensor]) -> None:
         for name, value in values.items():
-            if self._live(name) is not self._own[name]:
-                setattr(*_owner_of(self._model, name), self._own[name])
-            self._own[name].detach().copy_(value)
+            if self._live(name) is not (own := self._own[name]):
+                setattr(*_owner_of(self._model, name), own)
+            (own.detach() if own.requires_grad else own).copy_(value)
 
     def copies(self) -> dict[str, torch.Tensor]:
         return {name: self._live(name).detach().clone() for name in self._shadows}
@@ -136,17 +137,17 @@ class Buffers:
         self._write(changed)
 
     def _differing(self, values: dict[str, torch.Tensor]) -> list[str]:
-        """The buffers that lack these values. It waits once for each accelerator."""
+        """The buffers that lack these values. Those on an accelerator are compared together."""
         differs: dict[str, bool] = {}
-        flags: dict[torch.device, dict[str, torch.Tensor]] = defaultdict(dict)
+        groups: dict[object, dict[str, torch.Tensor]] = defaultdict(dict)
         for name, value in values.items():
             live = self._live(name)
-            if live.is_cpu or live.shape != value.shape:
+            if live.is_cpu or live.shape != value.shape or live.numel() > _MOST_JOINED_ELEMENTS:
                 differs[name] = _differ(live, value)
             else:
-                flags[live.device][name] = _any_differs(live, value)
-        for each in flags.values():
-            differs.update(zip(each, torch.stack(list(each.values())).tolist(), strict=True))
+                groups[live.device, live.dtype, value.dtype][name] = live
+        for lives in groups.values():
+            differs.update(zip(lives, _each_differs([*lives.values()], [values[it] for it in lives]), strict=True))
         return [name for name in values if differs[name]]
 
     def check_step(self) -> None:
@@ -223,12 +224,20 @@ def _real(tensor: torch.Tensor) -> torch.Tensor:
 def _differ(live: torch.Tensor, shadow: torch.Tensor) -> bool:
     if torch.equal(live, shadow):
         return False
-    return live.shape != shadow.shape or bool(_any_differs(live, shadow))
+    return live.shape != shadow.shape or bool(_unequal(live, shadow).any())
 
 
-def _any_differs(live: torch.Tensor, shadow: torch.Tensor) -> torch.Tensor:
+def _each_differs(lives: list[torch.Tensor], values: list[torch.Tensor]) -> list[bool]:
+    """A few kernels for all of them together."""
+    unequal = _unequal(*(torch.cat([it.detach().reshape(-1) for it in each]) for each in (lives, values)))
+    counts = torch.cat([unequal.new_zeros(1), unequal]).cumsum(0)
+    at_ends = torch.stack([counts[end] for end in itertools.accumulate((it.numel() for it in lives), initial=0)])
+    return [before != after for before, after in itertools.pairwise(at_ends.tolist())]
+
+
+def _unequal(live: torch.Tensor, shadow: torch.Tensor) -> torch.Tensor:
     # A NaN is not equal to itself.
-    return ((live != shadow) & ~(live.isnan() & shadow.isnan())).any()
+    return (live != shadow) & ~(live.isnan() & shadow.isnan())
 
 
 def _has_memory(tensor: torch.Tensor) -> bool:
