@@ -77,6 +77,8 @@ pub enum Record {
     Restored {
         depth: u64,
     },
+    /// Python has imported PyTorch. The time until then is no part of what the worker could have worked.
+    Imported,
 }
 
 /// A step that the worker took on, written before it submits anything.

@@ -116,7 +116,8 @@ impl<'a> Run<'a> {
                     verdict.broke(Promise::OneEpoch, None, format!("epoch {epoch} had two lists of members"));
                 }
             }
-            Record::Refused | Record::Submitted | Record::Restored { .. } | Record::Ended { .. } => {}
+            Record::Refused | Record::Submitted | Record::Restored { .. } | Record::Ended { .. } | Record::Imported => {
+            }
         }
     }
 

@@ -71,6 +71,8 @@ pub struct State {
     flawed: bool,
     /// Healthy workers may be spares.
     capped: bool,
+    /// Workers take seconds to import PyTorch, and some take far longer than others. So the schedule waits for all.
+    awaits_fleet: bool,
     latest: Option<Box<Status>>,
     /// When a status was last recorded.
     recorded: Option<Instant>,
@@ -81,8 +83,8 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(capped: bool) -> Self {
-        Self { capped, ..Self::default() }
+    pub fn new(capped: bool, awaits_fleet: bool) -> Self {
+        Self { capped, awaits_fleet, ..Self::default() }
     }
 
     /// When an object of the store was last damaged.
@@ -150,13 +152,16 @@ impl Runner<'_> {
         self.ask_every(WHILE_STARTING, true);
         let why = loop {
             match self.news.recv_timeout(patience.saturating_sub(began.elapsed())) {
-                Ok(News::Status(leader, status)) if status.committed.0 > 0 => {
+                Ok(News::Status(leader, status)) if status.committed.0 > 0 && self.has_gathered(&status) => {
                     self.set_leader(leader);
                     break None;
                 }
                 Ok(News::Status(_, status)) => self.state.latest = Some(status),
                 Ok(News::Exited(what) | News::Failed(what)) => break Some(what),
                 Ok(News::Interrupted) => return Err(Ending::Interrupted),
+                Err(_) if self.state.latest.as_ref().is_some_and(|status| status.committed.0 > 0) => {
+                    break Some(format!("some workers had not joined after {} s", patience.as_secs()));
+                }
                 Err(_) => {
                     let reason = self.state.latest.take().map(|status| status.waiting_for.unwrap_or_default());
                     let reason = reason.unwrap_or_else(|| "no leader answered".to_owned());
@@ -172,6 +177,11 @@ impl Runner<'_> {
         self.clock = Some(Clock::reading(0.0));
         self.progress.tell(Some(0.0), &format!("first commit, after {:.1} s", began.elapsed().as_secs_f64()));
         Ok(Clock::reading(0.0))
+    }
+
+    fn has_gathered(&self, status: &Status) -> bool {
+        let spares = if self.state.capped { status.learners.len() } else { 0 };
+        !self.state.awaits_fleet || status.members.len() + spares >= self.agenda.healthy_workers().len()
     }
 
     fn play(&mut self, clock: Clock) -> Ending {

@@ -143,7 +143,15 @@ impl Account {
         }
         histories.iter().for_each(|history| account.add_worker(&history.birth.label, history.birth.at_us, None));
         account.cast_spells();
+        histories.iter().for_each(|history| account.leave_out_import(history));
         account
+    }
+
+    fn leave_out_import(&mut self, history: &History) {
+        let imported = history.records.first().filter(|(_, record)| *record == instep_check::history::Record::Imported);
+        if let Some(((at_us, _), worker)) = imported.zip(self.workers.get_mut(&history.birth.label)) {
+            worker.due_us = worker.due_us.max(*at_us);
+        }
     }
 
     fn add_worker(&mut self, label: &str, due_us: u64, place: Option<(u32, &String)>) {

@@ -118,6 +118,16 @@ fn slow_workers_and_joiners_count_by_the_schedule() {
 }
 
 #[test]
+fn a_worker_is_not_able_until_it_has_imported_pytorch() {
+    use instep_check::history::{Batch, Birth, History, Job, Record::Imported};
+    let (model, finish) = (instep_check::recipe::Model::of(&workload()), workload().step.finish);
+    let job = Job { model, compute_us: 500_000, batch: Batch::PerWorker(8), finish };
+    let birth = Birth { label: "b".to_owned(), at_us: us(-1.0), job };
+    let account = Account::of(&events(&[]), &[History { birth, records: vec![(us(4.0), Imported)] }]);
+    assert_eq!(["a", "b"].map(|label| account.workers[label].able_s(&(us(0.0)..us(20.0)))), [20.0, 16.0]);
+}
+
+#[test]
 fn the_leaders_cpu_is_that_of_whoever_led() {
     let usage =
         |role, cpu_s| format!(r#""usage","role":"{role}","name":"c0","pid":1,"cpu_s":{cpu_s},"rss_bytes":1048576"#);

@@ -29,6 +29,7 @@ class Record(IntEnum):
     REFUSED_FOR_MISMATCH = 10
     SUBMITTED = 11
     RESTORED = 12
+    IMPORTED = 13
 
 
 def _encode(out: bytearray, fields: Sequence[Field]) -> None:

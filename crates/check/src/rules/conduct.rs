@@ -53,6 +53,7 @@ impl<'a> Story<'a> {
             Record::Refused | Record::Mismatch(_) | Record::RefusedForMismatch(_) => self.refusal(verdict),
             Record::Ended { error: None } => self.missed_receipts(u64::MAX, verdict),
             Record::Joined { .. } | Record::Roster { .. } | Record::Submitted | Record::Ended { .. } => {}
+            Record::Imported => {}
         }
     }
 
