@@ -270,7 +270,7 @@ fn awaited_workers(cx: &Context, leader: &LeaderView) -> String {
         let pace = admission::binding_pace(cx)?;
         let others = cx.fleet.awake(cx.now).filter(|(_, roster)| roster.pace != pace);
         let hosts = some_of(others.map(|(peer, _)| &*peer.info().name))?;
-        Some(format!("; {hosts} has another `micro_batch`, `global_batch` or `samples` than the job, and is kept out"))
+        Some(format!("; {hosts} has another `global_batch`, `micro_batch` or `samples` than the job, and is kept out"))
     });
     let present = present_workers(cx);
     let hint = match present {
