@@ -12,7 +12,7 @@ import pytest
 from harness import INSTEP, wait_until
 from harness.cluster import ROOT
 
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "deploy/README.md"])
 
 
 def samples(page, language):
@@ -100,11 +100,11 @@ def test_the_drill_of_the_manual_passes(cluster):
     assert "report.html" in Operator(cluster).run(drill)
 
 
-@pytest.mark.parametrize("page", ["api.md", "migrating.md"])
+@pytest.mark.parametrize("page", ["api.md", "migrating.md", "data.md", "diloco.md", "trainers.md"])
 def test_the_python_samples_run_on_two_workers(cluster, page):
     assert samples(page, "python")
     for sample in samples(page, "python"):
-        cluster.finish(cluster.host([sys.executable, "-c", sample], workers=2))
+        cluster.finish(cluster.host([sys.executable, "-c", sample], workers=2, cwd=cluster.dir))
 
 
 def test_no_other_page_has_a_sample_that_nothing_runs():
@@ -112,7 +112,7 @@ def test_no_other_page_has_a_sample_that_nothing_runs():
         return {page.stem for page in ROOT.glob("docs/*.md") if samples(page.name, language)}
 
     assert pages_with("sh") == {"fleet", "operations", "recovery", "drill"}
-    assert pages_with("python") == {"api", "migrating", "pytorch"}
+    assert pages_with("python") == {"api", "migrating", "pytorch", "data", "diloco", "trainers"}
 
 
 def test_every_flag_in_the_manual_exists(cluster):

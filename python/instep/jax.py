@@ -1,4 +1,4 @@
-"""Pytrees as gradients and as state. See docs/jax.md."""
+"""Pytrees as gradients and as state. See docs/trainers.md."""
 
 from typing import Any
 
