@@ -372,6 +372,12 @@ impl JobState {
         self.membership.len().saturating_sub(self.newcomers.len())
     }
 
+    /// Whether joiners may copy the last agreed step's result from the members' memory. A lone member's drift shows only in a
+    /// replay, so its state is copied only if there is no log. A snapshot would then be a copy of it as well.
+    pub fn may_copy_from_members(&self) -> bool {
+        self.veteran_count() >= if self.commit.is_unlogged { 1 } else { 2 }
+    }
+
     /// Whether a worker that has computed the last agreed step must load the state again. Its result is disputed, and
     /// neither a saved hash nor a comparison of veterans can say who was right, so only a replay is believed.
     pub fn must_replay(&self) -> bool {

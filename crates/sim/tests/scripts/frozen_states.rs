@@ -58,6 +58,17 @@ fn a_copy_of_a_drifted_member_is_never_loaded_and_outvotes_nobody() {
 }
 
 #[test]
+fn a_lone_member_is_not_copied_while_a_replay_could_show_its_drift() {
+    Setup { store: true, ..setup(1, Finish::Advance) }.play(|job| {
+        job.run_steps(200);
+        job.start_host(1);
+        job.run_until_members(2);
+        assert_eq!(job.count("frozen states loaded"), 0);
+        job.settle();
+    });
+}
+
+#[test]
 fn a_frozen_state_is_not_loaded_before_the_next_step_is_agreed() {
     Setup { min_workers: 2, ..setup(2, Finish::Advance) }.play(|job| {
         let offer = start_until_offer(job, 2);

@@ -57,7 +57,8 @@ impl Freezing {
         self.holds_loop |= self.states.iter().any(|frozen| frozen.is_refuted(cx));
         self.release(cx, |cx, frozen| frozen.is_refuted(cx));
         self.waiting.retain(|host| cx.fleet.get(*host).is_some());
-        if self.waiting.is_empty() || self.states.len() >= MOST_AT_ONCE || !cx.job.can_step() {
+        let has_donors = cx.job.can_step() && cx.job.may_copy_from_members();
+        if self.waiting.is_empty() || self.states.len() >= MOST_AT_ONCE || !has_donors {
             return;
         }
         let listeners = BTreeSet::from_iter(cx.job.listeners.iter().map(|host| host.id));

@@ -163,7 +163,7 @@ impl Supply {
         let job = &cx.job;
         let is_recent = cx.since(self.newest.1) < WORKER_AWAY + 3 * ms(job.typical_ms.into());
         let is_in_doubt = job.dispute != Dispute::None || job.wants_second_opinion();
-        is_recent && job.can_step() && !job.finished && job.veteran_count() > 0 && !is_in_doubt
+        is_recent && job.can_step() && !job.finished && job.may_copy_from_members() && !is_in_doubt
     }
 
     fn is_worth_asking(&self, cx: &Context, state: Option<Step>) -> bool {
