@@ -369,10 +369,10 @@ impl Oracle {
         let leads_to_it = |attempt: &AttemptId| {
             self.agreed.get(attempt).is_some_and(|agreed| agreed.step == step && agreed.after.as_ref() == Some(state))
         };
-        let attempt = self.manifests.iter().rev().map(|manifest| manifest.attempt).find(leads_to_it);
+        let saved = self.manifests.iter().rev().map(|manifest| manifest.attempt).find(leads_to_it);
         // Only the agreement of the next step makes a frozen state as good as a snapshot.
         let is_settled = |attempt: &AttemptId| self.records.has_agreed_successor(*attempt);
-        let attempt = attempt.or_else(|| self.frozen.iter().rev().copied().find(leads_to_it).filter(is_settled));
+        let attempt = saved.or_else(|| self.frozen.iter().rev().copied().find(leads_to_it).filter(is_settled));
         let is_known = attempt.is_some() || step == Step(0);
         demand!(is_known, Joiner, "{} loads a state that no record names for step {step}", name(&worker));
         let position = attempt.map(|attempt| Position { step, attempt });
@@ -383,6 +383,10 @@ impl Oracle {
         history.sending = history.take_sent(None);
         history.last = position;
         history.unflushed.extend(position);
+        // Loading a frozen state is no claim that its step is committed, any more than a replay of that step is.
+        if saved.is_none() && attempt.is_some_and(|attempt| !self.records.is_recorded(attempt)) {
+            return Ok(());
+        }
         self.report(now, position, storage)?;
         // The state is that of its own history, as was just found.
         if self.fork.is_some() && !self.is_in_log(position) { Ok(()) } else { self.loads(worker, step, state) }
