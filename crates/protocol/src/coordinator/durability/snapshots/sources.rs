@@ -13,7 +13,7 @@ use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::shared::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
-use crate::message::Sink;
+use crate::message::{Rest, Sink};
 use crate::reserve::AppliedStep;
 use crate::{HostId, Serial, Step, WorkerId};
 
@@ -193,7 +193,7 @@ pub fn members(cx: &Context) -> Copiers {
         let is_able = |peer: &Peer| {
             peer.can_write(cx.sink()) && !is_gone(cx, peer.info().id) && (even_shunned || cx.now >= peer.shunned_until)
         };
-        let trusted = |worker: &WorkerId| !veterans_only || !job.newcomers.contains(worker);
+        let trusted = |worker: &WorkerId| (!veterans_only || !job.newcomers.contains(worker)) && !is_spent(cx, *worker);
         let able = job.membership.hosts.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(is_able));
         able.map(|crew| (crew.host.clone(), Vec::from_iter(crew.workers().filter(trusted).map(|worker| worker.serial))))
             .filter(|(_, workers)| !workers.is_empty())
@@ -201,6 +201,14 @@ pub fn members(cx: &Context) -> Copiers {
     };
     let choices = [(true, false), (false, false), (false, true)].into_iter();
     choices.map(|(veterans, shunned)| choose(veterans, shunned)).find(|hosts| !hosts.is_empty()).unwrap_or_default()
+}
+
+/// Whether this member must drop its state, and won't load another since it has left its loop.
+fn is_spent(cx: &Context, worker: WorkerId) -> bool {
+    let roster = || cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+    cx.job.must_replay()
+        && !cx.job.newcomers.contains(&worker)
+        && roster().is_some_and(|it| it.resting.contains(&(worker.serial, Rest::Left)))
 }
 
 /// Whether a member's host is about to be able to write to the store, and would take a share of the work.
