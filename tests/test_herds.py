@@ -19,8 +19,7 @@ def test_the_hosts_that_replace_an_emptied_pool_read_the_store_about_once(cluste
         lose(first)
         # However slowly the hosts start, they are then welcomed together.
         kill(coordinator)
-        for _ in range(HERD):
-            cluster.host(train, args=args)
+        herd = [cluster.host(train, args=args) for _ in range(HERD)]
         cluster.wait_events("started", count=1 + HERD)
         proxy.reads.clear()
         coordinator.start()
@@ -28,4 +27,4 @@ def test_the_hosts_that_replace_an_emptied_pool_read_the_store_about_once(cluste
         # The leader's scrub may read the snapshot once too.
         assert 20 * MB <= sum(size for _, size in proxy.reads) <= 3 * 21 * MB
         step_on(cluster, members=HERD)
-        stop_and_check(cluster)
+        stop_and_check(cluster, *herd)
