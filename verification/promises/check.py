@@ -29,6 +29,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import jobs
+import paths
 import procedures
 from faults import Job, Stuck
 from fleet import INSTEP, kill
@@ -42,7 +43,8 @@ TOOLS = INSTEP, "etcd", "s3_server", "unshare", "nsenter", "ip", "nft", "tc", "t
 
 
 def plan(chance):
-    return jobs.plan(chance) | procedures.plan()
+    everything = jobs.plan(chance) | procedures.plan() | paths.plan()
+    return dict(sorted(everything.items(), key=lambda item: callable(item[1][1])))  # The long campaigns begin first.
 
 
 JOBS = plan(random.Random())
@@ -55,6 +57,7 @@ def run_inside(name, folder, options):
     if name == "self_test":
         return (folder / "verdict.json").write_text(json.dumps(self_test(folder)))
     layout, faults = plan(random.Random(options.seed))[name]
+    needed = layout.pop("takes", ())
     job, failure = Job(folder, random.Random(f"{name} {options.seed}"), options.control, **layout), None
     try:
         faults(job) if callable(faults) else job.campaign(time.monotonic() + faults * options.minutes * 60)
@@ -70,8 +73,11 @@ def run_inside(name, folder, options):
     counts = {"steps": max(judge.chain, default=0), "epochs": len(judge.members)}
     counts |= {f"{kind}s": len(judge.of[kind]) for kind in ("receipt", "fault", "export")}
     broken = {promise: first_evidence(texts) for promise, texts in judge.broken.items()}
+    taken = paths.taken(judge)
+    if (missed := [path for path in needed if not taken[path]]) and not (failure or broken or options.control):
+        failure = f"the record has no sign of {', or of '.join(missed)}"
     verdict = {"checked": judge.checked, "broken": broken, "counts": counts, "failure": failure}
-    (folder / "verdict.json").write_text(json.dumps(verdict | {"excused": judge.excused}))
+    (folder / "verdict.json").write_text(json.dumps(verdict | {"excused": judge.excused, "paths": +taken}))
 
 
 def first_evidence(texts):
@@ -125,6 +131,9 @@ def report(verdicts):
     for name, verdict in verdicts.items():
         for excuse, count in verdict["excused"].items():
             print(f"D7 yields to D16 in {name}: {count} replay{'s' * (count > 1)} by {excuse}")
+    for path in sorted({path for verdict in verdicts.values() for path in verdict["paths"]}):
+        signs = [verdict["paths"][path] for verdict in verdicts.values() if path in verdict["paths"]]
+        print(f"{path}: {sum(signs):,} signs in {len(signs)} jobs")
     print(f"\n{len(verdicts)} jobs: {in_words(counts)}. Promises: {in_words(tally)}.")
     return not tally["BROKEN"]
 

@@ -1,0 +1,366 @@
+"""Jobs for the paths that were added after 759261fb, and the signs by which a record shows that it took one.
+
+A job's `takes` names its paths. If its record lacks one, it has tested nothing, and counts as not run.
+As in jobs.py, `job.control` leaves a job's trigger out.
+"""
+
+import bisect
+import collections
+import contextlib
+import math
+import os
+import signal
+import sys
+import threading
+import time
+from pathlib import Path
+from time import monotonic as now
+
+from faults import PATIENCE_S
+from fleet import INSTEP, Relay, change_disks, kill, send, start, until
+from jobs import PATIENT, not_again, unless_control
+
+BY_SNAPSHOT, TO_SNAPSHOTS, TO_THE_LOG = "commits by snapshot", "a switch to snapshots", "a switch to the log"
+DELEGATES, ZONES, LANES, EARLY = "delegates", "zones", "several lanes", "a step that is released before the ledger has it"
+UNCOVERED, FROM_MEMORY, HERD = "a replay for lost hashers", "a join from memory", "a herd"
+EVALUATION, NOTICE, MIGRATION, BUDGET = "a shared evaluation", "a notice in a file", "a migration", "a full budget"
+
+
+def taken(judge):
+    """Counts the signs of each path."""
+    signs = collections.Counter(event["name"] for event in judge.of["path"])
+    answers = [event for event in judge.of["status"] if event["leading"] and not event["recovering"]]
+    for old, new in zip(answers, answers[1:]):
+        ways = [(answer["saving"] or {}).get("by") for answer in (old, new)]
+        signs[BY_SNAPSHOT] += ways == ["snapshots"] * 2 and old["committed"] < new["committed"] == new["snapshot"]
+        signs[TO_SNAPSHOTS] += ways == ["log", "snapshots"] and "MB/s" in new["saving"]["reason"]
+        signs[TO_THE_LOG] += ways == ["snapshots", "log"] and "no quicker" in new["saving"]["reason"]
+        signs[DELEGATES] += any(new["delegate"])
+        signs[ZONES] += len(set(new["zone"]) - {None}) > 1
+    sharers = collections.defaultdict(set)
+    for event in judge.of["share"]:
+        sharers[event["step"]].add(event["by"])
+    signs[EVALUATION] += sum(len(workers) > 1 for workers in sharers.values())
+    # A worker has begun with a state that is newer than any snapshot which was saved by then.
+    for first in {event["by"]: event for event in reversed(judge.of["apply"])}.values():
+        later = answers[bisect.bisect(answers, first["at"], key=lambda answer: answer["at"]) :]
+        signs[FROM_MEMORY] += bool(later) and first["replayed"] and first["step"] - 1 > (later[0]["snapshot"] or 0)
+    return signs
+
+
+# Commits by snapshot
+
+
+def switches(job):
+    """The store's line is thin and wide in turns. Soon after each switch, machines are lost with their disks."""
+    job.begin()
+    for victims in job.hosts + job.coordinators + job.etcd, job.hosts, job.hosts[1:]:
+        for way in "snapshots", "log":
+            with job.throttled(job.s3[0], 40) if way == "snapshots" else contextlib.nullcontext():
+                is_switched = until(lambda way=way: job.saved_by() == way, 3 * PATIENCE_S)
+                job.expect("D93", is_switched, f"`--save auto` did not switch to {way} in {3 * PATIENCE_S} s", True)
+                time.sleep(job.chance.choice([0, 0.3, 1, 3]))
+                job.export_at_rest()
+                with unless_control(job, job.killed(victims, "empty")) as text:
+                    pass
+                job.is_whole("D92 D36", f"a switch to {way}, and {text}")
+                until(lambda way=way: job.saved_by() == way, PATIENCE_S)
+    job.end()
+
+
+def unlogged_steps(job):
+    """Many steps are in no log and no snapshot. The leader and all hosts but one are lost, and that one keeps them."""
+    first, *others = job.hosts
+    job.begin()
+    for victims in job.coordinators, job.coordinators + others:
+        since = now()
+        with job.paused(job.s3):
+            job.need(lambda: job.step("apply") > job.step() + 30, "steps that are not saved")
+            with unless_control(job, job.killed(victims, "empty")) as text:
+                pass
+        job.is_whole("D92", text)
+        job.note("survivable", since=since, until=now(), text=text, victims=[node.name for node in victims])
+    job.end()
+
+
+def notice_to_all(job):
+    """Every host gets its notice at once, and is taken with its disk. No applied step may be lost."""
+    job.begin()
+    for _ in range(3):
+        time.sleep(job.chance.uniform(0, 2))
+        for host in job.hosts:
+            (job.folder / f"{host}.notice").touch()
+        job.note("fault", text=f"the notice of {job.hosts}")
+        job.await_exit("D56 D99", job.hosts, "a notice to all")
+        job.note("path", name=NOTICE)
+        applied, saved = job.step("apply"), job.step()
+        job.expect("D92", applied == saved, f"after a notice to all, step {applied} is applied, and {saved} is saved")
+        with job.killed(job.nodes, "empty") as text:
+            for host in job.hosts:
+                (job.folder / f"{host}.notice").unlink()
+        job.is_whole("D36", text)
+
+
+def small_budget(job):
+    """The store is silent, and each host has `--memory 60MB`. Steps must wait before their results take more."""
+    job.begin()
+    with job.paused(job.s3) as text:
+        time.sleep(9)
+        held = (job.step("apply") - job.step()) * job.settings["sent"] * 4
+        job.expect("D94", held <= 60e6, f"the hosts hold {held} bytes of results during {text}")
+        if held and not job.step("apply") < (time.sleep(1) or job.step("apply")):
+            job.note("path", name=BUDGET)
+        with unless_control(job, job.killed(job.hosts[:1], "empty")):
+            pass
+    job.is_whole("D94", text)
+    job.end()
+
+
+# The step's path
+
+
+def release_early(job):
+    """Pauses etcd in the middle of a step, until a worker has applied one. Returns whether that was after the pause."""
+    step = job.hold() + 3
+    job.order(hold=step)
+    job.need(lambda: job.step() == step, "steps in `advance`")
+    send(signal.SIGSTOP, job.etcd)
+    job.note("fault", text=f"a pause of {job.etcd}")
+    job.order()
+    if until(lambda: job.step("apply") > step, 1.5):
+        job.note("path", name=EARLY)
+    job.expect("D101", job.step() == step, f"step {job.step()} has a receipt, and the ledger has only step {step}")
+
+
+def released_step(job):
+    """A step is applied that the ledger may never get, since etcd and the leader are then killed with some hosts."""
+    job.begin()
+    for lost, absent in (0, 0), (2, 0), (0, 2), (1, 2), (3, 0), (0, 3):
+        hosts, since = job.chance.sample(job.hosts, 3), now()
+        release_early(job)
+        if job.control:
+            send(signal.SIGCONT, job.etcd)
+        with unless_control(job, job.paused(hosts[lost : lost + absent])) as pause:
+            with unless_control(job, job.killed(job.etcd + job.coordinators + hosts[:lost], "empty", hosts[:lost])) as text:
+                pass
+            time.sleep(8 * bool(absent))
+        job.is_whole("D101", f"an early release, {text}, and {pause}")
+        if not absent:
+            job.note("survivable", since=since, until=now(), text=text, victims=[host.name for host in hosts[:lost]])
+    job.end()
+
+
+def hashers_are_lost(job, trouble=None):
+    """Ten hosts of twelve are killed before they have hashed a step, so that some block of its result has no hash."""
+    first, second, *others = job.hosts
+    job.note("allow", type="UsageError") if trouble == "change" else None
+    job.begin()
+    step = job.hold() + 1
+    orders = {"drift": {"drift": [job.worker(first)["by"], step]}, "change": {"change": step}, None: {}}[trouble]
+    if not job.control:
+        job.order(stall=[[host.name for host in others], step], **orders)
+        job.need(lambda: len(job.newest("stall")) >= len(others), "the others to wait in `apply`")
+        time.sleep(1)
+    with job.killed(others) as text:
+        job.order(**{} if job.control else {"stall": [[], step]})
+        if until(lambda: job.control or "who were to hash" in job.reason(), 10) and not job.control:
+            job.note("path", name=UNCOVERED)
+        job.order()
+        time.sleep(10)
+    if trouble == "change":
+        # The loops that made the change may be refused. No step may rest on it, which the judge would see.
+        job.steps_come(20)
+        return
+    job.is_whole("D102", text)
+    job.end()
+
+
+def lanes(job):
+    """A campaign with large steps, on hosts with unlike numbers of cores."""
+    cores = sorted(os.sched_getaffinity(0))
+    for count, host in zip((2, 3, 4, 6), job.hosts, strict=True):
+        host.wrapper = f"taskset -c {','.join(map(str, job.chance.sample(cores, min(count, len(cores)))))}"
+
+    def count_threads():
+        while not job.over.wait(5):
+            for host in job.hosts:
+                with contextlib.suppress(OSError, AttributeError):
+                    names = [path.read_text() for path in Path(f"/proc/{host.process.pid}/task").glob("*/comm")]
+                    if names.count("instep-lane\n") > 1:
+                        job.note("path", name=LANES)
+
+    threading.Thread(target=count_threads, daemon=True).start()
+    job.campaign(now() + 240)
+
+
+def long_evaluation(job):
+    """Each share takes 4 s. A host is killed in one evaluation, the leader in the next, and a host paused in a third."""
+    job.begin()
+    for hit, victims in (job.killed, job.hosts[:1]), (job.killed, job.coordinators), (job.paused, job.hosts[1:2]):
+        since = now()
+        job.order(long_shares=4)
+        job.need(lambda since=since: job.newest("share", since + 1), "an evaluation")
+        with unless_control(job, hit(victims)) as text:
+            time.sleep(5)
+        job.order()
+        job.is_whole("D96", f"{text}, in an evaluation")
+    job.end()
+
+
+# Joining
+
+
+def joins_from_memory(job):
+    """Hosts join far behind the last snapshot, while a donor or the leader is killed, or a donor has drifted."""
+    *members, joiner = job.hosts
+    job.begin(members)
+    for victims in [], members[:1], job.coordinators, members[1:], None:
+        job.need(lambda: 20 < (it := job.status()).get("committed", 0) - (it.get("snapshot") or 0) < 60, "a long log")
+        since = now()
+        joiner.start()
+        job.need(lambda since=since: job.newest("start", since, [joiner]), "the joiner to start")
+        time.sleep(job.chance.uniform(0, 0.6))
+        if victims is None and not job.control:
+            job.order(drift=[job.worker(members[0])["by"], 1])
+        with unless_control(job, job.killed(victims or [])) as text:
+            pass
+        job.is_whole("D103", f"a join, and {text}")
+        job.lose([joiner])
+        change_disks([joiner], "empty")
+    joiner.start()
+    job.end()
+
+
+def herd(job):
+    """Every host is replaced at once, three times. The second and third herds lose members while they download."""
+    relay, state_bytes = Relay(job), job.settings["size"] * 4
+    job.begin()
+    for hit in None, job.killed, job.paused:
+        since = now()
+        with job.killed(job.hosts + job.coordinators, "empty", job.hosts) as text:
+            relay.read_by.clear()
+        job.need(lambda: sum(relay.read_by[host.ip] for host in job.hosts) > 1 << 20, "the hosts to read the store")
+        roots = sorted(job.hosts, key=lambda host: -relay.read_by[host.ip])[:2]
+        with hit(roots) if hit and not job.control else contextlib.nullcontext():
+            went_on = until(lambda since=since: job.newest("receipt", since + 1), PATIENCE_S)
+            job.expect("D104 B8", went_on, f"no steps after {text}, while {roots} were away", fatal=True)
+        job.is_whole("D104", text)
+        if sum(relay.read_by[host.ip] for host in job.hosts) < len(job.hosts) * state_bytes / 2:
+            job.note("path", name=HERD)
+    job.end()
+
+
+# The trainers
+
+
+def trainer(job, kind):
+    """A trainer loses hosts, its leader and its power at any moment. It must end as it does without instep."""
+    import trainer_worker
+
+    def takes_steps(after):
+        since = now() + 1
+        are_in = until(lambda: len(job.newest("trained", since)) >= len(job.hosts), 4 * PATIENCE_S)
+        job.expect("D28 B8", are_in, f"not all workers took steps after {after}", fatal=True)
+
+    def distance(found, right):
+        return max(abs(a - b) for a, b in zip([0, *found], [0, *right])) if len(found) == len(right) else math.inf
+
+    job.program = f"{sys.executable} {Path(__file__).with_name('trainer_worker.py')} {kind}"
+    job.environment |= {"HF_HUB_OFFLINE": "1"}
+    start(job.coordinators)
+    job.need(lambda: job.instep("init").returncode == 0, "the job to be created")
+    start(job.hosts)
+    takes_steps("the start")
+    first, second, third = ([host] for host in job.hosts)
+    hits = [(job.killed, first), (job.paused, second), (job.parted, third), (job.killed, job.coordinators)]
+    for hit, victims in job.chance.sample(hits, len(hits)) + [(job.killed, job.nodes), (job.killed, first + second)]:
+        time.sleep(job.chance.uniform(0, 2))
+        with unless_control(job, hit(victims)) as text:
+            time.sleep(3)
+        takes_steps(text)
+    job.order(hurry=True)
+    job.await_exit("D22", job.hosts, "the last fault", 4 * PATIENCE_S)
+
+    promise, ends = "D106" if kind == "diloco" else "D105", job.every("trainer_done")
+    job.expect(promise, len(ends) == len(job.hosts), f"{len(ends)} programs of {len(job.hosts)} have finished")
+    if kind == "diloco":
+        (right, used), logged = trainer_worker.plain_diloco(job.every("outer"), job.every("local")), []
+        job.expect("B4 D106", len(set(used)) == len(used), "a sample is in two steps")
+    else:
+        with open(job.folder / "plain.log", "w") as log, contextlib.redirect_stdout(log), contextlib.redirect_stderr(log):
+            right, logged = trainer_worker.PROGRAMS[kind](job.folder / "plain", True)
+    for end in ends:
+        apart = distance(end["weights"], right), distance(end["logged"], logged)
+        text = f"the weights are {apart[0]}, and the logged numbers {apart[1]}, from those without instep"
+        job.expect(promise, apart[0] < 1e-7 and apart[1] < 1e-4, text)
+
+
+# The upgrade
+
+
+def migration(job):
+    """759261fb runs the job through faults, and is killed. This version takes over, and is killed as it does so."""
+    released, program = Path(os.environ["INSTEP_RELEASED"], ".venv/bin"), job.program
+    job.binary, job.settings["released"] = str(released / "instep"), True
+    job.program = f"{released / 'python'} {program.split()[1]}"
+    job.begin(awkward=True)
+    with job.killed(job.hosts[:1]):
+        time.sleep(2)
+    job.is_whole("D28", "a kill, on the released version")
+    job.await_protection()
+    job.lose(job.hosts + job.coordinators)
+    since, saved = now(), job.step()
+    job.binary, job.program, job.settings["released"] = INSTEP, program, False
+    start(job.coordinators + job.hosts)
+    for kind in () if job.control else ("start", "apply", "try", "receipt"):
+        began = now()
+        until(lambda kind=kind, began=began: job.newest(kind, began), PATIENCE_S)
+        time.sleep(job.chance.choice([0, 0.05, 0.2]))
+        with job.killed(job.chance.choice([job.hosts + job.coordinators, job.coordinators, job.hosts])):
+            pass
+    job.is_whole("D100", "the upgrade")
+    not_again(job, "D100 B3", saved, since, "after the upgrade")
+    job.note("path", name=MIGRATION)
+    job.one_fault("D100", lambda: job.killed(job.nodes, "empty", job.hosts if job.store else job.hosts[:1]), False)
+    job.end()
+
+
+def plan():
+    """Maps each job's name to its machines, and to its share of the time or its own faults."""
+    snapshots, notices = "--save snapshots", "--notices file:{0.disk}.notice"
+    zones = [f"--zone {zone} {notices}" for zone in "abc"]
+    in_pairs = {"global_batch": 26, "micro_batch": 2}
+    campaigns = {
+        "by_snapshot": dict(hosts=5, each=2, standbys=True, store="s3", flags=snapshots, own_flags=[notices])
+        | dict(dealing=in_pairs, evaluates=40, takes=[BY_SNAPSHOT, EVALUATION]),
+        "many_hosts": dict(hosts=14, standbys=True, store="file", flags="--delegates-from 4", own_flags=zones)
+        | dict(compute=0.08, evaluates=100, takes=[DELEGATES, ZONES]),
+        "delegates_without_a_store": dict(hosts=7, flags="--delegates-from 3", own_flags=zones[:2])
+        | dict(compute=0.05, dealing={"batch": 4, "micro_batch": 2}, takes=[DELEGATES, ZONES]),
+    }
+    twelve = dict(hosts=12, store="file", compute=0.05, flags=PATIENT, takes=[UNCOVERED])
+    short = {
+        lanes: dict(hosts=4, each=2, store="file", size=2_500_000, sent=2_500_000, compute=0.1, takes=[LANES]),
+        switches: dict(hosts=3, store="s3", size=300_000, sent=300_000, compute=0.08, flags=PATIENT)
+        | dict(takes=[TO_SNAPSHOTS, TO_THE_LOG, BY_SNAPSHOT]),
+        released_step: dict(hosts=3, standbys=True, store="file", compute=0.05, flags="--patience 3", takes=[EARLY]),
+        joins_from_memory: dict(hosts=4, store="file", size=12_000_000, sent=250_000, flags=PATIENT, takes=[FROM_MEMORY]),
+        herd: dict(hosts=10, store="s3", size=3_000_000, sent=100, compute=0.1, takes=[HERD]),
+        hashers_are_lost: twelve,
+        unlogged_steps: dict(hosts=3, store="s3", flags=f"{PATIENT} {snapshots}", takes=[BY_SNAPSHOT]),
+        notice_to_all: dict(hosts=3, store="s3", flags=f"{PATIENT} {snapshots}", own_flags=[notices])
+        | dict(takes=[BY_SNAPSHOT, NOTICE]),
+        small_budget: dict(hosts=3, store="s3", size=500_000, sent=500_000, own_flags=["--memory 60MB"], takes=[BUDGET]),
+        long_evaluation: dict(hosts=3, each=2, store="file", evaluates=20, takes=[EVALUATION]),
+    }
+    variants = {
+        f"hashers_are_lost_after_a_{trouble}": (dict(twelve), lambda job, it=trouble: hashers_are_lost(job, it))
+        for trouble in ("drift", "change")
+    }
+    for kind in "transformers", "lightning", "diloco":
+        variants[kind] = dict(hosts=3, store="file"), lambda job, kind=kind: trainer(job, kind)
+    if "INSTEP_RELEASED" in os.environ:
+        variants["migration"] = dict(hosts=4, each=2, takes=[MIGRATION]), migration
+        variants["migration_with_a_store"] = dict(hosts=3, standbys=True, store="s3", takes=[MIGRATION]), migration
+    jobs = {name: (layout, 0.6) for name, layout in campaigns.items()}
+    return jobs | {job.__name__: (layout, job) for job, layout in short.items()} | variants
