@@ -70,10 +70,13 @@ def run_inside(name, folder, options):
     kill(job.nodes)
     job.read()
     judge = Judge(job.events, folder / "results", job.settings)
+    taken = paths.taken(judge)
     counts = {"steps": max(judge.chain, default=0), "epochs": len(judge.members)}
     counts |= {f"{kind}s": len(judge.of[kind]) for kind in ("receipt", "fault", "export")}
     broken = {promise: first_evidence(texts) for promise, texts in judge.broken.items()}
-    taken = paths.taken(judge)
+    for path in filter(taken.get, paths.PROMISES):
+        judge.check(paths.PROMISES[path], not broken, lambda: f"with {path}, {next(iter(broken.values()))}")
+    broken = {promise: first_evidence(texts) for promise, texts in judge.broken.items()}
     if (missed := [path for path in needed if not taken[path]]) and not (failure or broken or options.control):
         failure = f"the record has no sign of {', or of '.join(missed)}"
     verdict = {"checked": judge.checked, "broken": broken, "counts": counts, "failure": failure}

@@ -24,6 +24,8 @@ BY_SNAPSHOT, TO_SNAPSHOTS, TO_THE_LOG = "commits by snapshot", "a switch to snap
 DELEGATES, ZONES, LANES, EARLY = "delegates", "zones", "several lanes", "a step that is released before the ledger has it"
 UNCOVERED, FROM_MEMORY, HERD = "a replay for lost hashers", "a join from memory", "a herd"
 EVALUATION, NOTICE, MIGRATION, BUDGET = "a shared evaluation", "a notice in a file", "a migration", "a full budget"
+# These say only that nothing changes on a path, so they hold if a record that took it breaks no other.
+PROMISES = {ZONES: "D95", DELEGATES: "D98", LANES: "D107"}
 
 
 def taken(judge):
@@ -95,7 +97,7 @@ def notice_to_all(job):
         job.note("path", name=NOTICE)
         applied, saved = job.step("apply"), job.step()
         job.expect("D92", applied == saved, f"after a notice to all, step {applied} is applied, and {saved} is saved")
-        with job.killed(job.nodes, "empty") as text:
+        with job.killed(job.hosts + job.coordinators, "empty") as text:
             for host in job.hosts:
                 (job.folder / f"{host}.notice").unlink()
         job.is_whole("D36", text)
