@@ -2,7 +2,7 @@
 //!
 //! Three groups of threads keep out of each other's way. The control thread has the machine, the links to the
 //! coordinators and the workers' sockets, and never touches a tensor or a disk, so heartbeats don't queue. The data
-//! threads sum, exchange and fetch. Four more write to the disk.
+//! threads fetch, and the lanes sum and exchange. Four more write to the disk.
 
 mod child;
 mod collective;
@@ -174,7 +174,12 @@ fn limit_malloc_arenas() {
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a number that `malloc` reads.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 4);
+        use collective::lanes::knob;
+        libc::mallopt(libc::M_ARENA_MAX, knob("K_ARENA", 40) as i32);
+        if knob("K_MAL", 1) == 1 {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Purpose {
     /// `to` guards against an address that another host has taken over.
-    Exchange { from: HostId, to: HostId },
+    Exchange { from: HostId, to: HostId, lane: u8 },
     /// Each `PieceKey` that follows is answered with whether it is here, and its bytes.
     Fetch,
     /// Answered with the host's id.

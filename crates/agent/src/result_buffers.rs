@@ -4,6 +4,7 @@
 //! first fills a part, and all would bring the same bytes.
 
 use std::collections::BTreeMap;
+use std::hash::Hasher;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
 
 use instep_protocol::saved::{Extent, Manifest, part_hash};
 use instep_worker::heap::{Blank, Heap, Region};
+use twox_hash::XxHash3_64;
 
 use crate::kept_slices::KeptSlices;
 use crate::lock;
@@ -62,6 +64,43 @@ impl Parts {
         };
         drop(slot);
         self.get(part)
+    }
+}
+
+/// Fills one part piece by piece, and hashes each piece while it is in the cache.
+pub struct PartWriter {
+    parts: Arc<Parts>,
+    part: usize,
+    index: u32,
+    hasher: XxHash3_64,
+}
+
+impl PartWriter {
+    /// The arguments are those of [`Parts::fill`]. A part may have only one writer, ever.
+    pub fn new(parts: Arc<Parts>, part: usize, index: u32) -> Self {
+        Self { parts, part, index, hasher: XxHash3_64::with_seed(index.into()) }
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) {
+        self.hasher.write(bytes);
+        if let Slot::Blank(blank) = &mut *lock(&self.parts.slots[self.part]) {
+            blank.append(bytes);
+        }
+    }
+
+    /// `None` if the part is not full.
+    pub fn finish(self) -> Option<Part> {
+        let Self { parts, part, index, hasher } = self;
+        let mut slot = lock(&parts.slots[part]);
+        *slot = match std::mem::replace(&mut *slot, Slot::Spoilt) {
+            Slot::Blank(blank) => match blank.finish() {
+                Ok(filled) => Slot::Filled(Part { hash: hasher.finish(), bytes: Bytes::from_owner(filled), index }),
+                Err(blank) => Slot::Blank(blank),
+            },
+            other => other,
+        };
+        drop(slot);
+        parts.get(part)
     }
 }
 
@@ -168,6 +207,25 @@ mod tests {
         assert_eq!(shard(9, 0).unwrap()[..], [0; 8]);
         assert_eq!(shard(9, 1).unwrap()[..], [1; 8]);
         assert_eq!((shard(9, 2), shard(8, 0)), (None, None));
+    }
+
+    #[test]
+    fn a_part_that_is_written_in_pieces_has_the_usual_hash_even_if_a_fetch_overtakes_it() {
+        let buffers = ResultBuffers::new(Heap::create().unwrap());
+        let bytes = Bytes::from_iter((0..50_000u32).map(|it| (it % 251) as u8));
+        for (round, is_overtaken) in [(0, false), (1, true)] {
+            let buffer = Buffer::Round { step: Step(1), attempt: AttemptId::default(), round };
+            let parts = buffers.round(buffer, Extent::new(50_000, 0)).unwrap();
+            let mut writer = PartWriter::new(parts.clone(), 0, 7);
+            writer.append(&bytes[..20_016]);
+            assert!(parts.get(0).is_none());
+            if is_overtaken {
+                parts.fill(0, 7, std::slice::from_ref(&bytes));
+            }
+            writer.append(&bytes[20_016..]);
+            let part = writer.finish().unwrap();
+            assert!(part.bytes == bytes && part.hash == part_hash(7, &bytes));
+        }
     }
 
     #[test]

@@ -12,13 +12,13 @@
 //! can pass the handshake on to the real listener and then use the connection. That is why a token turns TLS on.
 
 use std::io;
-use std::net::SocketAddr;
 
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::socket::Socket;
 use crate::{Error, Reader, Security, Writer, same_user};
 
 /// Raised whenever a message between machines changes its meaning or encoding.
@@ -90,24 +90,20 @@ pub(crate) async fn shake(mut tcp: TcpStream, side: Side, security: &Security) -
     if !security.has_token() {
         same_user::check(ends.0, ends.1.ok_or(Error::Closed)?)?;
     }
+    let mut socket = Socket::new(tcp);
     let Some(tls) = security.tls() else {
-        exchange_proofs(&mut tcp, side, security, &transcript).await?;
-        return Ok(frame(tcp.into_split(), ends));
+        exchange_proofs(&mut socket, side, security, &transcript).await?;
+        let reader = Reader::new(socket.clone(), ends.0, ends.1, Some(socket.clone()), false);
+        return Ok((reader, Writer::new(socket, true)));
     };
     let (mut stream, binding) = match side {
-        Side::Dialler => tls.connect(tcp).await?,
-        Side::Listener => tls.accept(tcp).await?,
+        Side::Dialler => tls.connect(socket.clone()).await?,
+        Side::Listener => tls.accept(socket.clone()).await?,
     };
     transcript.extend_from_slice(&binding);
     exchange_proofs(&mut stream, side, security, &transcript).await?;
-    Ok(frame(tokio::io::split(stream), ends))
-}
-
-fn frame(
-    (read, write): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
-    (local, peer): (SocketAddr, Option<SocketAddr>),
-) -> (Reader, Writer) {
-    (Reader::new(read, local, peer), Writer::new(write, true))
+    let (read, write) = tokio::io::split(stream);
+    Ok((Reader::new(read, ends.0, ends.1, Some(socket), true), Writer::new(write, true)))
 }
 
 /// Returns both greetings, the dialler's first. The listener answers even one that it will refuse, to say why.
@@ -167,7 +163,8 @@ mod tests {
         listener.write_all(&Greeting::read(&mut dialler).await?.0).await?;
         dialler.write_all(&Greeting::read(&mut listener).await?.0).await?;
         let tls = Tls::new()?;
-        let (mut dialler, mut listener) = (tls.accept(dialler).await?.0, tls.connect(listener).await?.0);
+        let (mut dialler, mut listener) =
+            (tls.accept(Socket::new(dialler)).await?.0, tls.connect(Socket::new(listener)).await?.0);
         tokio::io::copy_bidirectional(&mut dialler, &mut listener).await?;
         Ok(())
     }

@@ -11,6 +11,7 @@ mod progress;
 mod reader;
 mod same_user;
 mod security;
+mod socket;
 mod tls;
 mod writer;
 
@@ -32,5 +33,5 @@ pub fn framed(
     read: impl AsyncRead + Send + Unpin + 'static,
     write: impl AsyncWrite + Send + Unpin + 'static,
 ) -> (Reader, Writer) {
-    (Reader::new(read, ([0, 0, 0, 0], 0).into(), None), Writer::new(write, false))
+    (Reader::new(read, ([0, 0, 0, 0], 0).into(), None, None, false), Writer::new(write, false))
 }

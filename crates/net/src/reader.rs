@@ -7,6 +7,7 @@ use instep_protocol::frame::{HEADER_BYTES, Header};
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use crate::socket::Socket;
 use crate::{Error, counters};
 
 /// One read takes in many small frames. It is also the most of a payload that is ever copied.
@@ -20,6 +21,9 @@ pub struct Reader {
     local: SocketAddr,
     /// `None` if not on TCP.
     peer: Option<SocketAddr>,
+    socket: Option<Socket>,
+    /// TLS has checked every byte, so checksums are not.
+    is_under_tls: bool,
     buffer: Vec<u8>,
     /// Where the next frame starts in `buffer`.
     start: usize,
@@ -33,8 +37,25 @@ impl Reader {
         stream: impl AsyncRead + Send + Unpin + 'static,
         local: SocketAddr,
         peer: Option<SocketAddr>,
+        socket: Option<Socket>,
+        is_under_tls: bool,
     ) -> Self {
-        Self { stream: Box::new(stream), local, peer, buffer: Vec::new(), start: 0, payload: None, received: 0 }
+        Self {
+            stream: Box::new(stream),
+            local,
+            peer,
+            socket,
+            is_under_tls,
+            buffer: Vec::new(),
+            start: 0,
+            payload: None,
+            received: 0,
+        }
+    }
+
+    /// Has the caller's runtime poll the connection from now on. Nobody may be waiting on it.
+    pub fn move_to_this_runtime(&self) -> Result<(), Error> {
+        Ok(self.socket.iter().try_for_each(Socket::move_to_this_runtime)?)
     }
 
     /// This end's address, which tells a host by what address the other end reaches it. `0.0.0.0:0` if not on TCP.
@@ -92,7 +113,9 @@ impl Reader {
         };
         self.start = end;
         let head = &self.buffer[head];
-        header.verify(head, &payload)?;
+        if !self.is_under_tls {
+            header.verify(head, &payload)?;
+        }
         if self.peer.is_some() {
             counters::add_messages(1);
         }

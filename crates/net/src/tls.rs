@@ -12,13 +12,15 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, DigitallySignedStruct, NamedGroup, ServerConfig, SignatureScheme};
-use tokio::net::TcpStream;
+use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, NamedGroup, ServerConfig, SignatureScheme};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::Error;
+use crate::socket::Socket;
 
 const NAME: &str = "instep";
+/// So much is encrypted for one system call. A part of a stripe fits.
+const WRITE_BYTES: usize = 288 << 10;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-instep-token";
 
 /// A value that both ends of one TLS session have, and no other session.
@@ -38,6 +40,8 @@ impl Tls {
         // The libraries prefer P-384, which costs several times as much as X25519 and P-256. A wide fleet makes thousands
         // of handshakes at once.
         provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+        // It is a quarter faster than the default, and as strong as that key exchange.
+        provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
         let provider = Arc::new(provider);
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(failed)?;
         let certificate =
@@ -60,14 +64,16 @@ impl Tls {
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
     }
 
-    pub async fn connect(&self, tcp: TcpStream) -> Result<(TlsStream<TcpStream>, Binding), Error> {
-        let stream = self.connector.connect(ServerName::try_from(NAME).map_err(failed)?, tcp).await?;
+    pub async fn connect(&self, tcp: Socket) -> Result<(TlsStream<Socket>, Binding), Error> {
+        let mut stream = self.connector.connect(ServerName::try_from(NAME).map_err(failed)?, tcp).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let binding = stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(failed)?;
         Ok((stream.into(), binding))
     }
 
-    pub async fn accept(&self, tcp: TcpStream) -> Result<(TlsStream<TcpStream>, Binding), Error> {
-        let stream = self.acceptor.accept(tcp).await?;
+    pub async fn accept(&self, tcp: Socket) -> Result<(TlsStream<Socket>, Binding), Error> {
+        let mut stream = self.acceptor.accept(tcp).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let binding = stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(failed)?;
         Ok((stream.into(), binding))
     }

@@ -8,7 +8,7 @@ use instep_protocol::frame::{HEADER_BYTES, Header};
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::{Error, Queue, counters};
+use crate::{Error, Queue, Security, counters};
 
 /// A frame is two slices, and Linux takes 1,024 in one write.
 const BATCH_FRAMES: usize = 512;
@@ -26,8 +26,17 @@ pub struct Frame {
 
 impl Frame {
     pub fn new(head: &impl Serialize, payload: Bytes) -> Self {
+        Self::with_header(head, payload, Header::of)
+    }
+
+    /// A frame for connections with this security only. Under TLS that saves a pass over the payload.
+    pub fn under(security: &Security, head: &impl Serialize, payload: Bytes) -> Self {
+        Self::with_header(head, payload, if security.tls().is_some() { Header::without_checksum } else { Header::of })
+    }
+
+    fn with_header(head: &impl Serialize, payload: Bytes, header: fn(&[u8], &[u8]) -> Header) -> Self {
         let head = instep_protocol::encode(head);
-        let header = Header::of(&head, &payload);
+        let header = header(&head, &payload);
         let mut prefix = Vec::with_capacity(HEADER_BYTES + head.len());
         prefix.extend_from_slice(&header.to_bytes());
         prefix.extend_from_slice(&head);

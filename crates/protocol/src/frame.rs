@@ -49,6 +49,11 @@ impl Header {
         Self { head_len: head.len(), payload_len: payload.len(), checksum }
     }
 
+    /// For a stream that checks its bytes itself.
+    pub fn without_checksum(head: &[u8], payload: &[u8]) -> Self {
+        Self { head_len: head.len(), payload_len: payload.len(), checksum: 0 }
+    }
+
     /// The header at the start of `buf`, with its lengths checked, or `None` if more bytes are needed.
     pub fn parse(buf: &[u8]) -> Result<Option<Self>, Error> {
         let Some(bytes) = buf.first_chunk::<HEADER_BYTES>() else { return Ok(None) };

@@ -7,6 +7,7 @@
 
 mod exchange;
 mod kernel;
+mod lanes;
 mod layout;
 mod links;
 mod sum;
@@ -14,6 +15,7 @@ mod sum;
 pub use exchange::{Action, BadChunk, ChunkHead, ChunkKind, Done, Exchange, Place, Task, Team, Tuning};
 pub use instep_protocol::host::Contributor;
 pub use instep_protocol::piece::SHARD_BYTES;
+pub use lanes::{LanePlan, LaneReports, MOST_LANES, Stripe, Striping};
 pub use layout::Layout;
 pub use links::{ConnectionEvent, ConnectionId, Errand, Inflow, LinkAction, LinkMessage, Links};
 pub use sum::{Chunk, Summary, Totals, find_non_finite, sum_local};

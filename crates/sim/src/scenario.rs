@@ -7,7 +7,7 @@ use fastrand::Rng;
 use instep_protocol::Step;
 use instep_protocol::cursor::Pace;
 use instep_protocol::membership::Limits;
-use instep_reduce::Tuning;
+use instep_reduce::{Striping, Tuning};
 
 use crate::nemesis::Fault;
 use crate::world::ms;
@@ -100,6 +100,7 @@ pub struct Scenario {
     pub compute: Duration,
     pub latency: Duration,
     pub tuning: Tuning,
+    pub lanes: u16,
     /// Machines are dealt out to so many zones in turn.
     pub zones: usize,
     pub tensors: u32,
@@ -172,6 +173,7 @@ impl Scenario {
                 links: 1,
                 window: rng.usize(1..4),
             },
+            lanes: if steps % 4 == 1 { 2 } else { 1 },
             tensors: rng.u32(1..=4),
             renames,
             ballast: ballast && !marathon,
@@ -194,6 +196,12 @@ impl Scenario {
 
     pub fn workers(&self) -> u32 {
         self.crews.iter().sum()
+    }
+
+    /// With several lanes, even a few bytes use them all, and are cut into stripes.
+    pub fn striping(&self) -> Striping {
+        let part_bytes = if self.lanes > 1 && !self.ballast { 16 } else { instep_reduce::SHARD_BYTES };
+        Striping { part_bytes, lane_work: 1, link_bytes: 1, window_bytes: 0 }
     }
 
     pub fn ends(&self) -> bool {

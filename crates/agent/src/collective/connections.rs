@@ -1,96 +1,160 @@
-//! TCP connections to peers. [`Links`](instep_reduce::Links) decides which there are, and what is sent on them.
+//! One lane's TCP connections. [`Links`](instep_reduce::Links) decides which there are, and what is sent on them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use instep_net::{Frame, Outbox, Security};
+use bytes::Bytes;
+use instep_net::{Frame, Outbox, Reader, Writer};
 use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
+use instep_protocol::piece::Buffer;
 use instep_reduce::{ConnectionEvent, ConnectionId, Inflow, LinkMessage};
 use rustc_hash::FxHashMap;
+use tokio::time::timeout;
 
 use super::flow::Flow;
 use super::inbox::{Inbox, Input};
-use super::peers::DIAL;
+use super::lanes::Shared;
+use super::peers::{DIAL, IDLE};
 use crate::Task;
-use crate::message::{Purpose, ToPeer};
+use crate::event_sender::Event;
+use crate::message::{Purpose, ShardHead, ToPeer};
 
 /// The most that is queued for a peer on another's behalf, or for a listener. Both can ask again for what they miss.
 pub const BACKLOG: usize = 512 << 20;
 
 /// Frames may be pushed at once. They are written when the handshake is over.
-struct Outgoing {
+struct Connection {
+    id: ConnectionId,
     outbox: Outbox,
+    flow: Flow,
     _task: Task,
 }
 
 pub struct Connections {
-    me: HostId,
-    security: Security,
+    lane: u8,
+    shared: Arc<Shared>,
     inbox: Inbox,
-    outgoing: FxHashMap<HostId, Outgoing>,
-    incoming: FxHashMap<HostId, Flow>,
+    in_use: FxHashMap<HostId, Connection>,
+    /// Those that peers have dialled, and that are only read.
+    unadopted: FxHashMap<HostId, Connection>,
 }
 
 impl Connections {
-    pub fn new(me: HostId, security: Security, inbox: Inbox) -> Self {
-        Self { me, security, inbox, outgoing: FxHashMap::default(), incoming: FxHashMap::default() }
+    pub fn new(lane: u8, shared: Arc<Shared>, inbox: Inbox) -> Self {
+        Self { lane, shared, inbox, in_use: FxHashMap::default(), unadopted: FxHashMap::default() }
     }
 
     pub fn dial(&mut self, peer: &HostInfo, id: ConnectionId) {
-        let (outbox, queue) = Outbox::channel();
-        outbox.push(Frame::of(&Purpose::Exchange { from: self.me, to: peer.id }));
         let (host, address) = (peer.id, peer.address.clone());
-        let (security, inbox) = (self.security.clone(), self.inbox.clone());
-        let task = tokio::spawn(async move {
-            let post = |event| inbox.post(Input::Outgoing(host, id, event));
+        let (security, inbox) = (self.shared.security.clone(), self.inbox.clone());
+        let connection = self.open(host, id, async move {
+            let post = |event| inbox.post(Input::Connection(host, id, event));
             let dial = instep_net::dial_within(&address, &security, DIAL, || post(ConnectionEvent::Accepted));
-            if let Ok((mut reader, writer)) = dial.await {
-                post(ConnectionEvent::Established);
-                // Nothing is ever sent back, so reading only tells of the connection's end.
-                tokio::select! {
-                    _ = writer.drain(queue) => {}
-                    _ = reader.recv::<()>() => {}
-                }
-            }
-            post(ConnectionEvent::Closed);
+            dial.await.inspect(|_| post(ConnectionEvent::Established))
         });
-        self.outgoing.insert(host, Outgoing { outbox, _task: Task(task) });
+        connection.outbox.push(Frame::of(&Purpose::Exchange { from: self.shared.me, to: host, lane: self.lane }));
+        self.in_use.insert(host, connection);
     }
 
-    pub fn hang_up(&mut self, peer: HostId) {
-        self.outgoing.remove(&peer);
+    pub fn accept(&mut self, peer: HostId, id: ConnectionId, (reader, writer): (Reader, Writer)) {
+        let moved = reader.move_to_this_runtime().map(|()| (reader, writer));
+        self.unadopted.insert(peer, self.open(peer, id, std::future::ready(moved)));
+    }
+
+    pub fn adopt(&mut self, peer: HostId) {
+        self.in_use.extend(self.unadopted.remove_entry(&peer));
+    }
+
+    pub fn hang_up(&mut self, peer: HostId, id: ConnectionId) {
+        for connections in [&mut self.in_use, &mut self.unadopted] {
+            if connections.get(&peer).is_some_and(|connection| connection.id == id) {
+                connections.remove(&peer);
+            }
+        }
+    }
+
+    fn open(
+        &self,
+        peer: HostId,
+        id: ConnectionId,
+        halves: impl Future<Output = Result<(Reader, Writer), instep_net::Error>> + Send + 'static,
+    ) -> Connection {
+        let ((outbox, queue), flow) = (Outbox::channel(), Flow::default());
+        let receiver = Receiver { peer, flow: flow.clone(), shared: self.shared.clone(), inbox: self.inbox.clone() };
+        let task = tokio::spawn(async move {
+            if let Ok((reader, writer)) = halves.await {
+                tokio::select! {
+                    biased;
+                    _ = writer.drain(queue) => {}
+                    () = receiver.run(reader) => {}
+                }
+            }
+            receiver.inbox.post(Input::Connection(peer, id, ConnectionEvent::Closed));
+        });
+        Connection { id, outbox, flow, _task: Task(task) }
     }
 
     pub fn push(&self, to: HostId, frame: Frame) {
-        if let Some(connection) = self.outgoing.get(&to) {
+        if let Some(connection) = self.in_use.get(&to) {
             connection.outbox.push(frame);
         }
     }
 
-    /// Drops the frame if the peer is far behind with its reading.
-    pub fn offer(&self, to: HostId, frame: Frame) {
-        if self.outgoing.get(&to).is_some_and(|connection| connection.outbox.queued_bytes() < BACKLOG) {
+    /// Drops the frame if the peer is more than `backlog` bytes behind with its reading.
+    pub fn offer(&self, to: HostId, frame: Frame, backlog: usize) {
+        if self.in_use.get(&to).is_some_and(|connection| connection.outbox.queued_bytes() < backlog) {
             self.push(to, frame);
         }
     }
 
     pub fn keep_alive(&self) {
         let frame = Frame::of(&ToPeer::Link(LinkMessage::Alive));
-        self.outgoing.values().for_each(|connection| connection.outbox.push(frame.clone()));
+        self.in_use.values().chain(self.unadopted.values()).for_each(|it| it.outbox.push(frame.clone()));
     }
 
-    pub fn handle_incoming(&mut self, peer: HostId, flow: Flow) {
-        self.incoming.retain(|_, flow| !flow.is_closed());
-        self.incoming.insert(peer, flow);
+    fn flows(&self, from: HostId) -> impl Iterator<Item = &Flow> {
+        self.in_use.get(&from).into_iter().chain(self.unadopted.get(&from)).map(|connection| &connection.flow)
     }
 }
 
 impl Inflow for Connections {
     fn is_flowing(&self, from: HostId, within: Duration) -> bool {
-        self.incoming.get(&from).is_some_and(|flow| flow.moved_within(within))
+        self.flows(from).any(|flow| flow.moved_within(within))
     }
 
     fn is_in_payload(&self, from: HostId) -> bool {
-        self.incoming.get(&from).is_some_and(Flow::is_busy)
+        self.flows(from).any(Flow::is_busy)
+    }
+}
+
+struct Receiver {
+    peer: HostId,
+    flow: Flow,
+    shared: Arc<Shared>,
+    inbox: Inbox,
+}
+
+impl Receiver {
+    async fn run(&self, mut reader: Reader) {
+        while let Ok(Ok((message, payload))) = timeout(IDLE, self.flow.recv(&mut reader)).await {
+            let is_large = payload.len() >= super::HOT_BYTES;
+            match message {
+                ToPeer::Shard(head) => self.shelve(head, payload),
+                ToPeer::Link(message) => self.inbox.post(Input::Peer(self.peer, message, payload)),
+            }
+            if is_large {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn shelve(&self, head: ShardHead, bytes: Bytes) {
+        let Shared { result_buffers, event_sender, .. } = &*self.shared;
+        let buffer = Buffer::Round { step: head.step, attempt: head.attempt, round: head.round };
+        let parts = result_buffers.is_wanted(buffer).then(|| result_buffers.round(buffer, head.extent)).flatten();
+        if let Some(part) = parts.and_then(|parts| parts.fill(head.shard as usize, head.index, &[bytes])) {
+            event_sender.post(Event::Passed(head.attempt, part.bytes.len() as u64));
+        }
     }
 }

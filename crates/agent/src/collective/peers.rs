@@ -1,21 +1,16 @@
-//! Connections between hosts. Each carries chunks one way, or one learner's requests for pieces.
+//! Connections that other hosts make. Each carries one lane's chunks, or one learner's requests for pieces.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use instep_net::{Frame, Listener, Reader, Security, Writer};
+use instep_net::{Frame, Listener, Security, Writer};
 use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
-use instep_protocol::piece::Buffer;
 use tokio::time::timeout;
 
-use super::flow::Flow;
-use super::inbox::{Inbox, Input};
-use crate::event_sender::{Event, EventSender};
+use super::inbox::Input;
+use super::lanes::Lanes;
 use crate::fetch::PieceServer;
-use crate::message::{Purpose, ShardHead, ToPeer};
-use crate::result_buffers::ResultBuffers;
+use crate::message::Purpose;
 
 pub const DIAL: Duration = Duration::from_secs(3);
 /// A connection that has carried nothing for this long is closed, since its other end may have vanished.
@@ -24,9 +19,7 @@ pub const IDLE: Duration = Duration::from_secs(120);
 #[derive(Clone)]
 pub struct Server {
     pub me: HostId,
-    pub inbox: Inbox,
-    pub result_buffers: Arc<ResultBuffers>,
-    pub event_sender: EventSender,
+    pub lanes: Lanes,
     pub pieces: PieceServer,
 }
 
@@ -37,32 +30,14 @@ impl Server {
             let server = self.clone();
             tokio::spawn(async move {
                 match timeout(DIAL, reader.recv()).await {
-                    Ok(Ok((Purpose::Exchange { from, to }, _))) if to == server.me => server.listen(from, reader).await,
+                    Ok(Ok((Purpose::Exchange { from, to, lane }, _))) if to == server.me => {
+                        server.lanes.post(lane.into(), Input::Incoming(from, Box::new((reader, writer))))
+                    }
                     Ok(Ok((Purpose::Fetch, _))) => server.pieces.serve(reader, writer).await,
                     Ok(Ok((Purpose::Probe, _))) => answer_probe(server.me, writer).await,
                     _ => {}
                 }
             });
-        }
-    }
-
-    async fn listen(&self, from: HostId, mut reader: Reader) {
-        let flow = Flow::default();
-        self.inbox.post(Input::Incoming(from, flow.clone()));
-        while let Ok(Ok((message, payload))) = timeout(IDLE, flow.recv(&mut reader)).await {
-            match message {
-                ToPeer::Shard(head) => self.shelve(head, payload),
-                ToPeer::Link(message) => self.inbox.post(Input::Peer(from, message, payload)),
-            }
-        }
-    }
-
-    fn shelve(&self, head: ShardHead, bytes: Bytes) {
-        let buffer = Buffer::Round { step: head.step, attempt: head.attempt, round: head.round };
-        let parts =
-            self.result_buffers.is_wanted(buffer).then(|| self.result_buffers.round(buffer, head.extent)).flatten();
-        if let Some(part) = parts.and_then(|parts| parts.fill(head.shard as usize, head.index, &[bytes])) {
-            self.event_sender.post(Event::Passed(head.attempt, part.bytes.len() as u64));
         }
     }
 }

@@ -109,6 +109,10 @@ impl Task {
         self.inputs.iter().map(|input| input.bytes.len() as u64).sum()
     }
 
+    pub fn round(&self) -> u32 {
+        self.makes.round
+    }
+
     pub fn run(self) -> Done {
         let output = match self.work {
             Work::Merge { layout, range, totals, is_last } => merge(&layout, range, &self.inputs, totals, is_last),

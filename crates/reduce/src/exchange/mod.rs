@@ -18,14 +18,15 @@ pub use self::overdue::Overdue;
 use self::plan::Circles;
 pub use self::plan::{Team, Tuning};
 use self::shard::{Actions, Shard};
-use crate::{Chunk, Layout};
+use crate::{Chunk, Layout, Stripe};
 
 /// A round, and a shard of it. Shards start and finish in this order.
 pub type Place = (u32, u32);
 
 struct Round {
-    /// `None` if the round was withdrawn.
+    /// `None` if the round was withdrawn, or has nothing for this lane.
     layout: Option<Arc<Layout>>,
+    stripes: Arc<[Stripe]>,
     /// The turn of its first shard: see [`plan::Circle::cut`].
     turn: u64,
 }
@@ -63,30 +64,37 @@ impl Exchange {
         }
     }
 
-    /// A round was announced. Rounds must be given in order, from 0.
+    /// A round was announced, of which this lane has these stripes. Rounds in which it has none are left out.
+    pub fn handle_stripes(&mut self, round: u32, layout: Arc<Layout>, stripes: Arc<[Stripe]>) {
+        assert!(round as usize >= self.rounds.len() && !stripes.is_empty(), "rounds come in order");
+        self.skip_to(round);
+        self.add_round(round, Some(layout), stripes);
+    }
+
+    /// The same for a lane that has all of the round, with no shard cut further.
     pub fn handle_round(&mut self, round: u32, layout: Arc<Layout>) {
-        assert_eq!(round as usize, self.rounds.len(), "rounds come in order");
-        self.add_round(round, Some(layout));
+        let whole = |shard| Stripe { shard, range: layout.shard(shard), is_spread: false };
+        self.handle_stripes(round, layout.clone(), (0..layout.shards()).map(whole).collect());
+    }
+
+    fn skip_to(&mut self, round: u32) {
+        (self.rounds.len() as u32..round).for_each(|round| self.add_round(round, None, Arc::default()));
     }
 
     /// Gives up rounds that some host will never start: all from the first on. Their chunks are dropped from here on.
     pub fn handle_withdraw(&mut self, rounds: Range<u32>) {
         let first = rounds.start;
-        assert!(
-            (first as usize..=rounds.end as usize).contains(&self.rounds.len()),
-            "only the last rounds are withdrawn"
-        );
+        assert!(self.rounds.len() <= rounds.end as usize, "only the last rounds are withdrawn");
         self.rounds.truncate(first as usize);
         self.started.retain(|place| place.0 < first);
         self.shards.retain(|place, _| place.0 < first);
         self.next = self.next.min((first, 0));
-        rounds.for_each(|round| self.add_round(round, None));
+        self.skip_to(rounds.end);
     }
 
-    fn add_round(&mut self, round: u32, layout: Option<Arc<Layout>>) {
-        let after =
-            |last: &Round| last.turn.wrapping_add(last.layout.as_ref().map_or(0, |layout| layout.shards().into()));
-        self.rounds.push(Round { layout, turn: self.rounds.last().map_or(self.team.attempt.index, after) });
+    fn add_round(&mut self, round: u32, layout: Option<Arc<Layout>>, stripes: Arc<[Stripe]>) {
+        let after = |last: &Round| last.turn.wrapping_add(last.stripes.len() as u64);
+        self.rounds.push(Round { layout, stripes, turn: self.rounds.last().map_or(self.team.attempt.index, after) });
         while let Some(entry) = self.early.first_entry().filter(|entry| entry.key().0.round == round) {
             let ((head, from), payload) = entry.remove_entry();
             if let Err(why) = self.deliver(from, head, payload) {
@@ -198,7 +206,7 @@ impl Exchange {
     fn deliver(&mut self, from: usize, head: ChunkHead, payload: Bytes) -> Result<(), BadChunk> {
         let place = (head.round, head.shard);
         let Some(layout) = self.rounds[head.round as usize].layout.clone() else { return Ok(()) };
-        if head.shard >= layout.shards() {
+        if head.shard as usize >= self.rounds[head.round as usize].stripes.len() {
             return Err(BadChunk::NoSuchShard);
         }
         if place < *self.started.front().unwrap_or(&self.next) {
@@ -212,7 +220,8 @@ impl Exchange {
     fn open(&mut self, place: Place, layout: Arc<Layout>) -> (&mut Shard, &mut Actions) {
         let shard = self.shards.entry(place).or_insert_with(|| {
             let turn = self.rounds[place.0 as usize].turn.wrapping_add(place.1.into());
-            Shard::new(&self.team, self.circles.in_turn(turn), layout, place, turn)
+            let stripe = &self.rounds[place.0 as usize].stripes[place.1 as usize];
+            Shard::new(&self.team, self.circles.in_turn(turn), layout, stripe, place, turn)
         });
         (shard, &mut self.actions)
     }
@@ -235,7 +244,7 @@ impl Exchange {
 
     fn start_next(&mut self) -> bool {
         let place @ (round, shard) = self.next;
-        let Some(Round { layout, .. }) = self.rounds.get(round as usize) else { return false };
+        let Some(Round { layout, stripes, .. }) = self.rounds.get(round as usize) else { return false };
         let Some(layout) = layout.clone() else {
             self.next = (round + 1, 0);
             return true;
@@ -243,7 +252,7 @@ impl Exchange {
         if self.started.len() >= self.team.tuning.window {
             return false;
         }
-        self.next = if shard + 1 < layout.shards() { (round, shard + 1) } else { (round + 1, 0) };
+        self.next = if shard + 1 < stripes.len() as u32 { (round, shard + 1) } else { (round + 1, 0) };
         self.started.push_back(place);
         let (shard, actions) = self.open(place, layout);
         shard.start(actions);

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::message::{Action, BadChunk, ChunkHead, ChunkKind, Done, Task, Work};
-use super::plan::{Circle, Cut, Team};
-use crate::Layout;
+use super::plan::{Circle, Cut, Team, Tuning};
 use crate::sum::{Chunk, Overflow, Summary, Totals};
+use crate::{Layout, Stripe};
 
 pub(super) type Actions = VecDeque<Action>;
 
@@ -44,14 +44,16 @@ impl Shard {
         team: &Team,
         circles: Arc<[Circle]>,
         layout: Arc<Layout>,
+        stripe: &Stripe,
         (round, shard): (u32, u32),
         turn: u64,
     ) -> Self {
         let mut levels = Vec::new();
-        let mut next = Some(layout.shard(shard)).filter(|range| !range.is_empty());
+        let tuning = if stripe.is_spread { Tuning { intake: 0, ..team.tuning } } else { team.tuning };
+        let mut next = Some(stripe.range.clone()).filter(|range| !range.is_empty());
         for circle in circles.iter() {
             let Some(range) = next else { break };
-            let cut = circle.cut(range, team.tuning, turn);
+            let cut = circle.cut(range, tuning, turn);
             let mine = cut.owned_by(circle.my_seat);
             next = mine.map(|part| cut.part(part));
             let partials = Slots::new(mine.map_or(0, |_| circle.hosts.len()));

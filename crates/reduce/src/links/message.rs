@@ -24,7 +24,7 @@ pub enum LinkMessage {
         from: HostId,
         errand: Errand,
     },
-    /// It is answered on the receiver's own connection, so it tests both directions.
+    /// It is answered on the connection that the receiver sends chunks on, so it tests both directions.
     Ping,
     Pong,
     /// The receiver's payload is arriving slowly, and its pings wait behind that. It also keeps an idle connection open.
@@ -50,7 +50,9 @@ pub struct ConnectionId(pub(super) u64);
 pub enum LinkAction {
     /// Dial this peer, in place of any connection to it. What is sent meanwhile waits for the handshake.
     Dial(HostId, ConnectionId),
-    HangUp(HostId),
+    /// Send to this peer on the last connection that it has dialled, in place of any other.
+    Adopt(HostId),
+    HangUp(HostId, ConnectionId),
     Send {
         to: Vec<HostId>,
         message: LinkMessage,
@@ -66,7 +68,7 @@ pub enum LinkAction {
     Report(LinkReport),
 }
 
-/// How a [`LinkAction::Dial`] is getting on.
+/// How a [`LinkAction::Dial`] is getting on. Of a connection that a peer has dialled, only the end is told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionEvent {
     /// The peer's kernel has accepted the connection, which it does however busy the peer is. The handshake begins.

@@ -1,6 +1,6 @@
 //! One host's links to the others, as a pure state machine: what to dial, which way a chunk goes, and what has failed.
 //!
-//! A link is two one-way connections. Each remedy is tried only on the link that needs it, since handshakes and copies
+//! A link is normally one [connection](connections). Each remedy is tried only on the link that needs it, since handshakes and copies
 //! are load, and an overloaded fleet looks just like one with bad links.
 //!
 //! | what happens | remedy |
@@ -8,8 +8,9 @@
 //! | a chunk is overdue | It is asked for through a relay host. The sender answers the same way, and keeps to that route until its own connection has carried a ping |
 //! | a connection closes with chunks on it | It is dialled again, and they are sent again. A second failure is reported |
 //! | an awaited peer is silent beyond its [deadline](silence) | That is reported, and withdrawn if the peer is heard after all |
-//! | it is still silent when the next attempt begins | Both connections of that link are replaced, and of each that has not answered the [`survey`] |
+//! | it is still silent when the next attempt begins | That link's connection is replaced, and that of each that has not answered the [`survey`] |
 
+mod connections;
 mod message;
 mod sent;
 mod silence;
@@ -27,6 +28,7 @@ use instep_protocol::membership::Membership;
 use instep_protocol::message::LinkReport;
 use instep_protocol::{HostId, Step, Time};
 
+use self::connections::{Connection, Stage};
 pub use self::message::{ConnectionEvent, ConnectionId, Errand, Inflow, LinkAction, LinkMessage};
 use self::sent::{Route, SentChunks};
 use self::silence::{Awaited, Silences};
@@ -40,23 +42,11 @@ const STRAIGHT_EVERY: u32 = 4;
 /// If the connections from this many relay hosts are all busy, it is this host's own network that is slow.
 const RELAYS_CONSIDERED: usize = 3;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    Dialling,
-    Handshaking,
-    Established,
-}
-
-struct Connection {
-    id: ConnectionId,
-    stage: Stage,
-    /// For how long it has been in that stage, counted in ticks.
-    age: Duration,
-}
-
 /// What lasts for one attempt in which this host has members.
 struct Attempt {
     step: Step,
+    me: HostId,
+    listeners: Vec<HostId>,
     membership: Arc<Membership>,
     sent: SentChunks,
     /// The peers whose connections have closed with chunks on them.
@@ -80,7 +70,10 @@ impl Attempt {
 pub struct Links {
     attempt: Option<Attempt>,
     connections: BTreeMap<HostId, Connection>,
+    unadopted: BTreeMap<HostId, ConnectionId>,
     last_id: ConnectionId,
+    /// `last_id` when this host last ceased to have a part in attempts.
+    last_id_as_member: ConnectionId,
     /// The relay host for each peer whose connection has stalled.
     relays: BTreeMap<HostId, HostId>,
     silences: Silences,
@@ -96,20 +89,27 @@ impl Links {
         self.actions.pop_front()
     }
 
-    /// An attempt has begun, with this team and exchange if this host has a part in it. Connections between survivors
-    /// are kept, and new ones are made while the workers compute.
-    pub fn handle_attempt(&mut self, part: Option<(&Team, &Exchange)>) {
+    /// An attempt has begun, with this team if this host has a part in it. Connections between survivors are kept.
+    pub fn handle_attempt(&mut self, team: Option<&Team>) {
         let last = self.attempt.take();
         let mut dead: BTreeSet<HostId> = self.silences.failed().collect();
         self.silences.next_attempt();
         self.overdue.next_attempt();
-        let Some((team, exchange)) = part else { return };
+        let Some(team) = team else {
+            if last.is_some() {
+                self.last_id_as_member = self.last_id;
+            }
+            return;
+        };
 
         let is_member = |peer: &HostId| team.membership.host(*peer).is_some();
         let is_needed = |peer: &HostId| is_member(peer) || team.listeners.iter().any(|it| it.host.id == *peer);
         // A host that was out may have been cut off, and its old connections would then sit out TCP's backoff.
-        let dropped = self.connections.extract_if(.., |peer, _| last.is_none() || !is_needed(peer));
-        self.actions.extend(dropped.map(|(peer, _)| LinkAction::HangUp(peer)));
+        let newest_old = self.last_id_as_member;
+        self.hang_up(|peer, id| match &last {
+            Some(last) => !is_needed(&peer) && (last.membership.host(peer).is_some() || last.listeners.contains(&peer)),
+            None => id.0 <= newest_old.0,
+        });
         dead.retain(is_member);
         if !dead.is_empty() {
             let unanswered = last.iter().flat_map(|last| last.survey.unanswered());
@@ -118,6 +118,8 @@ impl Links {
         self.relays.retain(|peer, via| is_member(peer) && is_member(via));
         self.attempt = Some(Attempt {
             step: team.step,
+            me: team.membership.hosts[team.me].host.id,
+            listeners: team.listeners.iter().map(|listener| listener.host.id).collect(),
             membership: team.membership.clone(),
             sent: SentChunks::default(),
             redialled: BTreeSet::new(),
@@ -130,63 +132,19 @@ impl Links {
             self.dial(peer);
             self.send(peer, LinkMessage::Redial);
         }
-        for peer in exchange.peers().into_iter().map(|index| team.membership.hosts[index].host.id) {
-            self.connect(peer);
+    }
+
+    /// Makes the open attempt's connections while the workers compute. Of two peers, the one with the lower id dials.
+    pub fn prepare(&mut self, exchange: &Exchange) {
+        for index in exchange.peers() {
+            let Some(attempt) = &self.attempt else { return };
+            let peer = attempt.host(index);
+            if attempt.me < peer {
+                self.connect(peer);
+            }
             if self.relays.contains_key(&peer) {
                 self.send(peer, LinkMessage::Ping);
             }
-        }
-    }
-
-    /// Dials this member or listener, unless there is a connection to it.
-    pub fn connect(&mut self, peer: HostId) {
-        if !self.connections.contains_key(&peer) {
-            self.dial(peer);
-        }
-    }
-
-    /// A new connection first carries all that the last one may have lost.
-    fn dial(&mut self, peer: HostId) {
-        self.last_id.0 += 1;
-        self.connections.insert(peer, Connection { id: self.last_id, stage: Stage::Dialling, age: Duration::ZERO });
-        self.actions.push_back(LinkAction::Dial(peer, self.last_id));
-        for (head, payload) in self.attempt.iter().flat_map(|attempt| attempt.sent.sent_directly_to(peer)) {
-            let message = LinkMessage::Direct(Errand::Chunk(head));
-            self.actions.push_back(LinkAction::Send { to: vec![peer], message, payload });
-        }
-    }
-
-    pub fn handle_connection(&mut self, peer: HostId, id: ConnectionId, event: ConnectionEvent) {
-        let Some(connection) = self.connections.get_mut(&peer).filter(|connection| connection.id == id) else { return };
-        let took = std::mem::take(&mut connection.age);
-        match event {
-            ConnectionEvent::Accepted => connection.stage = Stage::Handshaking,
-            ConnectionEvent::Established => {
-                connection.stage = Stage::Established;
-                self.silences.handle_answer(peer, took);
-                if self.attempt.as_mut().is_some_and(|attempt| attempt.undelivered.remove(&peer)) {
-                    self.report();
-                }
-            }
-            ConnectionEvent::Closed => {
-                let had_worked = connection.stage == Stage::Established;
-                self.handle_closed(peer, had_worked);
-            }
-        }
-    }
-
-    fn handle_closed(&mut self, peer: HostId, had_worked: bool) {
-        self.connections.remove(&peer);
-        self.actions.push_back(LinkAction::HangUp(peer));
-        let Some(attempt) = &mut self.attempt else { return };
-        if attempt.sent.sent_directly_to(peer).is_empty() {
-            return;
-        }
-        if had_worked && attempt.redialled.insert(peer) {
-            self.dial(peer);
-        } else {
-            attempt.undelivered.insert(peer);
-            self.report();
         }
     }
 
@@ -257,13 +215,7 @@ impl Links {
                 self.relays.remove(&from);
                 self.attempt.iter_mut().for_each(|attempt| attempt.survey.handle_pong(from));
             }
-            LinkMessage::Redial => {
-                // If both ends have noticed, this connection has only just been replaced.
-                let is_new = |it: &Connection| it.stage == Stage::Handshaking || it.age < self.silences.deadline() / 2;
-                if !self.connections.get(&from).is_some_and(is_new) {
-                    self.dial(from);
-                }
-            }
+            LinkMessage::Redial => self.handle_redial(from),
             LinkMessage::Alive | LinkMessage::Forward { .. } | LinkMessage::Forwarded { .. } => {}
         }
         None

@@ -8,7 +8,9 @@ use instep_protocol::host::{Round, Team};
 use instep_protocol::piece::Buffer;
 use instep_protocol::saved::part_hash;
 use instep_protocol::{AttemptId, HostId, encode};
-use instep_reduce::{Action, BadChunk, ChunkHead, Exchange, Layout, find_non_finite, sum_local};
+use instep_reduce::{
+    Action, BadChunk, ChunkHead, Exchange, LanePlan, LaneReports, Layout, Stripe, find_non_finite, sum_local,
+};
 
 use super::passing::{PassedShard, pass_on};
 use super::{Agent, Held};
@@ -18,6 +20,7 @@ use crate::storage::Piece;
 use crate::world::World;
 
 pub struct Chunk {
+    lane: usize,
     from: HostId,
     head: ChunkHead,
     payload: Bytes,
@@ -25,9 +28,18 @@ pub struct Chunk {
 
 pub struct Exchanging {
     team: Team,
-    pub exchange: Exchange,
+    plan: LanePlan,
+    pub lanes: Vec<Lane>,
+    pub reports: LaneReports,
     rounds: BTreeMap<u32, (Round, Arc<Layout>)>,
-    shards: BTreeMap<Buffer, Vec<Piece>>,
+    shards: BTreeMap<Buffer, BTreeMap<u32, Piece>>,
+}
+
+pub struct Lane {
+    pub exchange: Exchange,
+    stripes: BTreeMap<u32, Arc<[Stripe]>>,
+    /// The finished stripes of an unfinished shard.
+    result: Vec<u8>,
 }
 
 impl Exchanging {
@@ -42,10 +54,17 @@ impl Agent {
         self.begun = attempt;
         self.workers.values_mut().for_each(|worker| worker.read = 0);
         self.exchanging = team.map(|team| {
-            let exchange = Exchange::new(instep_reduce::Team::of(attempt, &team, world.scenario.tuning));
-            Exchanging { team, exchange, rounds: BTreeMap::new(), shards: BTreeMap::new() }
+            let plan = LanePlan::new(&team.membership, world.scenario.striping());
+            let shape = instep_reduce::Team::of(attempt, &team, plan.tune(world.scenario.tuning));
+            let lane =
+                |_| Lane { exchange: Exchange::new(shape.clone()), stripes: BTreeMap::new(), result: Vec::new() };
+            let (lanes, reports) = (self.peers.iter().map(lane).collect(), LaneReports::new(attempt));
+            Exchanging { team, plan, lanes, reports, rounds: BTreeMap::new(), shards: BTreeMap::new() }
         });
-        self.peers.links.handle_attempt(self.exchanging.as_ref().map(|it| (&it.team, &it.exchange)));
+        for (lane, peers) in self.peers.iter_mut().enumerate() {
+            peers.links.handle_attempt(self.exchanging.as_ref().map(|it| &it.team));
+            self.exchanging.iter().for_each(|it| peers.links.prepare(&it.lanes[lane].exchange));
+        }
         std::mem::take(&mut self.early).into_iter().for_each(|chunk| self.deliver(world, chunk));
     }
 
@@ -54,25 +73,39 @@ impl Agent {
             return world.check(broken(Promise::Contract, "a round comes outside an attempt".into()));
         };
         let layout = Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.extent.shard_bytes()));
-        exchanging.exchange.handle_round(round.index, layout.clone());
+        for (lane, stripes) in exchanging.lanes.iter_mut().zip(exchanging.plan.add_round(&layout)) {
+            if !stripes.is_empty() {
+                lane.exchange.handle_stripes(round.index, layout.clone(), stripes.clone());
+                lane.stripes.insert(round.index, stripes);
+            }
+        }
         exchanging.rounds.insert(round.index, (round, layout));
     }
 
     pub(super) fn withdraw(&mut self, world: &mut World, rounds: std::ops::Range<u32>) {
         world.count("rounds withdrawn");
-        self.exchanging.iter_mut().for_each(|exchanging| exchanging.exchange.handle_withdraw(rounds.clone()));
+        let Some(exchanging) = &mut self.exchanging else { return };
+        exchanging.plan.withdraw(rounds.clone());
+        exchanging.lanes.iter_mut().for_each(|lane| lane.exchange.handle_withdraw(rounds.clone()));
     }
 
-    pub(super) fn receive_chunk(&mut self, world: &mut World, from: HostId, head: ChunkHead, payload: Bytes) {
-        self.deliver(world, Chunk { from, head, payload });
+    pub(super) fn receive_chunk(
+        &mut self,
+        world: &mut World,
+        lane: usize,
+        from: HostId,
+        head: ChunkHead,
+        payload: Bytes,
+    ) {
+        self.deliver(world, Chunk { lane, from, head, payload });
     }
 
     fn deliver(&mut self, world: &mut World, chunk: Chunk) {
-        let Chunk { from, head, .. } = chunk;
+        let Chunk { lane, from, head, .. } = chunk;
         match &mut self.exchanging {
             Some(exchanging) if head.attempt == self.begun => {
                 let place = exchanging.place_of(from);
-                let taken = place.map(|place| exchanging.exchange.handle_chunk(place, head, chunk.payload));
+                let taken = place.map(|place| exchanging.lanes[lane].exchange.handle_chunk(place, head, chunk.payload));
                 // A chunk that was sent again may have been only late.
                 if !matches!(taken, Some(Ok(()) | Err(BadChunk::Duplicate))) {
                     world.check(broken(Promise::Contract, format!("an honest chunk is refused: {taken:?}")));
@@ -83,7 +116,7 @@ impl Agent {
             Some(exchanging) => {
                 if let Some(place) = exchanging.place_of(from) {
                     world.count("chunks of old attempts");
-                    exchanging.exchange.handle_chunk(place, head, chunk.payload).ok();
+                    exchanging.lanes[lane].exchange.handle_chunk(place, head, chunk.payload).ok();
                 }
             }
             None => {}
@@ -93,7 +126,8 @@ impl Agent {
     /// Carries out one of the exchange's actions, if it has any.
     pub(super) fn exchange_once(&mut self, world: &mut World) -> bool {
         let Some(exchanging) = &mut self.exchanging else { return false };
-        let Some(action) = exchanging.exchange.poll() else { return false };
+        let next = exchanging.lanes.iter_mut().enumerate().find_map(|(lane, it)| Some((lane, it.exchange.poll()?)));
+        let Some((lane, action)) = next else { return false };
         let source = |round: u32, who: usize, tensor: usize| {
             let (members, places) = (&exchanging.team.contributors, &exchanging.rounds[&round].0.places);
             world.arenas[self.workers[&members[who]].pid].tensor_at(places[tensor * members.len() + who])
@@ -102,28 +136,31 @@ impl Agent {
             Action::SumLocal { round, shard, range, totals } => {
                 let (Round { contributors, .. }, layout) = &exchanging.rounds[&round];
                 let partial = sum_local(layout, range, contributors, totals, |who, tensor| source(round, who, tensor));
-                exchanging.exchange.handle_local(round, shard, partial);
+                exchanging.lanes[lane].exchange.handle_local(round, shard, partial);
             }
-            Action::Compute(task) => exchanging.exchange.handle_done(task.run()),
-            Action::Send { to, head, payload } => self.peers.links.send_chunk(world.now, &to, head, payload),
+            Action::Compute(task) => exchanging.lanes[lane].exchange.handle_done(task.run()),
+            Action::Send { to, head, payload } => self.peers[lane].links.send_chunk(world.now, &to, head, payload),
             Action::Overflow { round, tensor } => {
                 self.host.handle_overflow(self.begun, exchanging.rounds[&round].0.signatures[tensor].clone());
             }
             Action::Finished { round, shard, parts, has_non_finite } => {
                 if !parts.is_empty() {
-                    self.peers.links.handle_finished((round, shard), &exchanging.exchange);
+                    self.peers[lane].links.handle_finished((round, shard), &exchanging.lanes[lane].exchange);
                 }
                 let (Round { signatures, first_shard, extent, contributors, .. }, layout) = &exchanging.rounds[&round];
+                let Stripe { shard, range, .. } = exchanging.lanes[lane].stripes[&round][shard as usize].clone();
                 if has_non_finite {
                     let source = |who, tensor| source(round, who, tensor);
-                    self.host.handle_non_finite(
-                        self.begun,
-                        find_non_finite(layout, layout.shard(shard), contributors, source),
-                    );
+                    self.host
+                        .handle_non_finite(self.begun, find_non_finite(layout, range.clone(), contributors, source));
                 }
-                let mut bytes = parts.concat();
-                let last = shard + 1 == extent.shards;
-                if last {
+                let result = &mut exchanging.lanes[lane].result;
+                parts.iter().for_each(|part| result.extend_from_slice(part));
+                if range.end < layout.shard(shard).end {
+                    return true;
+                }
+                let mut bytes = std::mem::take(result);
+                if shard + 1 == extent.shards {
                     signatures.iter().for_each(|signature| bytes.extend(encode(signature)));
                     bytes.extend([extent.payload as u32, shard + 1].into_iter().flat_map(u32::to_le_bytes));
                 }
@@ -132,13 +169,13 @@ impl Agent {
                 let shards = exchanging.shards.entry(buffer).or_default();
                 let range = extent.shard(shard);
                 let piece = Piece { bytes: bytes.into(), len: range.end - range.start };
-                shards.push(piece.clone());
+                shards.insert(shard, piece.clone());
                 let passed =
                     PassedShard { round: buffer, number: shard, count: extent.shards, piece, was_asked_for: false };
                 let listeners = exchanging.team.listeners.iter().filter(|it| it.takes(first_shard + shard));
                 pass_on(world, self.machine, listeners.map(|it| it.host.id), &passed);
-                if last {
-                    self.buffers.insert(buffer, Held::new(std::mem::take(shards)));
+                if shards.len() == extent.shards as usize {
+                    self.buffers.insert(buffer, Held::new(std::mem::take(shards).into_values().collect()));
                 }
                 self.host.handle_shard(self.begun, round, shard, hash);
             }

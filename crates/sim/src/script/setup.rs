@@ -31,6 +31,8 @@ pub struct Setup {
     pub late_hosts: usize,
     /// Hosts are dealt out to so many zones in turn.
     pub zones: usize,
+    /// How many lanes the all-reduce has.
+    pub lanes: u16,
     /// How many workers each host runs.
     pub workers_per_host: u32,
     /// `--min-workers`.
@@ -87,6 +89,7 @@ impl Default for Setup {
             spares: 0,
             late_hosts: 0,
             zones: 1,
+            lanes: 1,
             workers_per_host: 1,
             min_workers: 1,
             coordinators: 1,
@@ -199,6 +202,7 @@ impl Setup {
             compute: self.compute.mul_f64(perturbation.compute),
             latency: perturbation.latency,
             zones: self.zones,
+            lanes: self.lanes,
             tuning: instep_reduce::Tuning { direct_up_to: 48, radix: 6, intake: 4096, links: 1, window: 2 },
             tensors: 2,
             renames: false,

@@ -11,6 +11,7 @@ mod failover;
 mod fallback;
 mod full_store;
 mod handover;
+mod lanes;
 mod large_spares;
 mod last_copies;
 mod last_snapshot_lost;
