@@ -57,10 +57,6 @@ impl Flow {
     pub fn is_busy(&self) -> bool {
         lock(&self.0).is_busy
     }
-
-    pub fn is_closed(&self) -> bool {
-        Arc::strong_count(&self.0) == 1
-    }
 }
 
 #[cfg(test)]

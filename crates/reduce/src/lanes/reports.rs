@@ -1,9 +1,9 @@
 //! One report for the leader, from those of a host's lanes. A link has failed if it has in any lane.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use instep_protocol::AttemptId;
 use instep_protocol::message::LinkReport;
+use instep_protocol::{AttemptId, HostId};
 
 #[derive(Debug, Default)]
 pub struct LaneReports {
@@ -14,6 +14,14 @@ pub struct LaneReports {
 impl LaneReports {
     pub fn new(attempt: AttemptId) -> Self {
         Self { attempt, by_lane: BTreeMap::new() }
+    }
+
+    /// The peers that other lanes will dial again. Whatever has cut their connections has probably cut this lane's too,
+    /// even if the attempt did not get far enough to show it, and the leader takes a second failure for a broken link.
+    pub fn dead_beside(&self, lane: usize) -> BTreeSet<HostId> {
+        let others = self.by_lane.iter().filter(|(other, report)| **other != lane && !report.failed.is_empty());
+        let dead = others.flat_map(|(_, it)| it.failed.iter().chain(it.survey.iter().flat_map(|it| &it.unanswered)));
+        dead.copied().collect()
     }
 
     /// Returns the host's report, unless the lane has yet to hear that its attempt is over.

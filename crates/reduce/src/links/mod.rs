@@ -89,10 +89,12 @@ impl Links {
         self.actions.pop_front()
     }
 
-    /// An attempt has begun, with this team if this host has a part in it. Connections between survivors are kept.
-    pub fn handle_attempt(&mut self, team: Option<&Team>) {
+    /// An attempt has begun, with this team if this host has a part in it. Connections between survivors are kept,
+    /// except those that have failed, and those to the peers that [other lanes](crate::LaneReports::dead_beside) found `dead`.
+    pub fn handle_attempt(&mut self, team: Option<&Team>, mut dead: BTreeSet<HostId>) {
         let last = self.attempt.take();
-        let mut dead: BTreeSet<HostId> = self.silences.failed().collect();
+        dead.retain(|peer| self.connections.contains_key(peer) && !is_handshaking(&self.connections, *peer));
+        dead.extend(self.silences.failed());
         self.silences.next_attempt();
         self.overdue.next_attempt();
         let Some(team) = team else {

@@ -58,7 +58,7 @@ impl Owner {
 
     /// Returns the peers that it dials.
     fn begin_attempt(&mut self) -> Vec<u32> {
-        self.links.handle_attempt(Some(&self.team));
+        self.links.handle_attempt(Some(&self.team), BTreeSet::new());
         self.links.prepare(&self.exchange);
         let dialled = |action| if let LinkAction::Dial(peer, _) = action { Some(peer.disk) } else { None };
         self.links.actions.drain(..).filter_map(dialled).collect()

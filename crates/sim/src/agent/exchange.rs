@@ -53,6 +53,7 @@ impl Agent {
         self.perform_link_actions(world);
         self.begun = attempt;
         self.workers.values_mut().for_each(|worker| worker.read = 0);
+        let reports = self.exchanging.take().map(|last| last.reports).unwrap_or_default();
         self.exchanging = team.map(|team| {
             let plan = LanePlan::new(&team.membership, world.scenario.striping());
             let shape = instep_reduce::Team::of(attempt, &team, plan.tune(world.scenario.tuning));
@@ -62,7 +63,7 @@ impl Agent {
             Exchanging { team, plan, lanes, reports, rounds: BTreeMap::new(), shards: BTreeMap::new() }
         });
         for (lane, peers) in self.peers.iter_mut().enumerate() {
-            peers.links.handle_attempt(self.exchanging.as_ref().map(|it| &it.team));
+            peers.links.handle_attempt(self.exchanging.as_ref().map(|it| &it.team), reports.dead_beside(lane));
             self.exchanging.iter().for_each(|it| peers.links.prepare(&it.lanes[lane].exchange));
         }
         std::mem::take(&mut self.early).into_iter().for_each(|chunk| self.deliver(world, chunk));

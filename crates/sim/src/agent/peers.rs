@@ -118,6 +118,7 @@ impl Agent {
             }
             PeerPacket::Reset(wire) => self.peers[wire.lane].handle_reset(peer, wire),
             PeerPacket::Message { wire, breaks, message, payload } => {
+                trace!(world, Messages, "a{} <- a{} in lane {}: {message:?}", self.pid, peer.boot, wire.lane);
                 let since = world.net.breaks(world.homes[peer.boot as Pid], self.machine);
                 if since.resets != breaks.resets {
                     self.peers[wire.lane].handle_reset(peer, wire);
@@ -223,6 +224,7 @@ impl Agent {
             Stage::Dialling { .. } => {
                 *stage = Stage::Handshaking { until: world.now + HANDSHAKE };
                 world.count("handshakes between hosts");
+                trace!(world, Messages, "a{} dials a{} in lane {lane}", self.pid, peer.boot);
                 self.send_packet(world, peer, PeerPacket::Greeting(wire));
                 ConnectionEvent::Accepted
             }
