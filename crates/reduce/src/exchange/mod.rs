@@ -164,6 +164,11 @@ impl Exchange {
         self.started.front().copied()
     }
 
+    /// Whether hosts sum in more than one level.
+    pub(crate) fn is_in_grid(&self) -> bool {
+        self.team.grid.depth() > 1
+    }
+
     /// The most shards that are started and unfinished.
     pub(crate) fn window(&self) -> usize {
         self.team.tuning.window

@@ -34,11 +34,13 @@ use self::sent::{Route, SentChunks};
 use self::silence::{Awaited, Silences};
 use self::survey::Survey;
 use crate::exchange::Overdue;
-use crate::{ChunkHead, Exchange, Place};
+use crate::{ChunkHead, ChunkKind, Exchange, Place};
 
 const TICK: Duration = Duration::from_millis(100);
 /// One request in this many goes straight to the peer, in case it is the relay hosts that can't be reached.
 const STRAIGHT_EVERY: u32 = 4;
+/// The alarms, counted from 0, at which a host of a grid doesn't ask for results again.
+const SKIPPED_IN_A_GRID: std::ops::Range<u32> = 1..3;
 /// If the connections from this many relay hosts are all busy, it is this host's own network that is slow.
 const RELAYS_CONSIDERED: usize = 3;
 
@@ -263,6 +265,13 @@ impl Links {
             let Some(attempt) = &self.attempt else { return };
             let peer = attempt.host(index);
             if inflow.is_flowing(peer, self.overdue.usual()) {
+                continue;
+            }
+            // In a grid all wait for the few hosts at the top, and a storm of requests would only make those later.
+            if exchange.is_in_grid()
+                && SKIPPED_IN_A_GRID.contains(&asked_before)
+                && heads.iter().all(|head| head.kind == ChunkKind::Result)
+            {
                 continue;
             }
             let route = if (asked_before + 1).is_multiple_of(STRAIGHT_EVERY) {

@@ -5,7 +5,7 @@ use instep_protocol::membership::{HostInfo, HostMembers};
 use instep_protocol::tensor::{DType, Op, Signature};
 
 use super::*;
-use crate::{ChunkKind, Layout, Tuning};
+use crate::{Layout, Tuning};
 
 const PEERS: u32 = 5;
 
