@@ -166,15 +166,22 @@ fn fold<R: Rule, I: Input<R>>(
     let mut has_non_finite = false;
     let block: &mut [R::Wide] = cast_slice_mut(&mut block.0);
     let (elements, step) = (len / size_of::<I::Element>(), block.len());
-    let (passes, rest) = sources.as_chunks::<SOURCES_A_PASS>();
     for at in (0..elements).step_by(step) {
         let sums = &mut block[..step.min(elements - at)];
-        sums.fill(R::identity());
+        let (first, later) = sources.split_at(sources.len().min(SOURCES_A_PASS));
+        match first.len() {
+            0 => sums.fill(R::identity()),
+            1 => pass::<R, I, 1, true>(sums, first, at),
+            2 => pass::<R, I, 2, true>(sums, first, at),
+            3 => pass::<R, I, 3, true>(sums, first, at),
+            _ => pass::<R, I, SOURCES_A_PASS, true>(sums, first, at),
+        }
+        let (passes, rest) = later.as_chunks::<SOURCES_A_PASS>();
         for sources in passes {
-            pass::<R, I, SOURCES_A_PASS>(sums, sources, at);
+            pass::<R, I, SOURCES_A_PASS, false>(sums, sources, at);
         }
         for source in rest {
-            pass::<R, I, 1>(sums, std::array::from_ref(source), at);
+            pass::<R, I, 1, false>(sums, std::slice::from_ref(source), at);
         }
         match divisor {
             None => out.extend_from_slice(cast_slice(sums)),
@@ -185,15 +192,19 @@ fn fold<R: Rule, I: Input<R>>(
 }
 
 #[inline(always)]
-fn pass<R: Rule, I: Input<R>, const N: usize>(sums: &mut [R::Wide], sources: &[Source; N], at: usize) {
+fn pass<R: Rule, I: Input<R>, const N: usize, const IS_FIRST: bool>(
+    sums: &mut [R::Wide],
+    sources: &[Source],
+    at: usize,
+) {
     let none: &[Unaligned<I::Element>] = &[];
     let mut columns = [(none, R::identity()); N];
-    for (column, source) in columns.iter_mut().zip(sources) {
+    for (column, source) in columns.iter_mut().zip(&sources[..N]) {
         *column = (&cast_slice(source.bytes)[at..][..sums.len()], R::factor(source.factor));
     }
     // With one index for all, the bounds checks go and the loop vectorises.
     for i in 0..sums.len() {
-        let mut sum = sums[i];
+        let mut sum = if IS_FIRST { R::identity() } else { sums[i] };
         for &(elements, factor) in &columns {
             sum = R::combine(sum, I::term(elements[i].0, factor));
         }
