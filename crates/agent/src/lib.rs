@@ -9,6 +9,7 @@ mod collective;
 mod control;
 mod coordinator_list;
 mod coordinators;
+mod delegates;
 mod disk_scheduler;
 mod disk_writer;
 mod environment;
@@ -106,7 +107,7 @@ fn failed_to(what: impl Into<String>) -> impl FnOnce(std::io::Error) -> Error {
 
 /// Runs a host until its workers are done and the job can do without it.
 pub fn run(options: Options) -> Result<Outcome, Error> {
-    limit_malloc_arenas();
+    limit_malloc_arenas(40);
     let disk = Arc::new(Disk::open(&options.dir)?);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut data = runtime::Builder::new_multi_thread();
@@ -170,12 +171,12 @@ fn free_shared_memory(heap: Arc<Heap>, control_thread: &JoinHandle<()>) {
 }
 
 /// The blocking pool's threads come and go, and each would get an arena of its own, which never shrinks.
-fn limit_malloc_arenas() {
+pub fn limit_malloc_arenas(arenas: i32) {
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a number that `malloc` reads.
     unsafe {
         use collective::lanes::knob;
-        libc::mallopt(libc::M_ARENA_MAX, knob("K_ARENA", 40) as i32);
+        libc::mallopt(libc::M_ARENA_MAX, knob("K_ARENA", arenas as u64) as i32);
         if knob("K_MAL", 1) == 1 {
             libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
             libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
@@ -194,7 +195,8 @@ fn introduce(options: &Options, disk: &Disk, port: u16) -> HostInfo {
         address: format!("{}:{port}", options.advertise),
         name: options.name.clone().unwrap_or_else(|| format!("{machine}:{port}")),
         zone: options.zone.clone().unwrap_or_default(),
-        cores: std::thread::available_parallelism().map_or(1, |cores| cores.get().try_into().unwrap_or(u16::MAX)),
+        cores: (std::thread::available_parallelism().map_or(1, |cores| cores.get().try_into().unwrap_or(u16::MAX)))
+            .min(collective::lanes::knob("K_CORES", 999) as u16),
     }
 }
 

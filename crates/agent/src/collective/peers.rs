@@ -9,6 +9,7 @@ use tokio::time::timeout;
 
 use super::inbox::Input;
 use super::lanes::Lanes;
+use crate::event_sender::EventSender;
 use crate::fetch::PieceServer;
 use crate::message::Purpose;
 
@@ -20,6 +21,7 @@ pub const IDLE: Duration = Duration::from_secs(120);
 pub struct Server {
     pub me: HostId,
     pub lanes: Lanes,
+    pub event_sender: EventSender,
     pub pieces: PieceServer,
 }
 
@@ -34,6 +36,9 @@ impl Server {
                         server.lanes.post(lane.into(), Input::Incoming(from, Box::new((reader, writer))))
                     }
                     Ok(Ok((Purpose::Fetch, _))) => server.pieces.serve(reader, writer).await,
+                    Ok(Ok((Purpose::Delegate { from }, _))) => {
+                        crate::delegates::serve(from, reader, writer, &server.event_sender).await
+                    }
                     Ok(Ok((Purpose::Probe, _))) => answer_probe(server.me, writer).await,
                     _ => {}
                 }

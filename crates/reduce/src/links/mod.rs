@@ -39,8 +39,8 @@ use crate::{ChunkHead, ChunkKind, Exchange, Place};
 const TICK: Duration = Duration::from_millis(100);
 /// One request in this many goes straight to the peer, in case it is the relay hosts that can't be reached.
 const STRAIGHT_EVERY: u32 = 4;
-/// The alarms, counted from 0, at which a host of a grid doesn't ask for results again.
-const SKIPPED_IN_A_GRID: std::ops::Range<u32> = 1..3;
+/// In a grid all wait for the few hosts at the top, whose first pings would come in the same moment as those.
+const STRAIGHT_EVERY_IN_A_GRID: u32 = 6;
 /// If the connections from this many relay hosts are all busy, it is this host's own network that is slow.
 const RELAYS_CONSIDERED: usize = 3;
 
@@ -195,6 +195,7 @@ impl Links {
         from: HostId,
         message: LinkMessage,
         payload: &Bytes,
+        exchange: Option<&Exchange>,
     ) -> Option<(HostId, ChunkHead)> {
         self.handle_heard(from);
         let is_member = |host| self.attempt.as_ref().is_some_and(|attempt| attempt.membership.host(host).is_some());
@@ -209,6 +210,8 @@ impl Links {
             LinkMessage::Forwarded { from: asker, errand: Errand::Missing(heads) } if is_member(asker) => {
                 self.resend(now, asker, Route::Relay(from), &heads);
             }
+            // The owner is late, and a storm of requests would only make it later.
+            LinkMessage::Forward { to, errand: Errand::Missing(heads) } if self.also_lacks(to, &heads, exchange) => {}
             LinkMessage::Forward { to, errand } if is_member(to) => {
                 self.connect(to);
                 let message = LinkMessage::Forwarded { from, errand };
@@ -223,6 +226,13 @@ impl Links {
             LinkMessage::Alive | LinkMessage::Forward { .. } | LinkMessage::Forwarded { .. } => {}
         }
         None
+    }
+
+    /// Whether these are results that their owner has yet to send to this host too.
+    fn also_lacks(&self, owner: HostId, heads: &[ChunkHead], exchange: Option<&Exchange>) -> bool {
+        let index = self.attempt.as_ref().and_then(|attempt| attempt.membership.hosts.index_of(owner));
+        let missing = exchange.zip(index).and_then(|(exchange, index)| exchange.missing().remove(&index));
+        missing.is_some_and(|missing| heads.iter().all(|head| head.kind == ChunkKind::Result && missing.contains(head)))
     }
 
     fn handle_heard(&mut self, peer: HostId) {
@@ -261,20 +271,14 @@ impl Links {
     /// Asks for the chunks that are overdue. Hand in all that has arrived first.
     pub fn handle_alarm(&mut self, now: Time, exchange: &Exchange, inflow: &impl Inflow) {
         let asked_before = self.overdue.sound(now);
+        let straight_every = if exchange.is_in_grid() { STRAIGHT_EVERY_IN_A_GRID } else { STRAIGHT_EVERY };
         for (index, heads) in exchange.missing() {
             let Some(attempt) = &self.attempt else { return };
             let peer = attempt.host(index);
             if inflow.is_flowing(peer, self.overdue.usual()) {
                 continue;
             }
-            // In a grid all wait for the few hosts at the top, and a storm of requests would only make those later.
-            if exchange.is_in_grid()
-                && SKIPPED_IN_A_GRID.contains(&asked_before)
-                && heads.iter().all(|head| head.kind == ChunkKind::Result)
-            {
-                continue;
-            }
-            let route = if (asked_before + 1).is_multiple_of(STRAIGHT_EVERY) {
+            let route = if (asked_before + 1).is_multiple_of(straight_every) {
                 Some(Route::Direct)
             } else {
                 // A copy would wait behind a payload that is on its way in, which may be the last copy of the same chunk.

@@ -72,7 +72,7 @@ impl Owner {
 
     fn hear(&mut self, peers: impl IntoIterator<Item = u32>) {
         for peer in peers {
-            self.links.handle_message(Time::ZERO, host(peer), LinkMessage::Pong, &Bytes::new());
+            self.links.handle_message(Time::ZERO, host(peer), LinkMessage::Pong, &Bytes::new(), None);
         }
     }
 

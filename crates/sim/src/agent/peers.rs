@@ -133,7 +133,8 @@ impl Agent {
                 if !payload.is_empty() {
                     peers.arrivals.last.insert(peer, world.now);
                 }
-                if let Some((from, head)) = peers.links.handle_message(world.now, peer, message, &payload) {
+                let exchange = self.exchanging.as_ref().map(|it| &it.lanes[wire.lane].exchange);
+                if let Some((from, head)) = peers.links.handle_message(world.now, peer, message, &payload, exchange) {
                     self.receive_chunk(world, wire.lane, from, head, payload);
                 }
             }

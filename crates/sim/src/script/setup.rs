@@ -5,6 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use instep_protocol::Step;
 use instep_protocol::cursor::Pace;
+use instep_protocol::delegation::Grouping;
 use instep_protocol::local::Finish;
 use instep_protocol::membership::Limits;
 use instep_protocol::message::DecisionKind;
@@ -33,6 +34,8 @@ pub struct Setup {
     pub zones: usize,
     /// How many lanes the all-reduce has.
     pub lanes: u16,
+    /// When hosts get delegates.
+    pub grouping: Grouping,
     /// How many workers each host runs.
     pub workers_per_host: u32,
     /// `--min-workers`.
@@ -90,6 +93,7 @@ impl Default for Setup {
             late_hosts: 0,
             zones: 1,
             lanes: 1,
+            grouping: Grouping::default(),
             workers_per_host: 1,
             min_workers: 1,
             coordinators: 1,
@@ -203,6 +207,7 @@ impl Setup {
             latency: perturbation.latency,
             zones: self.zones,
             lanes: self.lanes,
+            grouping: self.grouping,
             tuning: instep_reduce::Tuning { direct_up_to: 48, radix: 6, intake: 4096, links: 1, window: 2 },
             tensors: 2,
             renames: false,
