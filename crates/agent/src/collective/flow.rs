@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_net::{Error, Reader};
+use instep_reduce::Links;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
@@ -25,6 +26,8 @@ struct Arrivals {
     last: Option<Instant>,
     /// The rest of a payload has yet to come.
     is_busy: bool,
+    /// The last wait between two reads of one payload.
+    gap: Duration,
 }
 
 impl Flow {
@@ -40,6 +43,9 @@ impl Flow {
                 Poll::Pending => std::mem::replace(&mut woken, true),
             };
             let mut arrivals = lock(&self.0);
+            if let Some(last) = arrivals.last.filter(|_| moved && arrivals.is_busy) {
+                arrivals.gap = last.elapsed();
+            }
             arrivals.is_busy = outcome.is_pending() && reader.is_in_payload();
             if moved {
                 arrivals.last = Some(Instant::now());
@@ -49,8 +55,11 @@ impl Flow {
         .await
     }
 
+    /// A payload that trickles in has not stalled until it has missed a few of its usual gaps.
     pub fn moved_within(&self, time: Duration) -> bool {
-        lock(&self.0).last.is_some_and(|at| at.elapsed() < time)
+        let arrivals = lock(&self.0);
+        let time = if arrivals.is_busy { time.max((4 * arrivals.gap).min(Links::TICK)) } else { time };
+        arrivals.last.is_some_and(|at| at.elapsed() < time)
     }
 
     /// Whether part of a payload has come, so that anything else on this connection would wait behind the rest.
