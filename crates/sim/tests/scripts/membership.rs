@@ -283,6 +283,8 @@ fn a_sound_learner_succeeds_the_last_members_without_a_reload_if_it_has_just_has
             job.kill_host(0);
             job.kill_host(1);
             if !is_reported {
+                // A hash may still be on its way.
+                job.run_for(ms(20));
                 job.discard(hashes);
             }
             job.run_steps(3);

@@ -24,6 +24,7 @@ fn a_sample_that_every_worker_gives_up_ends_the_job_with_an_error() {
             let attempt = job.ledger().attempt;
             if job.run_at_most(secs(1), |job| job.ledger().attempt != attempt)
                 && let Some(host) = host_with(job, sample, HOSTS)
+                && !job.applied_on(host).is_empty()
             {
                 job.make_give_up(host, 0, 1);
             }
