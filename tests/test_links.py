@@ -19,7 +19,10 @@ class Gateway:
     def __init__(self, listen: str, to: str):
         self.bytes_per_second: int | None = None
         self.refuses_connections = False
+        self.most_bytes_in = math.inf
+        """A connection that is made from now on is cut when its dialler has sent more."""
         self.passed_bytes = 0
+        self.on_bytes = lambda: None
         self._generation = 0
         self._to = _split(to)
         self._listener = socket.create_server(_split(listen))
@@ -41,16 +44,17 @@ class Gateway:
                     continue
                 with contextlib.suppress(ConnectionError):
                     far = socket.create_connection(self._to)
-                    for ends in (near, far), (far, near):
-                        threading.Thread(target=self._pump, args=(*ends, self._generation), daemon=True).start()
+                    for way in (near, far, self.most_bytes_in), (far, near, math.inf):
+                        threading.Thread(target=self._pump, args=(*way, self._generation), daemon=True).start()
 
-    def _pump(self, source: socket.socket, sink: socket.socket, generation: int) -> None:
+    def _pump(self, source: socket.socket, sink: socket.socket, left: float, generation: int) -> None:
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 11):
+            while (data := source.recv(1 << 11)) and (left := left - len(data)) >= 0:
                 if generation == self._generation:
                     sink.sendall(data)
                     self.passed_bytes += len(data)
+                    self.on_bytes()
                 if rate := self.bytes_per_second:
                     time.sleep(len(data) / rate)
         with contextlib.suppress(OSError):
@@ -102,17 +106,18 @@ def removals(status) -> list[str]:
 def test_a_connection_that_has_died_in_silence_is_replaced_and_nobody_is_removed(cluster):
     cluster.coordinator(patience=600)
     with contextlib.ExitStack() as stack:
-        gateway, _ = [host_behind_gateway(cluster, stack) for _ in range(2)]
+        gateways = [host_behind_gateway(cluster, stack) for _ in range(2)]
         goes_on(cluster, 2)
-        gateway.forget_connections()
+        for gateway in gateways:
+            gateway.forget_connections()
         assert not removals(goes_on(cluster, 2, steps=10))
 
 
 def test_a_link_on_which_bytes_keep_arriving_is_not_broken(cluster):
     cluster.coordinator(patience=600, store=cluster.store(), min_workers=2)
     with contextlib.ExitStack() as stack:
-        host_behind_gateway(cluster, stack, large_from=8).bytes_per_second = 100_000
-        host_behind_gateway(cluster, stack, large_from=8)
+        for _ in range(2):
+            host_behind_gateway(cluster, stack, large_from=8).bytes_per_second = 100_000
         status = cluster.wait_status(lambda it: it["committed"] >= 9 or removals(it), "two slow steps")
         assert not removals(status)
 
@@ -121,28 +126,37 @@ def test_a_link_on_which_bytes_keep_arriving_is_not_broken(cluster):
 def test_a_link_that_has_become_slow_carries_no_chunk_twice(cluster, hosts):
     cluster.coordinator(patience=600, store=cluster.store(), min_workers=hosts)
     with contextlib.ExitStack() as stack:
-        gateway = host_behind_gateway(cluster, stack, large_from=8)
-        gateway.bytes_per_second = 100_000
-        for _ in range(hosts - 1):
-            host_behind_gateway(cluster, stack, large_from=8)
-        most_in_a_step = (hosts - 1) * (4 << 17)
-        cluster.wait_status(lambda _: gateway.passed_bytes > 3 * most_in_a_step, "the bytes of three large steps")
+        gateways = []
+
+        def slow_the_first_with_a_large_chunk():
+            busiest = max(gateways, key=lambda it: it.passed_bytes)
+            if busiest.passed_bytes > 50_000 and not any(it.bytes_per_second for it in gateways):
+                busiest.bytes_per_second = 100_000
+
+        for _ in range(hosts):
+            gateways.append(host_behind_gateway(cluster, stack, large_from=8))
+            gateways[-1].on_bytes = slow_the_first_with_a_large_chunk
+        three_steps = 3 * 2 * (hosts - 1) * (4 << 17)
+        cluster.wait_status(lambda _: sum(it.passed_bytes for it in gateways) > three_steps, "three steps' bytes")
         assert cluster.status()["agreed"] >= 9
 
 
 def test_a_host_that_cannot_be_dialled_is_tried_ever_more_rarely_and_is_told_why(cluster):
     cluster.coordinator(patience=600, store=cluster.store())
-    for _ in range(2):
-        cluster.host(train)
-    goes_on(cluster, 2)
-    host_that_cannot_be_dialled(cluster)
-    cluster.wait_status(removals, "a removal")
-    began = time.monotonic()
-    status = cluster.wait_status(lambda it: len(removals(it)) >= 3, "three removals", timeout=120)
-    assert time.monotonic() - began > 5
-    assert all(reason.startswith("host-2 can't reach") for reason in removals(status))
-    assert [host["name"] for host in goes_on(cluster, 2)["hosts"] if host["cannot_reach"]] == ["host-2"]
-    assert "can't reach host-" in cluster.attempt("status").stdout.partition("address")[2].partition("epoch")[0]
+    with contextlib.ExitStack() as stack:
+        gateways = [host_behind_gateway(cluster, stack) for _ in range(2)]
+        goes_on(cluster, 2)
+        # Its own connections would carry both directions. They now carry a probe, but no chunk.
+        for gateway in gateways:
+            gateway.most_bytes_in = 128
+        host_that_cannot_be_dialled(cluster)
+        cluster.wait_status(removals, "a removal")
+        began = time.monotonic()
+        status = cluster.wait_status(lambda it: len(removals(it)) >= 3, "three removals", timeout=120)
+        assert time.monotonic() - began > 5
+        assert all(reason.startswith("host-2 can't reach") for reason in removals(status))
+        assert [host["name"] for host in goes_on(cluster, 2)["hosts"] if host["cannot_reach"]] == ["host-2"]
+        assert "can't reach host-" in cluster.attempt("status").stdout.partition("address")[2].partition("epoch")[0]
 
 
 def test_a_job_that_needs_a_host_which_is_kept_out_says_so(cluster):
