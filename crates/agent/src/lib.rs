@@ -107,9 +107,11 @@ fn failed_to(what: impl Into<String>) -> impl FnOnce(std::io::Error) -> Error {
 
 /// Runs a host until its workers are done and the job can do without it.
 pub fn run(options: Options) -> Result<Outcome, Error> {
-    limit_malloc_arenas(40);
     let disk = Arc::new(Disk::open(&options.dir)?);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    // rustls allocates for each record, so lanes that shared an arena would wait for its lock.
+    limit_malloc_arenas(4 + cores.min(instep_reduce::MOST_LANES) as i32);
+    keep_chunk_memory();
     let mut data = runtime::Builder::new_multi_thread();
     let data = data.worker_threads(cores.div_ceil(4).min(2)).thread_name("instep-data").enable_all().build();
     let data = data.map_err(failed_to("start threads"))?;
@@ -175,12 +177,17 @@ pub fn limit_malloc_arenas(arenas: i32) {
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a number that `malloc` reads.
     unsafe {
-        use collective::lanes::knob;
-        libc::mallopt(libc::M_ARENA_MAX, knob("K_ARENA", arenas as u64) as i32);
-        if knob("K_MAL", 1) == 1 {
-            libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
-            libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
-        }
+        libc::mallopt(libc::M_ARENA_MAX, arenas);
+    }
+}
+
+/// Has `malloc` keep a lane's window of chunks for the next step, instead of faulting it in again.
+fn keep_chunk_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it only sets numbers that `malloc` reads.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
     }
 }
 
@@ -195,8 +202,7 @@ fn introduce(options: &Options, disk: &Disk, port: u16) -> HostInfo {
         address: format!("{}:{port}", options.advertise),
         name: options.name.clone().unwrap_or_else(|| format!("{machine}:{port}")),
         zone: options.zone.clone().unwrap_or_default(),
-        cores: (std::thread::available_parallelism().map_or(1, |cores| cores.get().try_into().unwrap_or(u16::MAX)))
-            .min(collective::lanes::knob("K_CORES", 999) as u16),
+        cores: std::thread::available_parallelism().map_or(1, |cores| cores.get().try_into().unwrap_or(u16::MAX)),
     }
 }
 
