@@ -163,6 +163,8 @@ pub enum ToHost {
         why: KeepReason,
         is_moving: bool,
     },
+    /// The job needs more than this host's [budget](crate::budget), so the host must exit with this error.
+    OverBudget(String),
     /// For this worker.
     Evaluation(Serial, EvaluationId, EvaluationReply),
 }

@@ -69,7 +69,8 @@ impl Scrub {
         std::mem::take(&mut self.wants_record)
     }
 
-    pub fn handle_tick(&mut self, cx: &mut Context) {
+    /// `is_congested` says that the store has no bandwidth to spare, and that its snapshot is about to be replaced.
+    pub fn handle_tick(&mut self, cx: &mut Context, is_congested: bool) {
         let Some(url) = cx.config.store.clone() else { return };
         // Until the fence is committed there is nothing to compare with, and an empty store would pass for sound.
         if cx.committed.id.term != cx.job.term {
@@ -85,7 +86,9 @@ impl Scrub {
             // Only once, so that a fence that gives errors does not hold up the next listing.
             cx.call_store_once(&url, read_fence);
         }
-        self.reads.handle_tick(cx, &url);
+        if !is_congested || cx.store_health.doubtful_object().is_some() {
+            self.reads.handle_tick(cx, &url);
+        }
         self.verification.handle_tick(cx, &url);
     }
 
