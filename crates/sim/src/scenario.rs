@@ -209,7 +209,7 @@ impl Scenario {
 
     /// With several lanes, even a few bytes use them all, and are cut into stripes.
     pub fn striping(&self) -> Striping {
-        let part_bytes = if self.lanes > 1 && !self.ballast { 16 } else { instep_reduce::SHARD_BYTES };
+        let part_bytes = if self.lanes > 1 && self.ballast.is_none() { 16 } else { instep_reduce::SHARD_BYTES };
         Striping { part_bytes, lane_work: 1, link_bytes: 1, window_bytes: 0 }
     }
 
