@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Purpose {
     /// `to` guards against an address that another host has taken over.
-    Exchange { from: HostId, to: HostId },
+    Exchange { from: HostId, to: HostId, lane: u8 },
     /// Each [`PieceRequest`] that follows gets a [`PieceAnswer`].
     Fetch,
     /// Answered with the host's id.

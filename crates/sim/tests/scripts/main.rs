@@ -15,6 +15,7 @@ mod frozen_states;
 mod full_store;
 mod handover;
 mod herds;
+mod lanes;
 mod large_spares;
 mod last_copies;
 mod last_snapshot_lost;
