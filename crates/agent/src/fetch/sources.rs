@@ -13,7 +13,9 @@ use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::piece::{Location, PieceKey};
 use instep_protocol::saved::part_hash;
-use instep_protocol::transfer::{Asked, Failure, FailureKind, FetchFailure, Flow, Kind, Timing, Transfer};
+use instep_protocol::transfer::{
+    Asked, Failure, FailureKind, FetchFailure, Flow, Kind, SilentSources, Timing, Transfer,
+};
 use instep_storage::{Disk, Error, Store};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,8 +26,6 @@ use crate::message::{PieceAnswer, PieceRequest, Purpose};
 
 /// How often a request that is under way is looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// A host that has left a request unanswered is asked last for this long, unless it sends something.
-const ASKED_LAST_FOR: Duration = Duration::from_secs(10);
 
 /// What the downloads of one host remember between pieces.
 pub struct Memory {
@@ -34,8 +34,7 @@ pub struct Memory {
     idle: HashMap<String, Vec<(Reader, Writer)>>,
     /// When each host, or under `None` a disk here, last gave a byte.
     last_moved: HashMap<Option<HostId>, Instant>,
-    /// When each host last left a request unanswered.
-    fell_silent: HashMap<HostId, Instant>,
+    silent: SilentSources,
     /// For each relay, a token that is shared by the pieces which it was asked for first.
     relay_loads: HashMap<HostId, Arc<()>>,
     timings: HashMap<(Option<HostId>, Kind), Timing>,
@@ -45,8 +44,8 @@ pub struct Memory {
 
 impl Default for Memory {
     fn default() -> Self {
-        let (idle, last_moved, fell_silent, relay_loads, timings, distrusted) = Default::default();
-        Self { origin: Instant::now(), idle, last_moved, fell_silent, relay_loads, timings, distrusted }
+        let (idle, last_moved, silent, relay_loads, timings, distrusted) = Default::default();
+        Self { origin: Instant::now(), idle, last_moved, silent, relay_loads, timings, distrusted }
     }
 }
 
@@ -112,8 +111,10 @@ impl Fetcher {
             let answer = tokio::select! {
                 answer = asked.next() => answer,
                 () = falls_silent => {
-                    let host = newest.and_then(|request| request.source.host());
-                    lock(&self.memory).fell_silent.extend(host.map(|host| (host, Instant::now())));
+                    if let Some(host) = newest.and_then(|request| request.source.host()) {
+                        let memory = &mut *lock(&self.memory);
+                        memory.silent.handle_silent(memory.origin.elapsed(), host);
+                    }
                     continue;
                 }
             };
@@ -152,8 +153,8 @@ impl Fetcher {
         let others = relays.into_iter().map(Source::Relay).chain(hosts.into_iter().map(Source::Host));
         let mut sources = Vec::from_iter(disks.chain(others).chain(store));
         let memory = lock(&self.memory);
-        let fell_silent = |source: &Source| memory.fell_silent.get(&source.host()?).copied();
-        sources.sort_by_cached_key(|source| fell_silent(source).is_some_and(|at| at.elapsed() < ASKED_LAST_FOR));
+        let now = memory.origin.elapsed();
+        sources.sort_by_cached_key(|source| source.host().is_some_and(|host| memory.silent.is_asked_last(now, host)));
         sources
     }
 }
@@ -188,7 +189,7 @@ impl Request<'_> {
     fn heard(&self) {
         *lock(&self.last_moved) = Some(Instant::now());
         if let Some(host) = self.source.host() {
-            lock(&self.fetcher.memory).fell_silent.remove(&host);
+            lock(&self.fetcher.memory).silent.handle_heard(host);
         }
     }
 

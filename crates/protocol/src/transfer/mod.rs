@@ -8,7 +8,7 @@
 //! | When is a request that failed sent again? | [`Retries`] |
 //! | How many requests may be in flight after a SlowDown? | [`Throttle`] |
 //! | When does the leader give a put to a second host? | [`PutWatch`], [`is_straggler`] |
-//! | When is another source asked for a piece? | [`Asked`] |
+//! | When is another source asked for a piece? | [`Asked`], [`SilentSources`] |
 //! | What does a failed download show? | [`FetchFailure`] |
 //! | How much is written between two signs of progress? | [`next_chunk`] |
 
@@ -31,7 +31,7 @@ pub use self::lingering::{MOST_LINGERING_BYTES, time_to_linger};
 pub use self::puts::{PutWatch, Puts, is_straggler};
 pub use self::rate::{CatchingUp, RateMeter};
 pub use self::slowing::{Retries, Throttle, backoff};
-pub use self::sources::Asked;
+pub use self::sources::{Asked, SilentSources};
 pub use self::timing::{Kind, Timing, Transfer, next_chunk};
 use crate::clock::ms;
 

@@ -2,9 +2,11 @@
 //!
 //! This is no deadline: the sources that were asked before are still waited for, and the first answer counts.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::clock::ms;
+use crate::{HostId, Time};
 
 /// A source should begin to answer within this long, and a millisecond for every so many bytes that it must read first.
 const FIRST_BYTE: (Duration, u64) = (ms(100), 50_000);
@@ -12,6 +14,26 @@ const FIRST_BYTE: (Duration, u64) = (ms(100), 50_000);
 const BUSY_FACTOR: u32 = 8;
 /// A piece that has begun to arrive is asked for elsewhere after a gap this long.
 const GAP: Duration = ms(2_000);
+/// A host that has left a request unanswered is asked last for this long, unless it sends something.
+const ASKED_LAST_FOR: Duration = ms(10_000);
+
+/// When each host last left a request unanswered. Otherwise every step of a long log would wait for a dead relay.
+#[derive(Clone, Debug, Default)]
+pub struct SilentSources(BTreeMap<HostId, Time>);
+
+impl SilentSources {
+    pub fn handle_silent(&mut self, now: Time, host: HostId) {
+        self.0.insert(host, now);
+    }
+
+    pub fn handle_heard(&mut self, host: HostId) {
+        self.0.remove(&host);
+    }
+
+    pub fn is_asked_last(&self, now: Time, host: HostId) -> bool {
+        self.0.get(&host).is_some_and(|at| now.saturating_sub(*at) < ASKED_LAST_FOR)
+    }
+}
 
 /// A request for a piece to the source that was asked last.
 #[derive(Clone, Copy, Debug, Default)]

@@ -124,6 +124,10 @@ impl Agent {
         if !self.keep.covers(download.buffer()) {
             return;
         }
+        // A relay that is asked last comes after the store, and is left out here.
+        download
+            .memories
+            .retain(|(host, ticket)| ticket.is_none() || !self.silent_sources.is_asked_last(world.now, *host));
         let mut unchecked = 0..download.locations.len();
         loop {
             let arrived = self.arrived.entry(download.buffer()).or_default();

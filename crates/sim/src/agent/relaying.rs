@@ -23,8 +23,6 @@ pub struct Question {
     keys: Vec<PieceKey>,
 }
 
-/// The default is no answer.
-#[derive(Default)]
 pub struct Answer {
     pieces: Vec<(PieceKey, Piece)>,
     /// The first piece that was asked for is still on its way to the relay.
@@ -41,7 +39,7 @@ impl Agent {
         if world.machine_of(source).is_some_and(|machine| world.answers(self.machine, machine)) {
             world.after(delay, Event::Agent(source.boot as Pid, Input::Question(question)));
         }
-        world.after(GIVE_UP, Event::Agent(self.pid, Input::Answer(self.writes, Answer::default())));
+        world.after(GIVE_UP, Event::Agent(self.pid, Input::Answer(self.writes, None)));
     }
 
     pub(super) fn answer_from_memory(&mut self, world: &mut World, question: Question) {
@@ -53,7 +51,7 @@ impl Agent {
         let delay = hold + world.dice.disks[self.machine].about(world.scenario.latency);
         if world.answers(self.machine, world.homes[asker.boot as Pid]) {
             let answer = Answer { pieces, is_awaited };
-            world.after(delay, Event::Agent(asker.boot as Pid, Input::Answer(number, answer)));
+            world.after(delay, Event::Agent(asker.boot as Pid, Input::Answer(number, Some(answer))));
         }
     }
 
@@ -68,10 +66,15 @@ impl Agent {
         whole.or_else(partial).cloned().or_else(|| self.piece_in_memory(key))
     }
 
-    pub(super) fn receive_answer(&mut self, world: &mut World, number: u64, answer: Answer) {
+    pub(super) fn receive_answer(&mut self, world: &mut World, number: u64, answer: Option<Answer>) {
         let Some(mut download) = self.asking.remove(&number) else { return };
-        let machine = world.homes[download.memories[0].0.boot as Pid];
-        if !download.take_offered(machine, answer.pieces) && !answer.is_awaited {
+        let source = download.memories[0].0;
+        match answer {
+            Some(_) => self.silent_sources.handle_heard(source),
+            None => self.silent_sources.handle_silent(world.now, source),
+        }
+        let machine = world.homes[source.boot as Pid];
+        if !answer.is_some_and(|it| download.take_offered(machine, it.pieces) || it.is_awaited) {
             download.memories.pop_front();
         }
         world.after(Duration::ZERO, Event::Agent(self.pid, Input::Fetched(Box::new(download))));
