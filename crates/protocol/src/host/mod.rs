@@ -378,6 +378,7 @@ impl Host {
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
             ToHost::Tied { serial, step, hash } => self.handle_tied(serial, step, hash),
+            ToHost::Replay { serial, attempt } => self.handle_replay_order(serial, attempt),
             ToHost::FailedFirstTry(serials) => self.refuse_first_state(serials),
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);
@@ -485,10 +486,10 @@ impl Host {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
         let is_new_leader = record.commit.ballot() != self.cx.job.commit.ballot();
-        self.replace_record(record);
-        if is_new_leader {
+        if record.commit.id.generation != self.cx.job.commit.id.generation {
             self.forget_ties();
         }
+        self.replace_record(record);
         (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
         self.cx.has_answered_inquiry = false;
         self.cx.starting_leader = None;

@@ -117,6 +117,11 @@ pub enum ToHost {
     },
     /// Read all that a worker would need to rebuild this attempt's result.
     TrialRead(AttemptId),
+    /// This worker is to load the state again, replay up to the attempt, and report its hash of the result.
+    Replay {
+        serial: Serial,
+        attempt: AttemptId,
+    },
     /// Have the workers that computed this attempt, and were then removed, hash all of its result.
     HashResult(AttemptId),
     /// These workers must go for good.

@@ -108,6 +108,8 @@ pub struct Oracle {
     pub other_jobs: BTreeSet<JobId>,
     /// A stray run has replaced the initial state of a job that had committed no step.
     pub has_begun_anew: bool,
+    /// A script has had a loop change the state, so any worker may get the error for that.
+    pub has_loop_changed_state: bool,
     agreed: FxHashMap<AttemptId, Agreed>,
     histories: FxHashMap<WorkerId, WorkerHistory>,
     /// How often a worker has applied a step that had not been reported as committed.

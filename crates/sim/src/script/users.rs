@@ -28,6 +28,12 @@ impl Script {
         self.user(host, worker).first_faulty_step = instep_protocol::Step(step);
     }
 
+    /// After its next step, one worker's loop changes this block of the state, and doesn't put it back.
+    pub fn make_change_state(&mut self, host: usize, worker: usize, block: usize) {
+        self.note(&format!("worker {worker} of m{host} will change block {block}"), Reach::Workers);
+        self.user(host, worker).changes_block = Some(block);
+    }
+
     /// One worker's program has only the last loop.
     pub fn skip_first_loop(&mut self, host: usize, worker: usize) {
         let pid = self.workers_of(host)[worker];

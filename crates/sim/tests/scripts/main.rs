@@ -60,6 +60,7 @@ mod takeovers;
 mod tied_members;
 mod transfers;
 mod unconfirmed_results;
+mod uncovered_results;
 mod users_loop;
 mod without_hosts;
 mod witnesses;

@@ -153,13 +153,7 @@ fn a_disputed_member_keeps_its_state_if_all_others_die_before_the_hashes_are_rec
 #[test]
 fn workers_that_tie_again_after_a_replay_keep_their_states_if_the_saved_data_is_lost() {
     Setup { late_hosts: 2, min_workers: 2, state_bytes: 16 << 30, ..with_store(2) }.play(|job| {
-        prepare_a_drift(job);
-        job.run_until("both must replay", |job| job.ledger().must_replay());
-        (0..2).for_each(|host| job.kill_host(host));
-        (2..4).for_each(|host| job.start_host(host));
-        job.run_until("a new worker is about to replay step 6", |job| job.applied_on(3) == [Step(5)]);
-        job.make_drift(3, 0);
-        job.run_until("both are admitted", |job| job.ledger().membership.len() == 2);
+        tie_among_new_hosts(job);
         lose_the_saved_data(job, 4);
         job.run_for(secs(20));
         let wait = job.waiting_for();
@@ -183,10 +177,46 @@ fn a_member_that_wakes_after_a_replay_was_ordered_keeps_its_state_if_the_saved_d
     });
 }
 
+#[test]
+fn the_drifted_side_of_a_tie_is_not_believed_because_the_other_misses_a_takeover() {
+    for is_among_replays in [false, true] {
+        Setup { late_hosts: 2, state_bytes: 16 << 30, min_workers: 2, ..with_store(2) }.play(|job| {
+            let sound = if is_among_replays {
+                tie_among_new_hosts(job);
+                2
+            } else {
+                prepare_a_drift(job);
+                job.run_until_committed(6);
+                0
+            };
+            lose_the_saved_data(job, 4);
+            job.run_for(secs(10));
+            let pause = job.pause_host(sound);
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.expect_throughout(secs(60), "no hash is saved", |job| job.ledger().hash_after(Step(6)).is_none());
+            job.end(pause);
+            job.kill_host(sound + 1);
+            expect_recovery_without_loss(job);
+        });
+    }
+}
+
 fn is_append(request: Request, is_wanted: fn(&Body) -> bool) -> bool {
     matches!(request, Request::Append { item: Item::Entry(entry), .. } if is_wanted(&entry.body))
 }
 
 fn opens_a_dispute(body: &Body) -> bool {
     matches!(body, Body::Retry { cause: Cause::Dispute, .. })
+}
+
+/// Hosts 2 and 3 replace the tied members, and the worker of host 3 gets its replay wrong.
+fn tie_among_new_hosts(job: &mut Script) {
+    prepare_a_drift(job);
+    job.run_until("both must replay", |job| job.ledger().must_replay());
+    (0..2).for_each(|host| job.kill_host(host));
+    (2..4).for_each(|host| job.start_host(host));
+    job.run_until("a new worker is about to replay step 6", |job| job.applied_on(3) == [Step(5)]);
+    job.make_drift(3, 0);
+    job.run_until("both are admitted", |job| job.ledger().membership.len() == 2);
 }

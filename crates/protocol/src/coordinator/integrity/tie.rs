@@ -57,6 +57,7 @@ pub fn describe_doubts(cx: &Context) -> Option<String> {
 }
 
 /// Whether a step's result is at stake that no saved hash decides, and of which no replay is ordered yet.
+/// No contest records a tie among replays, so their hosts are told at once, and remember it.
 fn is_needed(job: &JobState) -> bool {
-    job.agreed > Step(0) && job.hash_after(job.agreed).is_none() && !job.must_replay()
+    job.agreed > Step(0) && job.hash_after(job.agreed).is_none() && !job.must_replay() && job.veteran_count() > 0
 }

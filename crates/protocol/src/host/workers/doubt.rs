@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | the host's [trial read](crate::host::learning::trial_read) is complete | is dropped, and the worker replays |
 //! | the result's hash is saved, or another step is agreed | is kept, and judged by that hash |
-//! | the dispute ends, as by `instep recover`; or for a tie, another leader welcomes the host | is kept |
+//! | the dispute ends, or `instep recover` accepts the loss of the saved data | is kept |
 
 use super::Worker;
 use crate::host::learning::trial_read::TrialRead;
@@ -23,6 +23,8 @@ pub(super) enum Doubt {
     Disputed,
     /// No hash of this attempt's result has a majority, and the worker's was `hash`.
     Tied { attempt: AttemptId, hash: u64 },
+    /// The leader wants a replay's hash of this attempt's result. See `coordinator/integrity/uncovered_result.rs`.
+    Uncovered(AttemptId),
 }
 
 impl Worker {
@@ -66,7 +68,9 @@ impl Worker {
         let (job, dropped_replay) = (&cx.job, self.dropped_replay(cx, serial));
         self.doubt.take_if(|doubt| match *doubt {
             Doubt::Disputed => !job.must_replay() && dropped_replay.is_none(),
-            Doubt::Tied { attempt, .. } => attempt != job.last_agreed || job.hash_after(job.agreed).is_some(),
+            Doubt::Tied { attempt, .. } | Doubt::Uncovered(attempt) => {
+                attempt != job.last_agreed || job.hash_after(job.agreed).is_some()
+            }
         });
         if self.doubt.is_none() && self.opened.is_none() && (dropped_replay.is_some() || self.must_replay(cx, serial)) {
             self.doubt = Some(Doubt::Disputed);
@@ -75,6 +79,10 @@ impl Worker {
         match doubt {
             Doubt::Disputed => {
                 self.handle_tie(cx.job.agreed, dropped_replay.or(own_hash));
+                cx.tell(serial, ToWorker::Unconfirmed);
+            }
+            Doubt::Uncovered(_) => {
+                self.handle_tie(cx.job.agreed, None);
                 cx.tell(serial, ToWorker::Unconfirmed);
             }
             Doubt::Tied { hash, .. } => self.handle_tie(cx.job.agreed, Some(hash)),
@@ -97,7 +105,15 @@ impl Host {
         }
     }
 
-    /// A new leader finds a tie again if both sides are still there.
+    /// The order is repeated until the leader has the hash.
+    pub(in crate::host) fn handle_replay_order(&mut self, serial: Serial, attempt: AttemptId) {
+        let Some(worker) = self.workers.get_mut(&serial) else { return };
+        if worker.must_report.replace(attempt) != Some(attempt) {
+            worker.doubt = Some(Doubt::Uncovered(attempt));
+        }
+    }
+
+    /// An operator has accepted a loss. The leader finds a tie again if both sides are still there.
     pub(in crate::host) fn forget_ties(&mut self) {
         for worker in self.workers.values_mut() {
             worker.doubt.take_if(|doubt| matches!(doubt, Doubt::Tied { .. }));

@@ -1,0 +1,126 @@
+//! Members go on without waiting for each other's hashes, and all hashers of one block are lost.
+//! See journal/audit-off-the-path.md.
+
+use instep_protocol::Step;
+use instep_protocol::local::Finish;
+use instep_protocol::message::ToLeader;
+use instep_sim::script::{Request, Script, Setup, ms, secs};
+
+/// Only these hosts hash [`BLOCK`] of the result of step 6.
+const HASHERS: [usize; 2] = [1, 5];
+const BLOCK: usize = 0;
+
+fn eight_hosts() -> Setup {
+    let setup = Setup { hosts: 8, min_workers: 1, store: true, blocks: 4, state_bytes: 1 << 30, ..Setup::default() };
+    Setup { finish: Finish::Advance, compute: ms(400), steady: true, timings: 2, ..setup }
+}
+
+fn survivors() -> impl Iterator<Item = usize> {
+    (0..8).filter(|host| !HASHERS.contains(host))
+}
+
+fn run_into_step_six(job: &mut Script) {
+    job.run_until_committed(5);
+    job.run_for(ms(50));
+}
+
+/// These hosts die with their reports of step 6.
+fn lose_with_their_hashes(job: &mut Script, lost: &'static [usize]) {
+    job.hold(|it| matches!(it, Request::ToCoordinator { host, message: ToLeader::Hashed { .. }, .. } if lost.contains(&host)));
+    job.run_until("the step is applied", |job| (0..8).all(|host| job.applied_on(host) == [Step(6)]));
+    lost.iter().for_each(|host| job.power_off_host(*host));
+}
+
+fn expect_the_change_to_be_refused(job: &mut Script) {
+    job.expect_throughout(secs(60), "no step rests on the change", |job| job.ledger().agreed == Step(6));
+    assert!(job.ledger().has_changed_state() && job.count("errors for a changed state") > 0);
+}
+
+#[test]
+fn no_member_waits_for_hashes_or_replays_because_one_host_is_lost() {
+    eight_hosts().play(|job| {
+        run_into_step_six(job);
+        let before = ["snapshots loaded", "results hashed by all members together"].map(|what| (what, job.count(what)));
+        lose_with_their_hashes(job, &[1]);
+        job.run_until_committed(7);
+        assert_eq!(job.count(before[0].0), before[0].1);
+        assert!(job.count(before[1].0) <= before[1].1 + 7, "only the seven members of step 7 may be told of a sum");
+    });
+}
+
+#[test]
+fn one_worker_replays_a_result_whose_hashers_are_lost() {
+    for last_step in [None, Some(6)] {
+        Setup { last_step, ..eight_hosts() }.play(|job| {
+            run_into_step_six(job);
+            let loads = job.count("snapshots loaded");
+            lose_with_their_hashes(job, &HASHERS);
+            job.expect_within(secs(15), "the job goes on", |job| job.committed() >= 9 || job.snapshot() == Some(6));
+            assert_eq!(job.count("snapshots loaded"), loads + 1);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_change_in_that_block_is_refused_however_few_survive() {
+    for lost in [&HASHERS[..], &[1, 3, 4, 5, 6, 7], &[1, 2, 3, 4, 5, 6, 7]] {
+        eight_hosts().play(|job| {
+            run_into_step_six(job);
+            survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
+            lose_with_their_hashes(job, lost);
+            expect_the_change_to_be_refused(job);
+        });
+    }
+}
+
+#[test]
+fn so_it_is_if_the_hashers_are_lost_with_the_leader_that_had_their_reports() {
+    eight_hosts().play(|job| {
+        run_into_step_six(job);
+        (0..8).for_each(|host| job.make_change_state(host, 0, BLOCK));
+        job.hold(|it| matches!(it, Request::Put { .. }));
+        job.run_until("the step is agreed", |job| job.ledger().agreed == Step(6));
+        job.run_for(ms(100));
+        HASHERS.into_iter().for_each(|host| job.kill_host(host));
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        expect_the_change_to_be_refused(job);
+    });
+}
+
+#[test]
+fn another_worker_replays_if_the_first_is_lost() {
+    eight_hosts().play(|job| {
+        run_into_step_six(job);
+        survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
+        lose_with_their_hashes(job, &HASHERS);
+        job.run_until("a member leaves to replay", |job| job.ledger().membership.len() == 5);
+        job.kill_host(0);
+        expect_the_change_to_be_refused(job);
+    });
+}
+
+#[test]
+fn a_change_after_the_last_step_gets_into_no_snapshot() {
+    Setup { last_step: Some(6), ..eight_hosts() }.play(|job| {
+        run_into_step_six(job);
+        survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
+        lose_with_their_hashes(job, &HASHERS);
+        job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
+        job.run_until("every survivor has the job's state", |job| job.count("drifts healed") == 6);
+    });
+}
+
+#[test]
+fn the_members_are_believed_if_the_saved_data_is_lost() {
+    eight_hosts().play(|job| {
+        run_into_step_six(job);
+        let loads = job.count("snapshots loaded");
+        lose_with_their_hashes(job, &HASHERS);
+        job.damage_store(|store| store.objects.clear());
+        (0..8).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
+        job.run_until_committed(9);
+        assert_eq!(job.count("snapshots loaded"), loads);
+    });
+}
