@@ -288,6 +288,13 @@ impl Control {
                 self.links.remove(&host).into_iter().for_each(|link| world.send_down(link, None))
             }
             Action::Append { position, after, item } => {
+                if let Item::Entry(entry) = &item
+                    && entry.id() == self.machine.record().head
+                {
+                    world.count("steps released early");
+                    let judged = world.oracle.records.is_released(self.machine.record(), &entry.body);
+                    world.check(judged);
+                }
                 if let Item::Checkpoint(state) = &item {
                     self.judge_steps_kept(world, &state.commit);
                 }

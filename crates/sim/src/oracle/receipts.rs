@@ -224,7 +224,7 @@ impl Oracle {
     fn judge_first_application(&self, now: Time, application: &Application) -> Result<Agreed, Violation> {
         let Application { attempt, step, epoch, shards, tensors, update, .. } = *application;
         let seen = &self.attempts[&attempt];
-        demand!(self.records.is_agreed(attempt), Saved, "step {step} is applied, and no ledger has agreed it");
+        demand!(self.records.may_be_applied(attempt), Saved, "step {step} is applied, and no ledger has agreed it");
         demand!((step, epoch) == (seen.step, seen.epoch), Epochs, "step {step} is applied in epoch {epoch}");
         demand!(seen.entrants.iter().all(Option::is_some), Sums, "step {step} is applied without a member");
         let entrants = || seen.entrants.iter().flatten();
@@ -262,6 +262,7 @@ impl Oracle {
             agreed.is_reported = true;
             let Agreed { step, epoch, shards, update, .. } = *agreed;
             let tensors = std::mem::take(&mut agreed.tensors);
+            demand!(self.records.is_agreed(attempt), Saved, "step {step} is reported, and no ledger has agreed it");
             // `saved` passes over a step that an operator has given up since. It must have been committed before.
             demand!(self.records.is_recorded(attempt), Saved, "step {step} is reported, and no record commits it");
             self.applies(

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
-use instep_protocol::job_state::{Cause, Dispute, JobState};
+use instep_protocol::job_state::{Body, Cause, Dispute, JobState};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step, Time, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::{Violation, demand};
 use crate::ledger::LedgerId;
 use crate::storage::StoreId;
 
@@ -81,6 +82,8 @@ pub struct Records {
     lone_replays: FxHashMap<(AttemptId, WorkerId), bool>,
     /// Those for which that has excused the load of a sound worker. Any later sound replay agrees with the one that it dropped.
     repeated_results: FxHashSet<AttemptId>,
+    /// The attempts that a leader has released before its ledger had them.
+    released: FxHashSet<AttemptId>,
     /// When each was first the last agreed attempt in a ledger.
     agreed_at: FxHashMap<AttemptId, Time>,
     /// Those after which a ledger has had this newcomer, only one veteran, and no hash of the result; and since when.
@@ -132,6 +135,27 @@ impl Records {
     pub fn has_stored_steps_after(&self, record: &CommitRecord) -> bool {
         let mut stored = self.landings.iter().filter(|it| matches!(it.authority, Authority::Store(_)));
         stored.any(|it| it.id.generation >= record.last_loss && it.state > Some(record.step))
+    }
+
+    /// A leader acts on this entry, and so has this state, before its ledger has answered.
+    pub fn is_released(&mut self, state: &JobState, body: &Body) -> Result<(), Violation> {
+        let is_plain_step = matches!(body, Body::Agree { step, proposal: None, .. } if !step.finishes.commit);
+        demand!(
+            is_plain_step && state.commit.store.is_some(),
+            Saved,
+            "a leader acts on {body:?} before its ledger has it"
+        );
+        let parent = self.origin(state.last_agreed).parent;
+        demand!(self.is_agreed(parent), Saved, "step {} is released, and no ledger has the one before", state.agreed);
+        let origin = Origin { job: state.commit.job, ballot: state.commit.ballot(), parent: state.last_agreed };
+        self.origins.entry(state.attempt).or_insert(origin);
+        self.released.insert(state.last_agreed);
+        Ok(())
+    }
+
+    /// Whether a worker in `advance` may apply this attempt.
+    pub fn may_be_applied(&self, attempt: AttemptId) -> bool {
+        self.is_agreed(attempt) || self.released.contains(&attempt)
     }
 
     /// A ledger's entries add up to this.

@@ -67,8 +67,6 @@ pub struct Setup {
     pub disk_delay: Duration,
     /// The size that the state is said to have. A small one makes for frequent snapshots.
     pub state_bytes: u64,
-    /// In how many blocks the state is hashed.
-    pub blocks: u64,
     /// How long a leader with a strange ledger watches the store before it takes over.
     pub takeover_wait: Duration,
     /// The script begins with nothing started and no job created.
@@ -105,7 +103,6 @@ impl Default for Setup {
             store_delay: Duration::ZERO,
             disk_delay: Duration::ZERO,
             state_bytes: 2 << 20,
-            blocks: 4,
             takeover_wait: secs(3),
             cold: false,
             steady: false,
@@ -173,6 +170,7 @@ impl Setup {
     }
 
     fn scenario(&self, perturbation: &Perturbation) -> Scenario {
+        const WORDS: u64 = 4;
         let members = self.hosts as u32 * self.workers_per_host;
         Scenario {
             crews: vec![self.workers_per_host; self.hosts + self.spares + self.late_hosts],
@@ -201,8 +199,8 @@ impl Setup {
             tensors: 2,
             renames: false,
             ballast: false,
-            words: self.blocks,
-            word_bytes: (self.state_bytes / self.blocks).max(8),
+            words: WORDS,
+            word_bytes: (self.state_bytes / WORDS).max(8),
             // The nemesis never runs. This only has the hosts dial a rival coordinator too.
             faults: vec![Fault::SecondLedger],
             fault_gap: secs(1),
