@@ -329,6 +329,10 @@ pub struct JobState {
     /// reading everything, and would commit steps on top of them meanwhile.
     #[serde(default)]
     pub damaged: BTreeSet<ObjectName>,
+    /// An earlier term's attempt at the next step, which absent workers may have applied. A host that has voted for it makes
+    /// the leader start again, until another worker has the job's state. See `coordinator/recovery/released.rs`.
+    #[serde(default)]
+    pub undecided_attempt: Option<AttemptId>,
 }
 
 impl JobState {
@@ -574,6 +578,7 @@ impl JobState {
         (self.dispute, self.contest) = (Dispute::None, None);
         self.dropped_replays.clear();
         self.newcomers.clear();
+        self.undecided_attempt = None;
         self.assignment.by_rank.clear();
         (self.finished, self.closed, self.deserted) = (false, false, false);
         self.forecast.take_if(|forecast| !forecast.loss.is_nothing());
@@ -698,6 +703,7 @@ impl JobState {
         self.limits = proposal.limits.unwrap_or(self.limits);
         self.stopped |= proposal.stop;
         self.finished &= proposal.join.is_empty();
+        self.undecided_attempt.take_if(|_| !proposal.join.is_empty());
         self.closed &= self.finished;
 
         let (step, reason) = (self.agreed.next(), proposal.reason.clone());

@@ -9,6 +9,7 @@ pub mod coordinator;
 pub mod cursor;
 pub mod demand;
 pub mod departure;
+mod early_release;
 pub mod evaluation;
 pub mod format;
 pub mod frame;

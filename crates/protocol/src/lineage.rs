@@ -79,6 +79,11 @@ impl Lineage {
         self.0.drain(..self.0.len().saturating_sub(MOST_TERMS));
     }
 
+    /// The terms after `term` have kept `step` after all.
+    pub fn keep_after(&mut self, term: Term, step: Step) {
+        self.0.iter_mut().filter(|fence| fence.ballot.term > term).for_each(|fence| fence.kept = Some(step));
+    }
+
     /// Finds the newest term that both have. Each later fence, on either side, limits what they share.
     pub fn shared_with(&self, other: &Self) -> Shared {
         match self.kept_since_parting(other) {
@@ -98,7 +103,7 @@ impl Lineage {
     /// What the fences after the newest common one have kept: first ours, then those of `other`.
     fn kept_since_parting<'a>(&'a self, other: &'a Self) -> Option<[impl Iterator<Item = Option<Step>>; 2]> {
         self.0.iter().enumerate().rev().find_map(|(ours, fence)| {
-            let theirs = other.0.iter().rposition(|candidate| candidate == fence)?;
+            let theirs = other.0.iter().rposition(|candidate| candidate.ballot == fence.ballot)?;
             Some([self.0.range(ours + 1..), other.0.range(theirs + 1..)].map(|later| later.map(|fence| fence.kept)))
         })
     }

@@ -1,7 +1,8 @@
 //! The coordinator's machine: it follows the ledger, takes office when the leader falls silent, and then leads.
 //!
 //! Events go in by `handle_*`, actions come out of [`Coordinator::poll`], and [`Coordinator::handle_tick`] is called
-//! as [`Coordinator::tick_every`] says. At most one append is in flight, and nobody is told of it until the ledger has taken it.
+//! as [`Coordinator::tick_every`] says. At most one append is in flight, and nobody is told of it until the ledger has taken it,
+//! unless it [releases a step early](JobState::releases_early).
 
 mod commands;
 mod durability;
@@ -314,16 +315,18 @@ impl Coordinator {
         self.advance_clock(now);
         self.append_refusal = None;
         let Some((item, _)) = self.appending.take() else { return };
+        let is_enacted = matches!(&item, Item::Entry(entry) if entry.id() == self.cx.job.head);
         if !landed {
             self.step_down("another coordinator wrote to the ledger".into());
             // We have read on since the first time and found nothing, so the ledger has our length but another history.
-            if self.refused_at.replace(self.position) == Some(self.position) {
+            if self.refused_at.replace(self.position) == Some(self.position) || is_enacted {
                 self.start_over();
             }
             return;
         }
         (self.position, self.newest) = (self.position + 1, Some(item.mark()));
         match item {
+            Item::Entry(_) if is_enacted => {}
             Item::Entry(entry) => self.enact(entry),
             Item::Checkpoint(record) => {
                 self.cx.job = *record;
@@ -441,7 +444,12 @@ impl Coordinator {
             self.trusted = (is_trusted && is_sure).then_some(self.cx.job.commit.id);
             self.step_down(why);
         } else if let Some(item) = item {
+            let early = match &item {
+                Item::Entry(entry) if self.cx.job.releases_early(&entry.body) => Some(entry.clone()),
+                _ => None,
+            };
             self.append(item);
+            early.into_iter().for_each(|entry| self.enact(entry));
         }
     }
 }

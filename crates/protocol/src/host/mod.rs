@@ -453,7 +453,8 @@ impl Host {
         let job = &self.cx.job;
         // A contest opens no attempt, so a restored ledger may have this one and still lack it.
         let is_same = job.attempt == inquiry.attempt && job.contest.is_none();
-        let is_known = is_same || job.attempt.index < inquiry.attempt.index;
+        let is_sought = inquiry.undecided_attempt == Some(job.last_agreed);
+        let is_known = !is_sought && (is_same || job.attempt.index < inquiry.attempt.index);
         let inventory = Inventory {
             has_followed: job.job.is_some(),
             state: (job.job.is_some() && !is_known).then(|| Box::new(job.clone())),
@@ -478,11 +479,19 @@ impl Host {
         Some(self.attempt.as_ref()?.results()?.attempt)
     }
 
+    /// Whether this host's answer would settle the record's [undecided attempt](JobState::undecided_attempt). Following that
+    /// term would make its workers drop a step, or hear that it is refused although it may yet be adopted.
+    fn can_decide_attempt(&self, record: &JobState) -> bool {
+        let Some(attempt) = record.undecided_attempt else { return false };
+        let has_state = self.workers.values().any(|worker| worker.applied() >= Some(record.commit.step));
+        has_state && (self.cx.job.last_agreed == attempt || self.voted_attempt() == Some(attempt))
+    }
+
     fn handle_welcome(&mut self, link: Link, record: JobState, store: Option<String>) {
         if let Err(why) = self.witness.check_pieces_belong_to(record.commit.job) {
             return self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why)));
         }
-        if !self.witness.accepts(&record.commit) {
+        if !self.witness.accepts(&record.commit) || self.can_decide_attempt(&record) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
         let is_new_leader = record.commit.ballot() != self.cx.job.commit.ballot();

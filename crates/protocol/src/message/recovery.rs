@@ -25,6 +25,8 @@ pub struct Inquiry {
     /// The newest commit record and the open attempt in its ledger. A host sends its own only if they add something.
     pub newest: RecordId,
     pub attempt: AttemptId,
+    /// See [`JobState::undecided_attempt`].
+    pub undecided_attempt: Option<AttemptId>,
     /// The origins of pieces of later steps that its ledger has begun and given up. Such pieces are reported apart.
     pub given_up: Vec<u64>,
     /// The attempts of reserves that only the [hash archive](crate::hash_archive) can judge.

@@ -4,6 +4,7 @@ mod abandoned_snapshots;
 mod copies;
 mod decisions;
 mod early_leavers;
+mod early_release;
 mod evaluation;
 mod excuses;
 mod failed_copies;

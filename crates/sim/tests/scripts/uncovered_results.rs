@@ -11,7 +11,7 @@ const HASHERS: [usize; 2] = [1, 5];
 const BLOCK: usize = 0;
 
 fn eight_hosts() -> Setup {
-    let setup = Setup { hosts: 8, min_workers: 1, store: true, blocks: 4, state_bytes: 1 << 30, ..Setup::default() };
+    let setup = Setup { hosts: 8, min_workers: 1, store: true, state_bytes: 1 << 30, ..Setup::default() };
     Setup { finish: Finish::Advance, compute: ms(400), steady: true, timings: 2, ..setup }
 }
 

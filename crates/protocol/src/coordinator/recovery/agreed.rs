@@ -55,6 +55,12 @@ impl Recovery {
 
     /// The agreed steps after `commit` that the hosts can still save.
     pub(super) fn held_steps(&self, cx: &Context, commit: &CommitRecord) -> Vec<Arc<AgreedStep>> {
+        let mut steps = self.held_steps_of_known_state(cx, commit);
+        steps.extend(self.late_step(cx, commit, &steps));
+        steps
+    }
+
+    fn held_steps_of_known_state(&self, cx: &Context, commit: &CommitRecord) -> Vec<Arc<AgreedStep>> {
         let Some(known) = self.known_state(cx, commit) else { return Vec::new() };
         if self.may_absent_workers_have_last_copy(cx, known, commit) {
             let mut steps = resume::savable_steps(known, commit, |_| true);

@@ -12,6 +12,7 @@ mod finished;
 mod history;
 mod job;
 mod plan;
+mod released;
 mod reserve;
 mod resume;
 mod salvage;
@@ -178,8 +179,17 @@ impl Recovery {
         let given_up = later.map(|(_, hash)| *hash).collect();
         let (sought_hashes, sought_descents) = (self.sought_hashes.clone(), self.sought_descents.clone());
         let ballot = self.ballot;
-        let inquiry =
-            Inquiry { ballot, job: job.job, deposed, newest, attempt, given_up, sought_hashes, sought_descents };
+        let inquiry = Inquiry {
+            ballot,
+            job: job.job,
+            deposed,
+            newest,
+            attempt,
+            undecided_attempt: job.undecided_attempt,
+            given_up,
+            sought_hashes,
+            sought_descents,
+        };
         cx.out.push_back(super::Action::Send(hosts, ToHost::Inquiry(inquiry)));
     }
 

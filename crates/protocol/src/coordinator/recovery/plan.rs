@@ -94,6 +94,7 @@ impl Recovery {
                 fork.0.record
             }
         };
+        let commit = self.with_late_step(cx, commit);
         if let Some(decision) = recovering.as_ref().filter(|_| abandons_store)
             && store.as_deref().map(store_name) != commit.store
             && let Some(why) = listing.as_ref().and(self.scan.as_ref()).and_then(|scan| scan.describe_foreign_data(job))
