@@ -105,6 +105,8 @@ pub enum ToAgent {
     Evaluate(Option<EvaluationRequest>),
     /// It is getting on with work that may take this much longer.
     Excuse(Duration),
+    /// It has submitted all of its tensors, and will take a while to hash its state for `Close`.
+    Submitted,
 }
 
 /// How a worker ends a step.

@@ -321,6 +321,7 @@ impl Host {
                 }
                 return;
             }
+            ToAgent::Submitted => return attempt.iter_mut().for_each(|attempt| attempt.report(cx)),
             ToAgent::Close { attempt: id, hashes, last, ends_loop, finish } => {
                 self.result_hashes.report(cx);
                 if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
