@@ -1,19 +1,20 @@
 //! A worker on this host: its arena, its beat, and the buffers that it may still be reading.
 
 use std::collections::VecDeque;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use instep_net::{Frame, Outbox};
 use instep_protocol::host::Host;
 use instep_protocol::local::{ToAgent, ToWorker};
 use instep_protocol::piece::Buffer;
 use instep_protocol::weight::Weight;
-use instep_protocol::{AttemptId, Serial};
+use instep_protocol::{AttemptId, Serial, encode, frame};
 use instep_worker::heap::Region;
 use instep_worker::shm::{Arena, split_submission};
 use instep_worker::status::StatusPage;
+use rustix::net::SendFlags;
 use rustix::process::{Pid, Signal};
 
 use crate::result_buffers::ResultBuffers;
@@ -22,7 +23,11 @@ use crate::result_buffers::ResultBuffers;
 const OVERDUE: Duration = Duration::from_millis(130);
 
 pub struct Local {
-    outbox: Outbox,
+    socket: OwnedFd,
+    /// The frames that have yet to be written to it.
+    unwritten: Vec<u8>,
+    /// How many messages the worker has been woken for.
+    announced: u64,
     pub arena: Arc<Arena>,
     pub status: Arc<StatusPage>,
     pub pid: Option<Pid>,
@@ -35,9 +40,20 @@ pub struct Local {
 }
 
 impl Local {
-    pub fn new(outbox: Outbox, arena: Arc<Arena>, status: Arc<StatusPage>, pid: Option<Pid>) -> Self {
+    pub fn new(socket: OwnedFd, arena: Arc<Arena>, status: Arc<StatusPage>, pid: Option<Pid>) -> Self {
         let (pins, read) = Default::default();
-        Self { outbox, arena, status, pid, pins, sent: 0, read, beat: (0, Instant::now()) }
+        Self {
+            socket,
+            unwritten: Vec::new(),
+            announced: 0,
+            arena,
+            status,
+            pid,
+            pins,
+            sent: 0,
+            read,
+            beat: (0, Instant::now()),
+        }
     }
 
     pub fn tell(&mut self, result_buffers: &ResultBuffers, message: ToWorker<Buffer>) {
@@ -50,11 +66,21 @@ impl Local {
         match resolved {
             Some(message) => {
                 self.sent += 1;
-                self.outbox.push(Frame::of(&message));
-                self.arena.header().sent.store(self.sent, Ordering::Release);
+                frame::write(&encode(&message), &mut self.unwritten);
             }
             None => self.kill("a buffer that it needs is gone, which is a bug in instep"),
         }
+    }
+
+    /// Writes as much as the socket takes. Returns whether the worker has new messages to be woken for.
+    pub fn flush(&mut self) -> bool {
+        if !self.unwritten.is_empty() {
+            // A worker that has died is noticed by the task that reads its socket.
+            let written = rustix::net::send(&self.socket, &self.unwritten, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+            self.unwritten.drain(..written.unwrap_or(0));
+            self.arena.header().sent.store(self.sent, Ordering::Release);
+        }
+        std::mem::replace(&mut self.announced, self.sent) < self.sent
     }
 
     pub fn unpin(&mut self) {

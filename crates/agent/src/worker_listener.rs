@@ -2,13 +2,14 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use instep_net::Outbox;
 use instep_protocol::local::Introduction;
 use instep_protocol::{HostId, WorkerId, encode};
 use instep_worker::Reception;
+use instep_worker::doorbell::Doorbell;
 use instep_worker::heap::Heap;
 use instep_worker::shm::Arena;
 use instep_worker::status::StatusPage;
@@ -36,11 +37,17 @@ pub fn open(socket: &str) -> io::Result<std::os::unix::net::UnixListener> {
     Ok(door)
 }
 
-pub async fn admit(door: UnixListener, host: HostId, heap: Arc<Heap>, event_sender: EventSender) {
+pub async fn admit(
+    door: UnixListener,
+    host: HostId,
+    heap: Arc<Heap>,
+    doorbell: Arc<Doorbell>,
+    event_sender: EventSender,
+) {
     let mut last_complaint: Option<Instant> = None;
     let mut serial = 0;
     loop {
-        let (heap, event_sender) = (heap.clone(), event_sender.clone());
+        let (heap, doorbell, event_sender) = (heap.clone(), doorbell.clone(), event_sender.clone());
         let accepted = door.accept().await;
         if let Some(Err(why)) = accepted.as_ref().ok().map(|(stream, _)| check_user(stream)) {
             if last_complaint.is_none_or(|last| last.elapsed() >= COMPLAINT_GAP) {
@@ -52,7 +59,7 @@ pub async fn admit(door: UnixListener, host: HostId, heap: Arc<Heap>, event_send
         serial += 1;
         match accepted {
             Ok((stream, _)) => drop(tokio::spawn(async move {
-                if let Err(error) = serve(stream, WorkerId { host, serial }, &heap, &event_sender).await {
+                if let Err(error) = serve(stream, WorkerId { host, serial }, &heap, &doorbell, &event_sender).await {
                     tracing::warn!("turned a local process away: {error}");
                 }
             })),
@@ -73,13 +80,19 @@ fn check_user(stream: &UnixStream) -> io::Result<()> {
     Ok(())
 }
 
-async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, event_sender: &EventSender) -> io::Result<()> {
+async fn serve(
+    stream: UnixStream,
+    worker: WorkerId,
+    heap: &Heap,
+    doorbell: &Doorbell,
+    event_sender: &EventSender,
+) -> io::Result<()> {
     let peer = stream.peer_cred()?;
     let arena = Arc::new(Arena::create()?);
     let status = Arc::new(StatusPage::create()?);
     let (files, mut space) = (
-        [heap.file(), arena.memory().file(), status.file()],
-        [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))],
+        [heap.file(), arena.memory().file(), status.file(), doorbell.file()],
+        [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))],
     );
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&files));
@@ -96,11 +109,11 @@ async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, event_sender: 
             None => std::future::pending().await,
         }
     };
+    let socket = stream.as_fd().try_clone_to_owned()?;
     let (read, write) = stream.into_split();
     let (mut reader, writer) = instep_net::framed(read, write);
     let (introduction, _) = reader.recv::<Introduction>().await.map_err(io::Error::other)?;
-    let (outbox, queue) = Outbox::channel();
-    event_sender.post(Event::Attached(worker.serial, introduction, Local::new(outbox, arena.clone(), status, pid)));
+    event_sender.post(Event::Attached(worker.serial, introduction, Local::new(socket, arena.clone(), status, pid)));
     let listen = async {
         while let Ok((message, _)) = reader.recv().await {
             event_sender.post(Event::Worker(worker.serial, message));
@@ -109,12 +122,11 @@ async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, event_sender: 
     tokio::select! {
         biased;
         () = listen => {}
-        _ = writer.drain(queue) => {}
         () = death => {}
     }
     event_sender.post(Event::Gone(worker.serial));
     tokio::spawn(bury(arena));
-    drop(reader);
+    drop((reader, writer));
     if let Some(process) = process.filter(|_| introduction.launch.is_some()) {
         process.readable().await.ok();
     }

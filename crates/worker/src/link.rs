@@ -18,6 +18,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
+use crate::doorbell::Doorbell;
 use crate::shm::{Arena, Mapping};
 use crate::status::{LoopPhase, StatusPage};
 use crate::{Error, tell_user};
@@ -57,9 +58,9 @@ pub fn socket_address(name: &str) -> io::Result<SocketAddr> {
 
 /// A worker and its agent must agree on this. The number after the package's version is raised whenever their messages or
 /// their shared memory change, since they may come from different builds, as when the worker is in a container.
-const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "/4");
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "/5");
 
-/// The agent's first message, which brings the files of the heap, the arena and the status page along.
+/// The agent's first message, which brings the files of the heap, the arena, the status page and the doorbell along.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reception {
     version: String,
@@ -125,6 +126,7 @@ pub(crate) struct Link {
     pub worker: WorkerId,
     pub heap: Mapping,
     pub status: Arc<StatusPage>,
+    doorbell: Doorbell,
     received: u64,
     unparsed: Vec<u8>,
     owner: u32,
@@ -145,7 +147,7 @@ impl Link {
         if !is_own_user(agent.uid, Pid::from_raw(agent.pid)) {
             return Err(Error::System("the agent's socket belongs to another user".into()));
         }
-        let (mut bytes, mut space) = ([0; 256], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))]);
+        let (mut bytes, mut space) = ([0; 256], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))]);
         let mut control = RecvAncillaryBuffer::new(&mut space);
         let flags = RecvFlags::CMSG_CLOEXEC;
         let len =
@@ -154,8 +156,8 @@ impl Link {
             return Err(gone("it turned this worker away; its log says why"));
         };
         let reception = decode::<Reception>(&bytes[..len]).ok().filter(|got| got.version == VERSION);
-        let (Some(reception), Some(heap), Some(arena), Some(status)) =
-            (reception, files.next(), files.next(), files.next())
+        let (Some(reception), Some(heap), Some(arena), Some(status), Some(doorbell)) =
+            (reception, files.next(), files.next(), files.next(), files.next())
         else {
             return Err(Error::System("the agent is of another version of instep".into()));
         };
@@ -163,6 +165,7 @@ impl Link {
         let heap = Mapping::open(heap, false).map_err(unmappable)?;
         let arena = Arena::open(arena).map_err(unmappable)?;
         let status = StatusPage::open(status).map_err(unmappable)?;
+        let doorbell = Doorbell::open(doorbell).map_err(unmappable)?;
         let voice = Arc::new(Voice { socket, writing: Mutex::new(()), arena, closed: AtomicBool::new(false) });
         let beating = voice.clone();
         let thread = std::thread::Builder::new().name("instep-beat".into()).stack_size(64 << 10);
@@ -174,6 +177,7 @@ impl Link {
             worker: reception.worker,
             heap,
             status,
+            doorbell,
             received: 0,
             unparsed: Vec::new(),
             owner: std::process::id(),
@@ -187,8 +191,8 @@ impl Link {
 
     /// Passes the messages that have arrived to the worker, waiting at most this long for one. Returns whether any had.
     pub fn receive(&mut self, worker: &mut Worker<Pinned>, longest: Duration) -> Result<bool, Error> {
-        if !longest.is_zero() && !wait_for(&self.voice.socket, PollFlags::IN, longest) {
-            return Ok(false);
+        if !longest.is_zero() {
+            self.doorbell.wait(self.worker.serial, longest, || self.has_news());
         }
         self.unparsed.reserve(16 << 10);
         match rustix::net::recv(
@@ -197,6 +201,8 @@ impl Link {
             RecvFlags::DONTWAIT,
         ) {
             Ok((0, _)) => return Err(gone("it has exited")),
+            // The socket was full, so the agent has yet to write a message that it has counted.
+            Err(Errno::AGAIN) if self.has_news() => _ = wait_for(&self.voice.socket, PollFlags::IN, longest),
             Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
             Err(error) => return Err(gone(error)),
         }
