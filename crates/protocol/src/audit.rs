@@ -34,8 +34,8 @@ const HASHED_BYTES_PER_MS: u64 = 8 << 20;
 const SLOWLY_HASHED_BYTES_PER_MS: u64 = HASHED_BYTES_PER_MS / 4;
 /// Members that share busy cores end `apply` at very different times, and hashing more would only widen that gap.
 const SHORTEST_WAIT: Duration = ms(250);
-/// Among fewer hosts, losing all hashers of a block at once is too likely.
-const HOSTS_TO_DEFER: usize = 4;
+/// Fewer hosts are too likely to leave a sole survivor, which needs a hash of the whole result to tell a drift from a change.
+const HOSTS_TO_DEFER: usize = 12;
 
 impl JobState {
     /// Whether the members of the open attempt go on as soon as each has hashed its own share of the result. A block whose

@@ -260,6 +260,7 @@ impl Host {
                 self.last_holdup = self.cx.now;
                 self.pass_on_holdup(holdup);
             }
+            ToHost::ForgetTies if leads || !self.has_live_leader() => self.forget_ties(),
             ToHost::SaveReserve(id) => self.begin_reserve(id),
             ToHost::Copy(order) if !leads => self.copy_reserve(link, order),
             ToHost::Needed { why, is_moving } => self.departure.handle_needed(self.cx.now, why, is_moving),
@@ -418,7 +419,7 @@ impl Host {
             }
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
-            ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) => {}
+            ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::ForgetTies | ToHost::Committed(_) => {}
         }
     }
 
@@ -495,9 +496,6 @@ impl Host {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
         let is_new_leader = record.commit.ballot() != self.cx.job.commit.ballot();
-        if record.commit.id.generation != self.cx.job.commit.id.generation {
-            self.forget_ties();
-        }
         self.replace_record(record);
         (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
         self.cx.has_answered_inquiry = false;

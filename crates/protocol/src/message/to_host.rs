@@ -117,6 +117,8 @@ pub enum ToHost {
     },
     /// Read all that a worker would need to rebuild this attempt's result.
     TrialRead(AttemptId),
+    /// An operator has chosen this host's side of a tie.
+    ForgetTies,
     /// This worker is to load the state again, replay up to the attempt, and report its hash of the result.
     Replay {
         serial: Serial,

@@ -7,16 +7,16 @@ use instep_protocol::message::ToLeader;
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 /// Only these hosts hash [`BLOCK`] of the result of step 6.
-const HASHERS: [usize; 2] = [1, 5];
+const HASHERS: [usize; 3] = [1, 5, 9];
 const BLOCK: usize = 0;
 
-fn eight_hosts() -> Setup {
-    let setup = Setup { hosts: 8, min_workers: 1, store: true, state_bytes: 1 << 30, ..Setup::default() };
+fn twelve_hosts() -> Setup {
+    let setup = Setup { hosts: 12, min_workers: 1, store: true, state_bytes: 1 << 30, ..Setup::default() };
     Setup { finish: Finish::Advance, compute: ms(400), steady: true, timings: 2, ..setup }
 }
 
 fn survivors() -> impl Iterator<Item = usize> {
-    (0..8).filter(|host| !HASHERS.contains(host))
+    (0..12).filter(|host| !HASHERS.contains(host))
 }
 
 fn run_into_step_six(job: &mut Script) {
@@ -27,7 +27,7 @@ fn run_into_step_six(job: &mut Script) {
 /// These hosts die with their reports of step 6.
 fn lose_with_their_hashes(job: &mut Script, lost: &'static [usize]) {
     job.hold(|it| matches!(it, Request::ToCoordinator { host, message: ToLeader::Hashed { .. }, .. } if lost.contains(&host)));
-    job.run_until("the step is applied", |job| (0..8).all(|host| job.applied_on(host) == [Step(6)]));
+    job.run_until("the step is applied", |job| (0..12).all(|host| job.applied_on(host) == [Step(6)]));
     lost.iter().for_each(|host| job.power_off_host(*host));
 }
 
@@ -38,20 +38,21 @@ fn expect_the_change_to_be_refused(job: &mut Script) {
 
 #[test]
 fn no_member_waits_for_hashes_or_replays_because_one_host_is_lost() {
-    eight_hosts().play(|job| {
+    twelve_hosts().play(|job| {
         run_into_step_six(job);
-        let before = ["snapshots loaded", "results hashed by all members together"].map(|what| (what, job.count(what)));
+        let (loads, sums) = (job.count("snapshots loaded"), job.count("results hashed by all members together"));
         lose_with_their_hashes(job, &[1]);
+        job.run_for(ms(100));
+        assert_eq!(job.count("results hashed by all members together"), sums);
         job.run_until_committed(7);
-        assert_eq!(job.count(before[0].0), before[0].1);
-        assert!(job.count(before[1].0) <= before[1].1 + 7, "only the seven members of step 7 may be told of a sum");
+        assert_eq!(job.count("snapshots loaded"), loads);
     });
 }
 
 #[test]
 fn one_worker_replays_a_result_whose_hashers_are_lost() {
     for last_step in [None, Some(6)] {
-        Setup { last_step, ..eight_hosts() }.play(|job| {
+        Setup { last_step, ..twelve_hosts() }.play(|job| {
             run_into_step_six(job);
             let loads = job.count("snapshots loaded");
             lose_with_their_hashes(job, &HASHERS);
@@ -64,8 +65,8 @@ fn one_worker_replays_a_result_whose_hashers_are_lost() {
 
 #[test]
 fn a_change_in_that_block_is_refused_however_few_survive() {
-    for lost in [&HASHERS[..], &[1, 3, 4, 5, 6, 7], &[1, 2, 3, 4, 5, 6, 7]] {
-        eight_hosts().play(|job| {
+    for lost in [&HASHERS[..], &[1, 3, 4, 5, 6, 7, 8, 9, 10, 11], &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]] {
+        twelve_hosts().play(|job| {
             run_into_step_six(job);
             survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
             lose_with_their_hashes(job, lost);
@@ -76,9 +77,9 @@ fn a_change_in_that_block_is_refused_however_few_survive() {
 
 #[test]
 fn so_it_is_if_the_hashers_are_lost_with_the_leader_that_had_their_reports() {
-    eight_hosts().play(|job| {
+    twelve_hosts().play(|job| {
         run_into_step_six(job);
-        (0..8).for_each(|host| job.make_change_state(host, 0, BLOCK));
+        (0..12).for_each(|host| job.make_change_state(host, 0, BLOCK));
         job.hold(|it| matches!(it, Request::Put { .. }));
         job.run_until("the step is agreed", |job| job.ledger().agreed == Step(6));
         job.run_for(ms(100));
@@ -91,11 +92,11 @@ fn so_it_is_if_the_hashers_are_lost_with_the_leader_that_had_their_reports() {
 
 #[test]
 fn another_worker_replays_if_the_first_is_lost() {
-    eight_hosts().play(|job| {
+    twelve_hosts().play(|job| {
         run_into_step_six(job);
         survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
         lose_with_their_hashes(job, &HASHERS);
-        job.run_until("a member leaves to replay", |job| job.ledger().membership.len() == 5);
+        job.run_until("a member leaves to replay", |job| job.ledger().membership.len() == 8);
         job.kill_host(0);
         expect_the_change_to_be_refused(job);
     });
@@ -103,24 +104,47 @@ fn another_worker_replays_if_the_first_is_lost() {
 
 #[test]
 fn a_change_after_the_last_step_gets_into_no_snapshot() {
-    Setup { last_step: Some(6), ..eight_hosts() }.play(|job| {
+    Setup { last_step: Some(6), ..twelve_hosts() }.play(|job| {
         run_into_step_six(job);
         survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
         lose_with_their_hashes(job, &HASHERS);
         job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
-        job.run_until("every survivor has the job's state", |job| job.count("drifts healed") == 6);
+        job.run_until("every survivor has the job's state", |job| job.count("drifts healed") == 9);
     });
 }
 
 #[test]
 fn the_members_are_believed_if_the_saved_data_is_lost() {
-    eight_hosts().play(|job| {
+    twelve_hosts().play(|job| {
         run_into_step_six(job);
         let loads = job.count("snapshots loaded");
         lose_with_their_hashes(job, &HASHERS);
         job.damage_store(|store| store.objects.clear());
-        (0..8).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
+        (0..12).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
         job.run_until_committed(9);
         assert_eq!(job.count("snapshots loaded"), loads);
+    });
+}
+
+#[test]
+fn a_drift_among_the_survivors_is_healed_and_is_no_error() {
+    Setup { timings: 8, ..twelve_hosts() }.play(|job| {
+        run_into_step_six(job);
+        job.make_drift(0, 0);
+        lose_with_their_hashes(job, &HASHERS);
+        job.run_until_committed(16);
+        assert_eq!(job.count("drifts healed"), 1);
+    });
+}
+
+/// A limit: journal/bugs/drift-taken-for-a-change.md.
+#[test]
+#[should_panic(expected = "the state was changed outside `apply`")]
+fn a_sole_survivor_of_many_hosts_that_has_drifted_gets_no_error() {
+    twelve_hosts().play(|job| {
+        run_into_step_six(job);
+        job.make_drift(0, 0);
+        lose_with_their_hashes(job, &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
+        job.run_until_committed(9);
     });
 }

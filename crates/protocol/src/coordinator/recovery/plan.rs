@@ -21,12 +21,12 @@ use super::checks::{
 use super::history::{Fork, Sighting};
 use super::{Recovery, resume};
 use crate::commit::{CommitRecord, store_name};
-use crate::coordinator::Context;
 use crate::coordinator::shared::start::Start;
+use crate::coordinator::{Action, Context};
 use crate::job_state::Dispute;
 use crate::job_state::JobState;
 use crate::loss::Doubt;
-use crate::message::{Answer, Awaited, Decision, DecisionKind, Holdup};
+use crate::message::{Answer, Awaited, Decision, DecisionKind, Holdup, ToHost};
 
 /// How a reason for waiting ends, if an operator may overrule it.
 pub const IF_GONE: &str = "If they are gone for good, run `instep recover`";
@@ -200,6 +200,8 @@ impl Recovery {
         start.state.contest = self.remaining_contest(cx, &start.state).map(Into::into);
         if self.is_one_side_left(cx) {
             start.state.dispute = Dispute::None;
+            let chosen = self.answers.keys().filter(|host| cx.fleet.is_heard(cx.now, **host));
+            cx.out.push_back(Action::Send(chosen.copied().collect(), ToHost::ForgetTies));
         }
         start.outcome = Some((decision.id, accepted.report));
         Ok(Plan::Begin(Box::new(start)))

@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | the host's [trial read](crate::host::learning::trial_read) is complete | is dropped, and the worker replays |
 //! | the result's hash is saved, or another step is agreed | is kept, and judged by that hash |
-//! | the dispute ends, or `instep recover` accepts the loss of the saved data | is kept |
+//! | the dispute ends, or `instep recover` finds no other host with such a state | is kept |
 
 use super::Worker;
 use crate::host::learning::trial_read::TrialRead;
@@ -113,7 +113,7 @@ impl Host {
         }
     }
 
-    /// An operator has accepted a loss. The leader finds a tie again if both sides are still there.
+    /// The leader finds a tie again if both sides are still there.
     pub(in crate::host) fn forget_ties(&mut self) {
         for worker in self.workers.values_mut() {
             worker.doubt.take_if(|doubt| matches!(doubt, Doubt::Tied { .. }));
