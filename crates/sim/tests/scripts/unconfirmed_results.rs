@@ -1312,7 +1312,7 @@ fn lose_all_but_a_paused_worker(job: &mut Script, drifter: Option<usize>) -> Ong
             if (2..hosts).contains(&host) && attempt.index > fifth.index)
     });
     drifter.into_iter().for_each(|host| job.make_drift(host, 0));
-    job.run_until("step 6 is agreed", |job| job.ledger().agreed.0 == 6);
+    job.run_until("step 6 is agreed", |job| job.status().agreed.0 == 6);
     let pause = job.pause_worker(1, 0);
     job.run_until("step 6 is applied", |job| job.applied_on(0)[0].0 == 6);
     (2..hosts).for_each(|host| job.kill_host(host));
