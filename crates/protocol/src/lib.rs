@@ -2,11 +2,13 @@
 #![forbid(unsafe_code)]
 
 pub mod audit;
+pub mod budget;
 pub mod catalogue;
 mod clock;
 pub mod commit;
 pub mod coordinator;
 pub mod cursor;
+pub mod delegation;
 pub mod demand;
 pub mod departure;
 mod early_release;

@@ -1,8 +1,10 @@
 //! Scripted scenarios, in a file for each area. `instep_sim::script` says how to write one.
 
 mod abandoned_snapshots;
+mod by_snapshot;
 mod copies;
 mod decisions;
+mod delegates;
 mod early_leavers;
 mod early_release;
 mod evaluation;
