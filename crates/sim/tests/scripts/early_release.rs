@@ -1,6 +1,7 @@
 //! Steps that are released before the ledger has them, and the takeovers that follow. See journal/early-release.md.
 
 use instep_protocol::Step;
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToHost;
@@ -45,6 +46,16 @@ fn one_step_is_applied_ahead_of_the_ledger_and_is_not_committed() {
     advancing().play(|job| {
         let [append, _] = release_to(job, &[0, 1, 2]);
         job.expect_throughout(secs(5), "the job waits", |job| job.committed() == 5 && job.applied_on(0) == [Step(6)]);
+        job.release(append);
+        job.run_until_committed(8);
+    });
+}
+
+#[test]
+fn nor_does_a_snapshot_commit_it() {
+    Setup { save: SaveMode::Snapshots, state_bytes: 1 << 20, ..advancing() }.play(|job| {
+        let [append, _] = release_to(job, &[0, 1, 2]);
+        job.expect_throughout(secs(5), "the job waits", |job| job.committed() == 5);
         job.release(append);
         job.run_until_committed(8);
     });

@@ -2,12 +2,13 @@
 //! See journal/audit-off-the-path.md.
 
 use instep_protocol::Step;
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToLeader;
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
-/// Only these hosts hash [`BLOCK`] of the result of step 6.
-const HASHERS: [usize; 3] = [1, 5, 9];
+/// Only these hosts hash [`BLOCK`] of the result of step 6. They have ranks 1, 5 and 9, since ranks follow the names.
+const HASHERS: [usize; 3] = [1, 3, 7];
 const BLOCK: usize = 0;
 
 fn twelve_hosts() -> Setup {
@@ -34,6 +35,7 @@ fn lose_with_their_hashes(job: &mut Script, lost: &'static [usize]) {
 fn expect_the_change_to_be_refused(job: &mut Script) {
     job.expect_throughout(secs(60), "no step rests on the change", |job| job.ledger().agreed == Step(6));
     assert!(job.ledger().has_changed_state() && job.count("errors for a changed state") > 0);
+    assert!(job.has_logged("replays a step whose hashers were lost"));
 }
 
 #[test]
@@ -76,7 +78,27 @@ fn a_change_in_that_block_is_refused_however_few_survive() {
 }
 
 #[test]
-fn so_it_is_if_the_hashers_are_lost_with_the_leader_that_had_their_reports() {
+fn the_replay_needs_no_log_while_steps_are_committed_by_snapshot() {
+    for is_changed in [false, true] {
+        Setup { save: SaveMode::Snapshots, ..twelve_hosts() }.play(|job| {
+            job.run_until("step 5 is agreed", |job| job.ledger().agreed == Step(5));
+            job.run_for(ms(200));
+            let loads = job.count("snapshots loaded");
+            survivors().filter(|_| is_changed).for_each(|host| job.make_change_state(host, 0, BLOCK));
+            lose_with_their_hashes(job, &HASHERS);
+            assert!(job.ledger().commit.logged(Step(6)).is_none());
+            if is_changed {
+                expect_the_change_to_be_refused(job);
+            } else {
+                job.run_until_committed(9);
+                assert_eq!(job.count("snapshots loaded"), loads + 1);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_change_is_refused_if_the_hashers_are_lost_with_the_leader_that_had_their_reports() {
     twelve_hosts().play(|job| {
         run_into_step_six(job);
         (0..12).for_each(|host| job.make_change_state(host, 0, BLOCK));
