@@ -98,7 +98,7 @@ RECOVERY = [
         "ledgers-job-left-for-a-disks",
         [
             Edit(JOB, "cx.job.job.or(stored)", "stored"),
-            Edit("protocol/src/coordinator/recovery/mod.rs", "job: job.job, deposed", "job: None, deposed"),
+            Edit("protocol/src/coordinator/recovery/mod.rs", "job: job.job,", "job: None,"),
         ],
         "a_coordinator_does_not_leave_its_ledgers_job_for_an_earlier_one_on_a_disk",
     ),

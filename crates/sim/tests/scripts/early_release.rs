@@ -12,13 +12,19 @@ fn advancing() -> Setup {
     Setup { compute: ms(400), steady: true, ..setup }
 }
 
+fn is_step(body: &Body) -> bool {
+    matches!(body, Body::Agree { .. })
+}
+
+fn hold_the_next_step(job: &mut Script) -> Hold {
+    job.hold(|it| matches!(it, Request::Append { item: Item::Entry(entry), .. } if is_step(&entry.body)))
+}
+
 /// Step 6 reaches only these hosts, and not the ledger.
 fn release_to(job: &mut Script, hosts: &'static [usize]) -> [Hold; 2] {
     job.run_until_committed(5);
     job.run_for(ms(50));
-    let is_step = |body: &Body| matches!(body, Body::Agree { .. });
-    let append =
-        job.hold(move |it| matches!(it, Request::Append { item: Item::Entry(entry), .. } if is_step(&entry.body)));
+    let append = hold_the_next_step(job);
     let others = job.hold(move |it| {
         matches!(it, Request::ToHost { host, message: ToHost::Entry(entry), .. } if is_step(&entry.body) && !hosts.contains(&host))
     });
@@ -53,9 +59,11 @@ fn one_step_is_applied_ahead_of_the_ledger_and_is_not_committed() {
 
 #[test]
 fn nor_does_a_snapshot_commit_it() {
-    Setup { save: SaveMode::Snapshots, state_bytes: 1 << 20, ..advancing() }.play(|job| {
-        let [append, _] = release_to(job, &[0, 1, 2]);
-        job.expect_throughout(secs(5), "the job waits", |job| job.committed() == 5);
+    Setup { save: SaveMode::Snapshots, state_bytes: 1 << 20, store_delay: ms(400), ..advancing() }.play(|job| {
+        job.run_until("step 5 is agreed", |job| job.ledger().agreed == Step(5));
+        let append = hold_the_next_step(job);
+        job.run_until("the step is applied", |job| job.applied_on(0) == [Step(6)]);
+        job.expect_throughout(secs(10), "it is not committed", |job| job.committed() < 6);
         job.release(append);
         job.run_until_committed(8);
     });
