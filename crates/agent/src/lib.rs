@@ -2,7 +2,7 @@
 //!
 //! Three groups of threads keep out of each other's way. The control thread has the machine, the links to the
 //! coordinators and the workers' sockets, and never touches a tensor or a disk, so heartbeats don't queue. The data
-//! threads sum, exchange and fetch. Four more write to the disk.
+//! threads fetch, and the lanes sum and exchange. Four more write to the disk.
 
 mod child;
 mod collective;
@@ -111,9 +111,11 @@ fn failed_to(what: impl Into<String>) -> impl FnOnce(std::io::Error) -> Error {
 
 /// Runs a host until its workers are done and the job can do without it.
 pub fn run(options: Options) -> Result<Outcome, Error> {
-    limit_malloc_arenas(4);
     let disk = Arc::new(Disk::open(&options.dir)?);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    // rustls allocates for each record, so lanes that shared an arena would wait for its lock.
+    limit_malloc_arenas(4 + cores.min(instep_reduce::MOST_LANES) as i32);
+    keep_chunk_memory();
     let mut data = runtime::Builder::new_multi_thread();
     let data = data.worker_threads(cores.div_ceil(4).min(2)).thread_name("instep-data").enable_all().build();
     let data = data.map_err(failed_to("start threads"))?;
@@ -180,6 +182,16 @@ pub fn limit_malloc_arenas(arenas: i32) {
     // SAFETY: it only sets a number that `malloc` reads.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, arenas);
+    }
+}
+
+/// Has `malloc` keep a lane's window of chunks for the next step, instead of faulting it in again.
+fn keep_chunk_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it only sets numbers that `malloc` reads.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
     }
 }
 

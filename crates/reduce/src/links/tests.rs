@@ -5,7 +5,7 @@ use instep_protocol::membership::{HostInfo, HostMembers};
 use instep_protocol::tensor::{DType, Op, Signature};
 
 use super::*;
-use crate::{ChunkKind, Layout, Tuning};
+use crate::{Layout, Tuning};
 
 const PEERS: u32 = 5;
 
@@ -58,7 +58,8 @@ impl Owner {
 
     /// Returns the peers that it dials.
     fn begin_attempt(&mut self) -> Vec<u32> {
-        self.links.handle_attempt(Some((&self.team, &self.exchange)));
+        self.links.handle_attempt(Some(&self.team), BTreeSet::new());
+        self.links.prepare(&self.exchange);
         let dialled = |action| if let LinkAction::Dial(peer, _) = action { Some(peer.disk) } else { None };
         self.links.actions.drain(..).filter_map(dialled).collect()
     }
@@ -71,7 +72,7 @@ impl Owner {
 
     fn hear(&mut self, peers: impl IntoIterator<Item = u32>) {
         for peer in peers {
-            self.links.handle_message(Time::ZERO, host(peer), LinkMessage::Pong, &Bytes::new());
+            self.links.handle_message(Time::ZERO, host(peer), LinkMessage::Pong, &Bytes::new(), None);
         }
     }
 
