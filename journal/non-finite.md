@@ -49,7 +49,7 @@ Both need every worker and every replay to know which steps were bad. So each ag
 
 ## Limits
 - An `apply` that skips the update but stores the bad gradient itself in the state is undone too, with its loss scale. One that stores a norm or a loss is not.
-- A worker that only loads the last snapshot has not seen what its `apply` does. So a NumPy job with at most 32 bad steps fails once, and finishes if it is run again.
+- A worker that only loads the last snapshot has not seen what its `apply` does, so it grants no excuse ([why](bugs/second-run-excuses-skipped-steps.md)).
 - A `sum` of finite parts that is too large for its type is infinite, as the manual says, and no rule here counts it.
 - A scaler has backed off 20 times before a faulty worker is gone, and grows back only at its own rate.
 - A worker that fails in a fifth of its steps or fewer is named in warnings, and stays.

@@ -129,6 +129,12 @@ def test_such_a_job_fails_again_when_it_is_run_again_and_finishes_after_sound_st
     assert [(event.outcome, event.w) for event in cluster.events("ended")] == [("finished", -20.0)]
 
 
+def test_so_does_one_that_is_short_enough_for_a_loss_scale_to_excuse_it(cluster):
+    for _ in range(2):
+        host = cluster.host(descend, args={"until": 12, "bad": list(range(3, 13))}, dir=cluster.dir / "job")
+        assert host.wait() == 1 and "not finite in 10 of the last 12 steps" in host.output()
+
+
 def train_with_a_scaler(init_scale, faulty=None, until=150):
     """The gradients of worker 1 are 1,000 times as large, so they overflow for ten steps longer."""
     import torch
