@@ -117,6 +117,22 @@ def test_parquet_files_and_data_sets_with_a_length(tmp_path):
         assert sorted(row["n"] for row in make(source, global_batch=6, window=8)) == list(range(200))
 
 
+def test_a_stream_gives_its_own_items_or_is_refused():
+    import datasets
+
+    whole, other = (datasets.Dataset.from_dict({"n": range(n, n + 40)}).to_iterable_dataset(4) for n in (0, 100))
+    single = datasets.Dataset.from_dict({"n": range(40)}).to_iterable_dataset()
+    joined = datasets.concatenate_datasets([whole, other])
+    for stream in whole.filter(lambda row: row["n"] % 3), joined, whole.repeat(2), single.skip(7):
+        assert sorted(row["n"] for row in from_huggingface(stream)) == sorted(row["n"] for row in stream)
+    by_index = whole.filter(lambda _, index: index >= 7, with_indices=True)
+    for stream in whole.skip(7).map(dict), whole.take(7), datasets.interleave_datasets([whole, other]), by_index:
+        with pytest.raises(instep.UsageError, match="gives other items"):
+            from_huggingface(stream)
+    with pytest.raises(instep.UsageError, match="random order"):
+        from_huggingface(single.shuffle())
+
+
 def load_batches(folder, seed, until):
     import torch
 

@@ -145,3 +145,21 @@ def test_one_worker_with_a_plain_outer_step_trains_as_without_instep_and_evaluat
         optimizer.step()
         firsts.append(weights(model)[0])
     assert run_here(cluster, train_alone) == (2, pytest.approx([firsts[each] for each in (0, 0, 3, 3, 3, 6)]))
+
+
+@pytest.mark.parametrize("part", ["optimizer", "scheduler"])
+def test_a_loop_that_still_steps_by_itself_is_refused(cluster, part):
+    def run():
+        options = {"local_steps": 4, "outer_optimizer": outer_optimizer, "scheduler": scheduler}
+        with instep.torch.join(model, optimizer, batch=2, **options) as job:
+            for step in job.steps(until=8):
+                loss(model, step.samples).backward()
+                step.advance()
+                (optimizer if part == "optimizer" else scheduler).step()
+
+    model = make_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+    with pytest.raises(instep.UsageError, match=f"has called {part}.step"):
+        run_here(cluster, run)
+    optimizer.step()

@@ -10,8 +10,11 @@ from torch import nn
 
 import instep.torch
 from harness import log, wait_until
-from harness.cluster import ROOT
+from harness.cluster import ROOT, command_for
 from in_process import Killed, run_here
+from through_faults import meet_faults, run_through_faults
+
+FAULTS = 3, 6, 16
 
 
 def make_a_process_group():
@@ -41,6 +44,43 @@ def test_the_accelerate_example_trains_one_model(cluster):
     cluster.finish(host)
     first, second = re.findall(r"finished after step 100, with a loss of (\d+\.\d{6})", host.output())
     assert first == second and float(first) < 0.01
+
+
+def train_with_accelerate(on_instep):
+    from accelerate import Accelerator
+
+    def loss(samples):
+        x = torch.sin(torch.tensor(samples)[:, None] * torch.arange(1.0, 4))
+        return (model(x) - x.prod(1, keepdim=True)).square().mean()
+
+    torch.manual_seed(0)
+    accelerator, model = Accelerator(cpu=True), nn.Sequential(nn.Linear(3, 5), nn.Tanh(), nn.Linear(5, 1))
+    optimizer = torch.optim.AdamW(model.parameters(), 0.02)
+    scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, 20)
+    model, optimizer, scheduler = accelerator.prepare(model, optimizer, scheduler)
+    if on_instep:
+        log("joining")
+        with instep.torch.join(model, optimizer, scheduler=scheduler, clip_grad_norm=0.3, global_batch=7) as job:
+            for step in job.steps(until=20):
+                meet_faults(step.number, FAULTS, job.excuse)
+                accelerator.backward(loss(step.samples))
+                step.advance()
+    for number in () if on_instep else range(20):
+        accelerator.backward(loss(range(7 * number, 7 * number + 7)))
+        accelerator.clip_grad_norm_(model.parameters(), 0.3)
+        optimizer.step()
+        scheduler.step()
+        optimizer.zero_grad()
+    log("end", on_instep=on_instep, weights=nn.utils.parameters_to_vector(model.parameters()).tolist())
+
+
+@pytest.mark.timeout(900)
+def test_an_accelerate_loop_with_faults_equals_the_stock_one(cluster):
+    stock = cluster.spawn("stock", command_for(train_with_accelerate, {"on_instep": False}))
+    run_through_faults(cluster, train_with_accelerate, {"on_instep": True}, FAULTS)
+    assert stock.wait() == 0
+    (wanted,), (first, second) = (cluster.events("end", on_instep=each) for each in (False, True))
+    assert first.weights == second.weights == pytest.approx(wanted.weights, abs=1e-5)
 
 
 def train(compiled, until=6, killed_in=None):

@@ -1,6 +1,7 @@
 """`instep.transformers.Trainer` against the stock one."""
 
 import json
+import math
 import os
 import random
 from pathlib import Path
@@ -13,6 +14,7 @@ from safetensors.torch import load_file
 import instep.transformers
 from harness import first_to, log
 from in_process import Killed, run_here
+from instep.data import Shards
 from through_faults import meet_faults, run_through_faults
 
 FAULTS = 4, 9, 19
@@ -118,6 +120,65 @@ def test_a_callback_that_stops_one_worker_stops_all_after_the_next_step(cluster)
     fine_tune(transformers.Trainer, cluster.dir / "stock")
     ours, stock = (load_file(cluster.dir / name / "checkpoint-6/model.safetensors") for name in ("ours", "stock"))
     torch.testing.assert_close(ours, stock, atol=1e-4, rtol=0)
+
+
+def train_with_losses_that_ignore_the_number_of_labels(name):
+    settings = {"optim": "sgd", "max_grad_norm": 0, "max_steps": 4, "logging_steps": 1, "eval_strategy": "no"}
+    folder, options = Path(os.environ["HARNESS_DIR"], name), classification() | {"callbacks": []}
+    trainer = fine_tune(instep.transformers.Trainer, folder / "classifier", settings, **options)
+    log("losses", name=name, losses=[entry["loss"] for entry in trainer.state.log_history if "loss" in entry])
+
+
+@pytest.mark.timeout(900)
+def test_a_loss_that_ignores_the_number_of_labels_does_not_depend_on_the_workers(cluster):
+    for name, workers in ("three", 3), ("one", 1):
+        cluster.finish(cluster.host(train_with_losses_that_ignore_the_number_of_labels, workers, {"name": name}))
+    three, one = (load_file(cluster.dir / name / "classifier/model.safetensors") for name in ("three", "one"))
+    torch.testing.assert_close(three, one, atol=1e-6, rtol=0)
+    (wanted,) = cluster.events("losses", name="one")
+    assert [event.losses for event in cluster.events("losses", name="three")] == [pytest.approx(wanted.losses)] * 3
+    assert wanted.losses[0] == pytest.approx(math.log(2), abs=0.05)
+
+
+def test_batches_without_labels_and_a_mixture_of_experts_train_as_in_the_stock_trainer(cluster):
+    def run(kind, name):
+        torch.manual_seed(0)
+        sizes = {"hidden_size": 16, "intermediate_size": 32, "num_attention_heads": 2, "num_key_value_heads": 2}
+        routing = {"output_router_logits": True, "router_aux_loss_coef": 0.0, "num_local_experts": 2}
+        config = transformers.MixtralConfig(vocab_size=32, num_hidden_layers=1, **sizes, **routing)
+        rows = [row | {"labels": torch.full((12,), -100)} if n % 4 == 0 else row for n, row in enumerate(texts(8, 0))]
+        options = {"model": transformers.MixtralForCausalLM(config), "train_dataset": rows}
+        fine_tune(kind, cluster.dir / name, {"per_device_train_batch_size": 1, "eval_strategy": "no"}, **options)
+
+    run(transformers.Trainer, "stock")
+    run_here(cluster, lambda: run(instep.transformers.Trainer, "ours"), env=ALONE)
+    check_same_results(cluster.dir / "ours", cluster.dir / "stock")
+
+
+def test_sharded_data_is_used_once_in_each_epoch_through_a_restart(cluster):
+    def collate(items):
+        trained.append(items)
+        return transformers.default_data_collator([rows[item] for item in items])
+
+    def run():
+        class Kill(transformers.TrainerCallback):
+            def on_step_end(self, args, state, control, **_):
+                if state.global_step == 4 and first_to("kill"):
+                    trainer.job.flush()
+                    raise Killed
+
+        data = Shards([5] * 4, lambda shard, start: range(5 * shard + start, 5 * shard + 5), global_batch=8)
+        settings = {"num_train_epochs": 2, "eval_strategy": "no", "remove_unused_columns": False}
+        options = {"train_dataset": data, "data_collator": collate, "callbacks": [Kill]}
+        trainer = make_trainer(instep.transformers.Trainer, cluster.dir / "ours", settings, **options)
+        return trainer.train().global_step
+
+    rows, trained = texts(20, 0), []
+    assert run_here(cluster, run, env=ALONE) is None
+    del trained[14:]
+    assert run_here(cluster, run, env=ALONE) == 6
+    items = [item for batch in trained for item in batch]
+    assert sorted(items[:20]) == sorted(items[20:]) == list(range(20)) and items[:20] != items[20:]
 
 
 def test_logs_that_are_too_long_for_one_step_outlive_a_restart(cluster):

@@ -21,6 +21,8 @@ from .notes import Notes, to_json
 
 EXCUSE_SECONDS = 600
 """How long the others wait for a worker's callbacks, or for its next batch of a validation."""
+KNOWN_LOCAL = ("_output_capturing_hooks_installed",)
+"""A model of transformers sets this in the first forward pass that returns inner outputs, such as a router's."""
 
 
 def is_first_on_host() -> bool:

@@ -19,6 +19,11 @@ File = str | os.PathLike[str]
 
 _LEAST_BLOCK, _MOST_BLOCKS = 64, 1 << 16
 """Data that can be read anywhere is cut into blocks, and those are its shards."""
+_STAGES_FOR_EACH_SHARD = {
+    "",
+    *"Arrow RebatchedArrow SelectColumns Mapped Filtered Formatted Repeat VerticallyConcatenatedMultiSources".split(),
+}
+"""The classes of `datasets`, less their common ending, that do to each shard what they do to the whole stream."""
 
 
 def from_tokens(files: File | Iterable[File], length: int, *, dtype: Any = None, **options: Any) -> Shards:
@@ -83,12 +88,28 @@ def from_huggingface(dataset: Any, *, lengths: Sequence[int] | File | None = Non
     if hasattr(dataset, "__len__"):
         blocks = [rows for _, rows in _blocks([len(dataset)])]
         return Shards(list(map(len, blocks)), partial(_read_rows, dataset, blocks), **options)
+    _check_can_be_sharded(dataset._ex_iterable, dataset.num_shards)
     if isinstance(lengths, str | os.PathLike):
         lengths = _kept_lengths(dataset, Path(lengths))
     lengths = _count(dataset) if lengths is None else lengths
     if len(lengths) != dataset.num_shards:
         raise UsageError(f"lengths has {len(lengths)} numbers, but the stream has {dataset.num_shards} shards")
     return Shards(lengths, partial(_read_stream, dataset), **options)
+
+
+def _check_can_be_sharded(stage: Any, shards: int) -> None:
+    """`skip` and `take`, for example, split their number among the shards, which then have other items than the whole."""
+    name = type(stage).__name__.removesuffix("Iterable").removesuffix("Examples")
+    if "Shuffled" in name or "Randomly" in name:
+        raise UsageError("this stream has a random order\nhint: leave that out, and pass seed= and window= instead")
+    has_indices = getattr(stage, "with_indices", False)
+    if shards > 1 and (name not in _STAGES_FOR_EACH_SHARD or has_indices):
+        raise UsageError(
+            f"this stream's stage {name}{' with indices' if has_indices else ''} gives other items when its shards are "
+            "read one by one\nhint: hold data out by files or with filter(), and join streams with concatenate_datasets()"
+        )
+    for source in getattr(stage, "ex_iterables", None) or filter(None, [getattr(stage, "ex_iterable", None)]):
+        _check_can_be_sharded(source, shards)
 
 
 def _read_rows(dataset: Any, blocks: list[range], block: int, start: int) -> Iterator[Any]:

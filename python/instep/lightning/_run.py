@@ -13,7 +13,7 @@ from lightning.pytorch.utilities import rank_zero_only
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from .._trainers.loader import MicroBatch, StepLoader, unsupported
-from .._trainers.run import Run
+from .._trainers.run import KNOWN_LOCAL, Run
 from ..torch import Job, Step, join
 from ._metrics import TrainingMetrics
 from ._optimizing import AfterOptimizer
@@ -72,7 +72,7 @@ class FitRun(Run):
             micro_batch=loader.micro_batch,
             extra_state={"trainer": self.notes} | {f"scheduler {index}": it.scheduler for index, it in enumerate(rare)},
             on_apply=AfterOptimizer(self.notes, rare, loader.steps_in_epoch, batches),
-            local=[self._before_optimizer, self, trainer, "_current_fx_name"],
+            local=[self._before_optimizer, self, trainer, "_current_fx_name", *KNOWN_LOCAL, *trainer.strategy.local],
         )
         return job
 

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+from collections.abc import Sequence
 from typing import Any
 
 import torch
@@ -23,12 +24,14 @@ class InstepStrategy(SingleDeviceStrategy):
     Args:
         global_batch: The samples in a step, on any number of workers. It is a multiple of the loader's batch size, and
             by default that times `accumulate_grad_batches`.
+        local: As in `instep.torch.join`, such as the name of a module's attribute that is a cache.
     """
 
     strategy_name = "instep"
 
-    def __init__(self, global_batch: int | None = None) -> None:
+    def __init__(self, global_batch: int | None = None, *, local: Sequence[object] = ()) -> None:
         super().__init__()
+        self.local = local
         self.global_batch = None if global_batch is None else whole_number("global_batch", global_batch, 1)
         self.job: Job | None = None
         """The job, once `fit` has joined it."""

@@ -174,6 +174,7 @@ class LocalJob:
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self._local.close()
         self._outer.__exit__(kind, error, traceback)
         self._local.reset()
 

@@ -11,10 +11,15 @@ import torch
 from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler
 
+from .._errors import UsageError
 from .._step import Op
 from ._job import Step
 from ._optimizers import check_can_step, optimized
 from ._wrappers import unwrapped
+
+
+def _stepped_by_the_loop(what: str) -> UsageError:
+    return UsageError(f"the loop has called {what}.step(), so it would be taken twice\nhint: advance() calls it")
 
 
 class LocalTraining:
@@ -47,6 +52,20 @@ class LocalTraining:
         settings = [{key: value for key, value in group.items() if key != "params"} for group in self._groups]
         self._first_schedule = copy.deepcopy((settings, [each.state_dict() for each in self._schedulers]))
         self._scheduled = 0
+        self._schedule_counts = self._count_schedules()
+        self._is_stepping = False
+        self._hooks = [optimizer.register_step_pre_hook(self._check_is_stepping) for optimizer in self.optimizers]
+
+    def _check_is_stepping(self, *_: object) -> None:
+        if not self._is_stepping:
+            raise _stepped_by_the_loop("optimizer")
+
+    def _count_schedules(self) -> list[object]:
+        return [getattr(scheduler, "last_epoch", None) for scheduler in self._schedulers]
+
+    def close(self) -> None:
+        for hook in self._hooks:
+            hook.remove()
 
     def _note_load(self, *_: object) -> None:
         self.is_outdated = True
@@ -79,6 +98,8 @@ class LocalTraining:
 
     def begin_step(self, number: int) -> None:
         """The schedule follows the step's number, also on a joiner and in a step that comes again."""
+        if self._count_schedules() != self._schedule_counts:
+            raise _stepped_by_the_loop("scheduler")
         self.model.zero_grad()
         if number - 1 < self._scheduled and self._schedulers:
             settings, states = copy.deepcopy(self._first_schedule)
@@ -91,7 +112,7 @@ class LocalTraining:
             warnings.filterwarnings("ignore", r".*lr_scheduler\.step\(\)")
             for scheduler in self._schedulers * (number - 1 - self._scheduled):
                 scheduler.step()
-        self._scheduled = number - 1
+        self._scheduled, self._schedule_counts = number - 1, self._count_schedules()
 
     def step(self) -> None:
         parameters = [each for each in self.outer_of if each.grad is not None]
@@ -101,8 +122,10 @@ class LocalTraining:
             self._scaler.unscale_(optimizer)  # type: ignore[union-attr]
         norm = torch.nn.utils.clip_grad_norm_(parameters, self._clip_grad_norm or torch.inf)
         self.grad_norm, self.skipped = float(norm), not norm.isfinite()
+        self._is_stepping = True
         for optimizer in () if self.skipped else self.optimizers:
             optimizer.step()
+        self._is_stepping = False
         if self._scaler is not None:
             self._scaler.update()
         self.model.zero_grad()

@@ -69,6 +69,9 @@ class Wrapper:
         """Steps the optimizer. Returns `False` if it has left out all those that it wraps."""
         self._has_stepped = not self._hooks
         self._optimizer.step()
+        if self._given is not self._optimizer:
+            # A scheduler that was made on Accelerate's wrapper warns unless that has this mark.
+            vars(self._given)["_opt_called"] = True
         return self._has_stepped
 
     def _zero_grad(self, set_to_none: bool | None = None) -> None:

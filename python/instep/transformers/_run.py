@@ -1,9 +1,10 @@
 """The loop that takes the place of `Trainer._inner_training_loop`."""
 
+import contextlib
 import json
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
@@ -12,13 +13,23 @@ from transformers.trainer_callback import ExportableState, TrainerCallback
 from .._replica import Update
 from .._trainers.loader import MicroBatch, StepLoader, batch_size_of, unsupported
 from .._trainers.notes import to_json
-from .._trainers.run import Run
+from .._trainers.run import KNOWN_LOCAL, Run
 from ..torch import Job, Step, join
 from ..torch._optimizers import needs_arguments
 from ..torch._wrappers import unwrapped
 
 _OF_STATE = "best_metric", "best_global_step", "best_model_checkpoint", "total_flos", "num_input_tokens_seen"
 _OF_TRAINER = "_total_loss_scalar", "_globalstep_last_logged"
+
+
+@contextlib.contextmanager
+def _scaled_backward(accelerator: Any, factor: float) -> Iterator[None]:
+    backward = accelerator.backward
+    accelerator.backward = lambda loss, **options: backward(loss * factor, **options)
+    try:
+        yield
+    finally:
+        accelerator.backward = backward
 
 
 class TrainerRun(Run):
@@ -68,7 +79,7 @@ class TrainerRun(Run):
             micro_batch=self.loader.micro_batch,
             extra_state={"trainer": self.notes},
             on_apply=self._after_optimizer,
-            local=[*hooks, self._after_optimizer],
+            local=[*hooks, self._after_optimizer, *KNOWN_LOCAL, *trainer.local],
         )
         return job
 
@@ -125,22 +136,27 @@ class TrainerRun(Run):
         self._enter_epoch_of(step.number)
         self._call("on_step_begin")
         self._learning_rate = trainer._get_learning_rate()
-        data, tokens = trainer.get_batch_samples((it.data for it in batches), len(batches), trainer.args.device)
-        weights = self.weights(batches)
-        is_by_tokens = tokens is not None and getattr(trainer, "loss_is_scaled_for_ga", None) is not False
-        step.weight = tokens if is_by_tokens else sum(weights)
-        losses, flos, seen_before = [], 0.0, state.num_input_tokens_seen
-        for index, (batch, inputs) in enumerate(zip(batches, data, strict=True)):
-            if index:
+        # A loss may or may not divide by the number of labels that it is told. Told its own batch's, it is a mean over
+        # that batch in either case, so the step doesn't depend on how many batches a worker has.
+        loaded = [trainer.get_batch_samples(iter([batch.data]), 1, trainer.args.device) for batch in batches]
+        counts = [count for _, count in loaded]
+        is_by_labels = None not in counts and getattr(trainer, "loss_is_scaled_for_ga", None) is not False
+        weights = list(map(int, counts)) if is_by_labels else self.weights(batches)
+        step.weight = sum(weights)
+        trainer.current_gradient_accumulation_steps = 1
+        total, flos, seen_before = 0.0, 0.0, state.num_input_tokens_seen
+        for batch, ((inputs,), count), weight in zip(batches, loaded, weights, strict=True):
+            if batch is not batches[0]:
                 self._call("on_substep_end")
             self.seed_for(batch, trainer.args.device)
-            trainer.current_gradient_accumulation_steps = sum(weights) / weights[index]
             trainer.accelerator.gradient_state._set_sync_gradients(batch is batches[-1])
-            losses.append(trainer.training_step(self._model, inputs, tokens))
+            with _scaled_backward(trainer.accelerator, weight / (sum(weights) or 1)):
+                loss = trainer.training_step(self._model, inputs, count if count is None else count + (count == 0))
+            total += loss.double() * weight if weight else 0
             flos += float(trainer.floating_point_ops(inputs))
             trainer._track_num_input_tokens(inputs)
         seen, state.num_input_tokens_seen = state.num_input_tokens_seen - seen_before, seen_before
-        return float(sum(losses)) * step.weight if step.weight else 0, step.weight, flos, seen
+        return float(total), step.weight, flos, seen
 
     def end_step(self, step: int, sums: list[float], *, must_stop: bool) -> bool:
         trainer = self._trainer

@@ -1,6 +1,7 @@
 """The subclass of `transformers.Trainer`: what it refuses, and how it evaluates and saves."""
 
 import copy
+from collections.abc import Sequence
 from typing import Any
 
 import transformers
@@ -25,9 +26,13 @@ class Trainer(transformers.Trainer):
     Args:
         global_batch: The samples in a step, on any number of workers. It is a multiple of
             `per_device_train_batch_size`, and by default that times `gradient_accumulation_steps`.
+        local: As in `instep.torch.join`, such as the name of a module's attribute that is a cache.
     """
 
-    def __init__(self, *args: Any, global_batch: int | None = None, **kwargs: Any) -> None:
+    def __init__(
+        self, *args: Any, global_batch: int | None = None, local: Sequence[object] = (), **kwargs: Any
+    ) -> None:
+        self.local = local
         self.global_batch = None if global_batch is None else whole_number("global_batch", global_batch, 1)
         self.job: Job | None = None
         """The job, once `train` has joined it."""
