@@ -1,7 +1,6 @@
 """`instep.transformers.Trainer` against the stock one."""
 
 import json
-import math
 import os
 import random
 from pathlib import Path
@@ -122,29 +121,27 @@ def test_a_callback_that_stops_one_worker_stops_all_after_the_next_step(cluster)
     torch.testing.assert_close(ours, stock, atol=1e-4, rtol=0)
 
 
-def train_with_losses_that_ignore_the_number_of_labels(name):
+def classify(name):
+    """This model's loss ignores the number of labels that it is told. Plain SGD shows any factor in the gradient."""
+    kind = transformers.Trainer if name == "stock" else instep.transformers.Trainer
     settings = {"optim": "sgd", "max_grad_norm": 0, "max_steps": 4, "logging_steps": 1, "eval_strategy": "no"}
-    folder, options = Path(os.environ["HARNESS_DIR"], name), classification() | {"callbacks": []}
-    trainer = fine_tune(instep.transformers.Trainer, folder / "classifier", settings, **options)
-    log("losses", name=name, losses=[entry["loss"] for entry in trainer.state.log_history if "loss" in entry])
+    fine_tune(kind, Path(os.environ["HARNESS_DIR"], name), settings, **classification() | {"callbacks": []})
 
 
 @pytest.mark.timeout(900)
-def test_a_loss_that_ignores_the_number_of_labels_does_not_depend_on_the_workers(cluster):
-    for name, workers in ("three", 3), ("one", 1):
-        cluster.finish(cluster.host(train_with_losses_that_ignore_the_number_of_labels, workers, {"name": name}))
-    three, one = (load_file(cluster.dir / name / "classifier/model.safetensors") for name in ("three", "one"))
-    torch.testing.assert_close(three, one, atol=1e-6, rtol=0)
-    (wanted,) = cluster.events("losses", name="one")
-    assert [event.losses for event in cluster.events("losses", name="three")] == [pytest.approx(wanted.losses)] * 3
-    assert wanted.losses[0] == pytest.approx(math.log(2), abs=0.05)
+def test_a_classifier_on_three_workers_equals_the_stock_trainers(cluster, monkeypatch):
+    host = cluster.host(classify, 3, {"name": "ours"})
+    monkeypatch.setenv("HARNESS_DIR", str(cluster.dir))
+    classify("stock")
+    cluster.finish(host)
+    check_same_results(cluster.dir / "ours", cluster.dir / "stock")
 
 
 def test_batches_without_labels_and_a_mixture_of_experts_train_as_in_the_stock_trainer(cluster):
     def run(kind, name):
         torch.manual_seed(0)
         sizes = {"hidden_size": 16, "intermediate_size": 32, "num_attention_heads": 2, "num_key_value_heads": 2}
-        routing = {"output_router_logits": True, "router_aux_loss_coef": 0.0, "num_local_experts": 2}
+        routing = {"output_router_logits": True, "router_aux_loss_coef": 0.5, "num_local_experts": 2}
         config = transformers.MixtralConfig(vocab_size=32, num_hidden_layers=1, **sizes, **routing)
         rows = [row | {"labels": torch.full((12,), -100)} if n % 4 == 0 else row for n, row in enumerate(texts(8, 0))]
         options = {"model": transformers.MixtralForCausalLM(config), "train_dataset": rows}

@@ -1,7 +1,7 @@
 """Trains a small Llama on real text over capped links, with plain averaging or DiLoCo. It needs root, `ip` and `tc`.
 
     python thin_links.py run plain.json
-    python thin_links.py run diloco.json --local-steps 50
+    python thin_links.py run diloco.json --local-steps 100
     python thin_links.py plot loss.png plain.json diloco.json
 
 Four hosts share a network namespace of their own, in which the traffic towards each is capped. The store is a folder,
@@ -114,10 +114,10 @@ ACTIONS = {action.__name__: action for action in (run, plot, run_in_namespace, w
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("action", choices=ACTIONS, metavar="{run,plot}")
 parser.add_argument("files", nargs="+")
-parser.add_argument("--mbit", type=int, default=60)
+parser.add_argument("--mbit", type=int, default=80)
 parser.add_argument("--steps", type=int, default=1000)
 parser.add_argument("--local-steps", type=int)
-parser.add_argument("--outer-rate", type=float, default=0.7)
-parser.add_argument("--outer-momentum", type=float, default=0.9)
+parser.add_argument("--outer-rate", type=float, default=0.8)
+parser.add_argument("--outer-momentum", type=float, default=0.5)
 arguments = parser.parse_args()
 ACTIONS[arguments.action](arguments)

@@ -15,6 +15,7 @@ from typing import Any
 
 import torch
 
+from .._errors import Refused
 from ..torch import Job, Step
 from .loader import MicroBatch, StepLoader, unsupported
 from .notes import Notes, to_json
@@ -94,7 +95,10 @@ class Run(abc.ABC):
                 break
             if not step.samples:
                 warnings.warn("this worker is idle, since global_batch has too few batches for all", stacklevel=1)
-            numbers = [self._wants_to_stop, *self.compute(step, batches or [])]
+            try:
+                numbers = [self._wants_to_stop, *self.compute(step, batches or [])]
+            except Refused:
+                continue
             self.notes.submit(step, numbers, *(self.write_notes() if self.is_writer else (None, ())))
             self._is_advancing = True
             step.advance()

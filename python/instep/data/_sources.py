@@ -98,7 +98,7 @@ def from_huggingface(dataset: Any, *, lengths: Sequence[int] | File | None = Non
 
 
 def _check_can_be_sharded(stage: Any, shards: int) -> None:
-    """`skip` and `take`, for example, split their number among the shards, which then have other items than the whole."""
+    """`skip`, for example, splits its number among the shards, which then have other items than the whole."""
     name = type(stage).__name__.removesuffix("Iterable").removesuffix("Examples")
     if "Shuffled" in name or "Randomly" in name:
         raise UsageError("this stream has a random order\nhint: leave that out, and pass seed= and window= instead")
@@ -106,7 +106,7 @@ def _check_can_be_sharded(stage: Any, shards: int) -> None:
     if shards > 1 and (name not in _STAGES_FOR_EACH_SHARD or has_indices):
         raise UsageError(
             f"this stream's stage {name}{' with indices' if has_indices else ''} gives other items when its shards are "
-            "read one by one\nhint: hold data out by files or with filter(), and join streams with concatenate_datasets()"
+            "read one by one\nhint: hold data out by files or with filter(), and join streams by concatenation"
         )
     for source in getattr(stage, "ex_iterables", None) or filter(None, [getattr(stage, "ex_iterable", None)]):
         _check_can_be_sharded(source, shards)

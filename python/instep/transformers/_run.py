@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from transformers.trainer_callback import ExportableState, TrainerCallback
 
@@ -24,6 +25,7 @@ _OF_TRAINER = "_total_loss_scalar", "_globalstep_last_logged"
 
 @contextlib.contextmanager
 def _scaled_backward(accelerator: Any, factor: float) -> Iterator[None]:
+    """The job takes a mean over the workers, and the Trainer's gradient is a sum over the batches."""
     backward = accelerator.backward
     accelerator.backward = lambda loss, **options: backward(loss * factor, **options)
     try:
@@ -136,27 +138,31 @@ class TrainerRun(Run):
         self._enter_epoch_of(step.number)
         self._call("on_step_begin")
         self._learning_rate = trainer._get_learning_rate()
-        # A loss may or may not divide by the number of labels that it is told. Told its own batch's, it is a mean over
-        # that batch in either case, so the step doesn't depend on how many batches a worker has.
-        loaded = [trainer.get_batch_samples(iter([batch.data]), 1, trainer.args.device) for batch in batches]
-        counts = [count for _, count in loaded]
-        is_by_labels = None not in counts and getattr(trainer, "loss_is_scaled_for_ga", None) is not False
-        weights = list(map(int, counts)) if is_by_labels else self.weights(batches)
-        step.weight = sum(weights)
-        trainer.current_gradient_accumulation_steps = 1
-        total, flos, seen_before = 0.0, 0.0, state.num_input_tokens_seen
-        for batch, ((inputs,), count), weight in zip(batches, loaded, weights, strict=True):
-            if batch is not batches[0]:
+        data, labels = trainer.get_batch_samples((it.data for it in batches), len(batches), trainer.args.device)
+        if self.loader.global_batch == self.loader.batch_size:
+            is_by_labels = labels is not None and getattr(trainer, "loss_is_scaled_for_ga", None) is not False
+            step.weight = labels if is_by_labels else sum(self.weights(batches))
+            all_batches = workers = 1
+        else:
+            # A loss may or may not divide by the counts that it is told. Told those of the whole step, each batch adds
+            # what it does in a single process, whichever worker has it.
+            step.weight = int(bool(batches))
+            own = np.array([int(labels or 0), len(batches), step.weight], np.int64)
+            all_labels, all_batches, workers = step.submit("trainer/counts", own, "sum").wait().tolist()
+            labels = labels if labels is None else labels.new_tensor(all_labels)
+        trainer.current_gradient_accumulation_steps = all_batches
+        losses, flos, seen_before = [], 0.0, state.num_input_tokens_seen
+        for index, (batch, inputs) in enumerate(zip(batches, data, strict=True)):
+            if index:
                 self._call("on_substep_end")
             self.seed_for(batch, trainer.args.device)
             trainer.accelerator.gradient_state._set_sync_gradients(batch is batches[-1])
-            with _scaled_backward(trainer.accelerator, weight / (sum(weights) or 1)):
-                loss = trainer.training_step(self._model, inputs, count if count is None else count + (count == 0))
-            total += loss.double() * weight if weight else 0
+            with _scaled_backward(trainer.accelerator, workers):
+                losses.append(trainer.training_step(self._model, inputs, labels))
             flos += float(trainer.floating_point_ops(inputs))
             trainer._track_num_input_tokens(inputs)
         seen, state.num_input_tokens_seen = state.num_input_tokens_seen - seen_before, seen_before
-        return float(total), step.weight, flos, seen
+        return float(sum(losses)) * workers * step.weight if step.weight else 0, step.weight, flos, seen
 
     def end_step(self, step: int, sums: list[float], *, must_stop: bool) -> bool:
         trainer = self._trainer
