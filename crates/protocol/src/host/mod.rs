@@ -264,6 +264,7 @@ impl Host {
                 self.last_holdup = self.cx.now;
                 self.pass_on_holdup(holdup);
             }
+            ToHost::ForgetTies if leads || !self.has_live_leader() => self.forget_ties(),
             ToHost::SaveReserve(id) => self.begin_reserve(id),
             ToHost::Copy(order) if !leads => self.copy_reserve(link, order),
             ToHost::Needed { why, is_moving } => self.departure.handle_needed(self.cx.now, why, is_moving),
@@ -384,6 +385,7 @@ impl Host {
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
             ToHost::Tied { serial, step, hash } => self.handle_tied(serial, step, hash),
+            ToHost::Replay { serial, attempt } => self.handle_replay_order(serial, attempt),
             ToHost::FailedFirstTry(serials) => self.refuse_first_state(serials),
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);
@@ -423,7 +425,11 @@ impl Host {
             }
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
-            ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) | ToHost::Delegation(_) => {}
+            ToHost::Ping { .. }
+            | ToHost::Holdup(_)
+            | ToHost::ForgetTies
+            | ToHost::Committed(_)
+            | ToHost::Delegation(_) => {}
         }
     }
 
@@ -458,7 +464,8 @@ impl Host {
         let job = &self.cx.job;
         // A contest opens no attempt, so a restored ledger may have this one and still lack it.
         let is_same = job.attempt == inquiry.attempt && job.contest.is_none();
-        let is_known = is_same || job.attempt.index < inquiry.attempt.index;
+        let is_sought = inquiry.undecided_attempt == Some(job.last_agreed);
+        let is_known = !is_sought && (is_same || job.attempt.index < inquiry.attempt.index);
         let inventory = Inventory {
             has_followed: job.job.is_some(),
             state: (job.job.is_some() && !is_known).then(|| Box::new(job.clone())),
@@ -483,18 +490,23 @@ impl Host {
         Some(self.attempt.as_ref()?.results()?.attempt)
     }
 
+    /// Whether this host's answer would settle the record's [undecided attempt](JobState::undecided_attempt). Following that
+    /// term would make its workers drop a step, or hear that it is refused although it may yet be adopted.
+    fn can_decide_attempt(&self, record: &JobState) -> bool {
+        let Some(attempt) = record.undecided_attempt else { return false };
+        let has_state = self.workers.values().any(|worker| worker.applied() >= Some(record.commit.step));
+        has_state && (self.cx.job.last_agreed == attempt || self.voted_attempt() == Some(attempt))
+    }
+
     fn handle_welcome(&mut self, link: Link, record: JobState, store: Option<String>) {
         if let Err(why) = self.witness.check_pieces_belong_to(record.commit.job) {
             return self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why)));
         }
-        if !self.witness.accepts(&record.commit) {
+        if !self.witness.accepts(&record.commit) || self.can_decide_attempt(&record) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
         let is_new_leader = record.commit.ballot() != self.cx.job.commit.ballot();
         self.replace_record(record);
-        if is_new_leader {
-            self.forget_ties();
-        }
         (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
         self.cx.has_answered_inquiry = false;
         self.cx.starting_leader = None;
