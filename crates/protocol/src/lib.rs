@@ -11,6 +11,7 @@ pub mod cursor;
 pub mod delegation;
 pub mod demand;
 pub mod departure;
+mod early_release;
 pub mod evaluation;
 pub mod format;
 pub mod frame;
