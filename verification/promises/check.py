@@ -133,7 +133,7 @@ def report(verdicts):
         print(f"{promise:4} {outcome}" + ("".join(evidence) or f" ({checked[promise]:,} checks)" * (outcome == "held")))
     for name, verdict in verdicts.items():
         for excuse, count in verdict["excused"].items():
-            print(f"D7 yields to D16 in {name}: {count} replay{'s' * (count > 1)} by {excuse}")
+            print(f"D7 yields in {name}: {count} replay{'s' * (count > 1)} by {excuse}")
     for path in sorted({path for verdict in verdicts.values() for path in verdict["paths"]}):
         signs = [verdict["paths"][path] for verdict in verdicts.values() if path in verdict["paths"]]
         print(f"{path}: {sum(signs):,} signs in {len(signs)} jobs")

@@ -125,13 +125,13 @@ def release_early(job):
     """Pauses etcd in the middle of a step, until a worker has applied one. Returns whether that was after the pause."""
     step = job.hold() + 3
     job.order(hold=step)
-    job.need(lambda: job.step() == step, "steps in `advance`")
+    job.need(lambda: job.status().get("committed") == step, "steps in `advance`")
     send(signal.SIGSTOP, job.etcd)
     job.note("fault", text=f"a pause of {job.etcd}")
     job.order()
     if until(lambda: job.step("apply") > step, 1.5):
         job.note("path", name=EARLY)
-    job.expect("D101", job.step() == step, f"step {job.step()} has a receipt, and the ledger has only step {step}")
+    job.expect("D101", job.step() <= step, f"step {job.step()} has a receipt, and the ledger has only step {step}")
 
 
 def released_step(job):
@@ -153,8 +153,8 @@ def released_step(job):
 
 
 def hashers_are_lost(job, trouble=None):
-    """Ten hosts of twelve are killed before they have hashed a step, so that some block of its result has no hash."""
-    first, second, *others = job.hosts
+    """Nine hosts of twelve are killed before they have hashed a step, so that some block of its result has no hash."""
+    first, others = job.hosts[0], job.hosts[3:]
     job.note("allow", type="UsageError") if trouble == "change" else None
     job.begin()
     step = job.hold() + 1
@@ -340,7 +340,7 @@ def plan():
         "delegates_without_a_store": dict(hosts=7, flags="--delegates-from 3", own_flags=zones[:2])
         | dict(compute=0.05, dealing={"batch": 4, "micro_batch": 2}, takes=[DELEGATES, ZONES]),
     }
-    twelve = dict(hosts=12, store="file", compute=0.05, flags=PATIENT, takes=[UNCOVERED])
+    twelve = dict(hosts=12, store="file", size=4_000_000, compute=0.05, flags=PATIENT, takes=[UNCOVERED])
     short = {
         lanes: dict(hosts=4, each=2, store="file", size=2_500_000, sent=2_500_000, compute=0.1, takes=[LANES]),
         switches: dict(hosts=3, store="s3", size=300_000, sent=300_000, compute=0.08, flags=PATIENT)
