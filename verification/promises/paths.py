@@ -17,7 +17,7 @@ from pathlib import Path
 from time import monotonic as now
 
 from faults import PATIENCE_S
-from fleet import INSTEP, Relay, change_disks, kill, send, start, until
+from fleet import INSTEP, Relay, change_disks, send, shell, start, until
 from jobs import PATIENT, not_again, unless_control
 
 BY_SNAPSHOT, TO_SNAPSHOTS, TO_THE_LOG = "commits by snapshot", "a switch to snapshots", "a switch to the log"
@@ -215,9 +215,18 @@ def long_evaluation(job):
 def joins_from_memory(job):
     """Hosts join far behind the last snapshot, while a donor or the leader is killed, or a donor has drifted."""
     *members, joiner = job.hosts
+    if job.s3:
+        Relay(job).put_s = 0.5
+    else:
+        shell(f"tc qdisc add dev v{joiner} root tbf rate 400mbit burst 256kb latency 20ms")  # Or the log is as quick.
+
+    def is_far_behind():
+        status = job.status()
+        return job.s3 or 25 < status.get("committed", 0) - (status.get("snapshot") or 0) < 60
+
     job.begin(members)
     for victims in [], members[:1], job.coordinators, members[1:], None:
-        job.need(lambda: 20 < (it := job.status()).get("committed", 0) - (it.get("snapshot") or 0) < 60, "a long log")
+        job.need(is_far_behind, "a long log")
         since = now()
         joiner.start()
         job.need(lambda since=since: job.newest("start", since, [joiner]), "the joiner to start")
@@ -359,6 +368,8 @@ def plan():
         f"hashers_are_lost_after_a_{trouble}": (dict(twelve), lambda job, it=trouble: hashers_are_lost(job, it))
         for trouble in ("drift", "change")
     }
+    unlogged = dict(hosts=4, store="s3", size=1_000_000, flags=f"{PATIENT} {snapshots}", takes=[FROM_MEMORY, BY_SNAPSHOT])
+    variants["joins_without_a_log"] = unlogged, joins_from_memory
     for kind in "transformers", "lightning", "diloco":
         variants[kind] = dict(hosts=3, store="file"), lambda job, kind=kind: trainer(job, kind)
     if "INSTEP_RELEASED" in os.environ:
