@@ -17,13 +17,14 @@ from pathlib import Path
 from time import monotonic as now
 
 from faults import PATIENCE_S
-from fleet import INSTEP, Relay, change_disks, send, shell, start, until
+from fleet import INSTEP, Relay, change_disks, send, shell, sizes, start, until
 from jobs import PATIENT, not_again, unless_control
 
 BY_SNAPSHOT, TO_SNAPSHOTS, TO_THE_LOG = "commits by snapshot", "a switch to snapshots", "a switch to the log"
 DELEGATES, ZONES, LANES, EARLY = "delegates", "zones", "several lanes", "a step that is released before the ledger has it"
 UNCOVERED, FROM_MEMORY, HERD = "a replay for lost hashers", "a join from memory", "a herd"
 EVALUATION, NOTICE, MIGRATION, BUDGET = "a shared evaluation", "a notice in a file", "a migration", "a full budget"
+KEPT, FORK, RELAYED = "an export of a kept step", "a fork", "a member that is heard through another host"
 # These say only that nothing changes on a path, so they hold if a record that took it breaks no other.
 PROMISES = {ZONES: "D95", DELEGATES: "D98", LANES: "D107"}
 
@@ -39,6 +40,7 @@ def taken(judge):
         signs[TO_THE_LOG] += ways == ["snapshots", "log"] and "no quicker" in new["saving"]["reason"]
         signs[DELEGATES] += any(new["delegate"])
         signs[ZONES] += len(set(new["zone"]) - {None}) > 1
+    signs[KEPT] += sum("--step" in event["source"] for event in judge.of["export"])
     sharers = collections.defaultdict(set)
     for event in judge.of["share"]:
         sharers[event["step"]].add(event["by"])
@@ -218,11 +220,11 @@ def joins_from_memory(job):
     if job.s3:
         Relay(job).put_s = 0.5
     else:
-        shell(f"tc qdisc add dev v{joiner} root tbf rate 400mbit burst 256kb latency 20ms")  # Or the log is as quick.
+        shell(f"tc qdisc add dev v{joiner} root tbf rate 200mbit burst 256kb latency 20ms")  # Or the log is as quick.
 
     def is_far_behind():
         status = job.status()
-        return job.s3 or 25 < status.get("committed", 0) - (status.get("snapshot") or 0) < 60
+        return job.s3 or 35 < status.get("committed", 0) - (status.get("snapshot") or 0) < 60
 
     job.begin(members)
     for victims in [], members[:1], job.coordinators, members[1:], None:
@@ -258,6 +260,80 @@ def herd(job):
         job.is_whole("D104", text)
         if sum(relay.read_by[host.ip] for host in job.hosts) < len(job.hosts) * state_bytes / 2:
             job.note("path", name=HERD)
+    job.end()
+
+
+# Kept steps and forks
+
+
+def kept_steps_are_lost(job):
+    """The store loses its large objects. The job must go on, and each step that status still lists must be there."""
+    job.begin()
+    job.need(lambda: len(job.status().get("kept", ())) >= 5, "five kept steps")
+    with unless_control(job, job.killed(job.hosts[:1], "empty")):
+        pass
+    job.is_whole("D28", "a kill")
+    if not job.control:
+        job.store_is_repaired(job.spoil_store())
+    step = job.hold()
+
+    def are_all_there():
+        return all(job.export_at_rest(flags=f"--step {kept}") == kept for kept in job.status().get("kept", [0]))
+
+    job.expect("D108", until(are_all_there, PATIENCE_S), f"after step {step}, status lists a step that the store lacks")
+    job.end()
+
+
+def fork(job):
+    """A running job is forked amid a kill, by a command that is interrupted. The fork then takes the old job's place."""
+    job.begin(awkward=True)
+    job.need(lambda: len(job.status().get("kept", ())) >= 3, "three kept steps")
+    with unless_control(job, job.killed(job.hosts[:1])):
+        step, new = job.status()["kept"][-2], f"file://{job.folder}/fork"
+        job.export(f"--step {step}")
+        end = next(event["cursor"][0] for event in job.every("receipt") if event["step"] == step)
+        skipped = end + job.chance.choice([0, 7]), end + 500
+        source = f"--from {job.store}" if job.store else f"--join {job.join}"
+        line = f"fork {source} --step {step} --skip-samples {skipped[0]}:{skipped[1]} --store {new}"
+        job.instep(line, job.chance.choice([0.02, 0.04, 0.08]))
+        job.expect("D109", job.insist(line), "`instep fork` fails after it was interrupted", fatal=True)
+    job.is_whole("D109", "a fork")
+    job.exports_kept_steps(job.hold() - 1) if job.store else None
+    with job.killed(job.hosts + job.coordinators, "empty"):
+        job.store, job.settings["epochs_from"] = new, 1_000_000
+        job.order(awkward=True)
+        time.sleep(5)  # An export of the old job may be under way.
+        old = sizes(job.folder / "store")
+        job.note("accepted", step=step)
+        job.note("fork", step=step, skipped=skipped)
+    job.is_whole("D109", "the start of a fork")
+    job.note("path", name=FORK)
+    for victims in job.hosts[:1], job.hosts + job.coordinators:
+        job.one_fault("D109", lambda victims=victims: job.killed(victims, "empty"), goes_on=False)
+    job.is_spoiled = True  # It lacks the old job's kept steps.
+    job.end()
+    job.expect("D109", sizes(job.folder / "store") == old, "the fork has changed the old job's store")
+
+
+# The leader's links
+
+
+def only_the_leader_is_cut_off(job):
+    """One host after another loses its link to the leader, at times with a second fault. The job must go on."""
+    job.begin()
+    for host, second in zip(job.hosts, (None, job.killed, job.paused, None)):
+        epoch, other = job.newest("receipt")[-1]["epoch"], job.chance.choice(job.others(host))
+        with unless_control(job, job.parted([host], job.coordinators)) as text:
+            time.sleep(5)
+            since = now()
+            if until(lambda: job.newest("receipt", since, [host]), 3) and job.newest("receipt")[-1]["epoch"] == epoch:
+                job.note("path", name=RELAYED)
+            with second([other]) if second else contextlib.nullcontext():
+                job.expect("D110 B8", job.steps_come(count=40), f"no steps during {text}")
+        job.is_whole("D110", text)
+    with job.parted(job.hosts[:1], job.coordinators) as text, job.killed(job.coordinators):
+        pass
+    job.is_whole("D110", f"{text}, and a restart of the leader")
     job.end()
 
 
@@ -348,6 +424,7 @@ def plan():
         | dict(compute=0.08, evaluates=100, takes=[DELEGATES, ZONES]),
         "delegates_without_a_store": dict(hosts=7, flags="--delegates-from 3", own_flags=zones[:2])
         | dict(compute=0.05, dealing={"batch": 4, "micro_batch": 2}, takes=[DELEGATES, ZONES]),
+        "kept": dict(hosts=4, each=2, standbys=True, store="s3", keeps=(30, 500), takes=[KEPT]),
     }
     twelve = dict(hosts=12, store="file", size=4_000_000, compute=0.05, flags=PATIENT, takes=[UNCOVERED])
     short = {
@@ -358,6 +435,9 @@ def plan():
         joins_from_memory: dict(hosts=4, store="file", size=12_000_000, sent=250_000, flags=PATIENT, takes=[FROM_MEMORY]),
         herd: dict(hosts=10, store="s3", size=3_000_000, sent=100, compute=0.1, takes=[HERD]),
         hashers_are_lost: twelve,
+        fork: dict(hosts=3, store="file", size=2_000_000, keeps=(40, 100), takes=[KEPT, FORK]),
+        kept_steps_are_lost: dict(hosts=3, store="file", keeps=(20, 8), flags=PATIENT, takes=[KEPT]),
+        only_the_leader_is_cut_off: dict(hosts=5, store="file", compute=0.05, takes=[RELAYED]),
         unlogged_steps: dict(hosts=3, store="s3", flags=f"{PATIENT} {snapshots}", takes=[BY_SNAPSHOT]),
         notice_to_all: dict(hosts=3, store="s3", flags=f"{PATIENT} {snapshots}", own_flags=[notices])
         | dict(takes=[BY_SNAPSHOT, NOTICE]),
@@ -370,6 +450,8 @@ def plan():
     }
     unlogged = dict(hosts=4, store="s3", size=1_000_000, flags=f"{PATIENT} {snapshots}", takes=[FROM_MEMORY, BY_SNAPSHOT])
     variants["joins_without_a_log"] = unlogged, joins_from_memory
+    in_snapshots = dict(hosts=3, store="s3", keeps=(25, 6), flags=snapshots, takes=[KEPT, BY_SNAPSHOT])
+    variants["kept_without_a_log"] = in_snapshots, lambda job: job.campaign(now() + 120)
     for kind in "transformers", "lightning", "diloco":
         variants[kind] = dict(hosts=3, store="file"), lambda job, kind=kind: trainer(job, kind)
     if "INSTEP_RELEASED" in os.environ:
