@@ -53,6 +53,30 @@ pub fn copy_all(transfers: Vec<Transfer<'_>>) -> bool {
     !combine(bytes, pieces, work, |a, b| a | b)
 }
 
+/// The element at this index. A large integer is rounded.
+pub fn element(dtype: DType, bytes: &[u8], index: usize) -> f64 {
+    fn bits<const N: usize>(bytes: &[u8], index: usize) -> [u8; N] {
+        bytes.as_chunks().0[index]
+    }
+    match dtype {
+        DType::F16 => half::f16::from_ne_bytes(bits(bytes, index)).to_f64(),
+        DType::Bf16 => half::bf16::from_ne_bytes(bits(bytes, index)).to_f64(),
+        DType::F32 => f32::from_ne_bytes(bits(bytes, index)).into(),
+        DType::F64 => f64::from_ne_bytes(bits(bytes, index)),
+        DType::I32 => i32::from_ne_bytes(bits(bytes, index)).into(),
+        DType::I64 => i64::from_ne_bytes(bits(bytes, index)) as f64,
+    }
+}
+
+/// Whether two vectors of one length differ in value. Both zeros are equal, and so are all NaNs.
+pub fn differ(dtype: DType, one: &[u8], other: &[u8]) -> bool {
+    let differs = |index| {
+        let (one, other) = (element(dtype, one, index), element(dtype, other, index));
+        one != other && !(one.is_nan() && other.is_nan())
+    };
+    one != other && (dtype.is_integer() || (0..one.len() / dtype.size()).any(differs))
+}
+
 fn squares(dtype: DType, bytes: &[u8]) -> f64 {
     match dtype {
         DType::F16 => squares_of(bytes, |bits| half::f16::from_ne_bytes(bits).to_f32_const()),

@@ -68,6 +68,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(tensor::know_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::hash_of_layouts, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::elements_of, module)?)?;
+    module.add_function(wrap_pyfunction!(tensors::samples_of, module)?)?;
+    module.add_function(wrap_pyfunction!(tensors::compare_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::fill_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(hooks::checksum_of_gradient, module)?)?;
     module.add_class::<hooks::Hooks>()?;

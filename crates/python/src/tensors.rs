@@ -1,9 +1,10 @@
 //! What the PyTorch adapter does to all of a model's tensors in every step, other than submitting their gradients.
 
 use std::hash::{Hash, Hasher};
+use std::num::NonZero;
 
 use instep_worker::parallel::BYTES_PER_THREAD;
-use numpy::{PyUntypedArray, PyUntypedArrayMethods};
+use numpy::{PyArray1, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use twox_hash::XxHash3_64;
@@ -54,7 +55,39 @@ fn gather<const N: usize>(vector: &Tensor, bytes: &mut Vec<u8>) {
     }
 }
 
-/// Copies each array into its tensor, which nothing else may refer to yet.
+/// Every `stride`th element of each tensor, end to end. `None` unless all are plain floats of this shape in host memory.
+#[pyfunction]
+pub fn samples_of<'py>(
+    tensors: &Bound<'py, PyAny>,
+    shape: Vec<u64>,
+    stride: NonZero<usize>,
+) -> PyResult<Option<Bound<'py, PyArray1<f64>>>> {
+    let mut samples = Vec::new();
+    for value in tensors.try_iter()? {
+        let value = value?;
+        let Some(tensor) = Tensor::plain_on_host(&value).filter(|it| it.shape[..] == shape) else { return Ok(None) };
+        let Some(dtype) = tensor.element.combinable.filter(|dtype| !dtype.is_integer()) else { return Ok(None) };
+        // SAFETY: it is plain, and no Python code runs while it is read.
+        let bytes = unsafe { tensor.bytes() };
+        let positions = (0..bytes.len() / dtype.size()).step_by(stride.get());
+        samples.extend(positions.map(|index| floats::element(dtype, bytes, index)));
+    }
+    Ok(Some(PyArray1::from_slice(tensors.py(), &samples)))
+}
+
+/// For each pair, whether its values differ. `None` unless both are plain, in host memory, and of one type and shape.
+#[pyfunction]
+pub fn compare_tensors(ones: Vec<Bound<'_, PyAny>>, others: Vec<Bound<'_, PyAny>>) -> Vec<Option<bool>> {
+    let compare = |(one, other)| {
+        let (one, other) = (Tensor::plain_on_host(one)?, Tensor::plain_on_host(other)?);
+        let dtype = one.element.combinable.filter(|_| std::ptr::eq(one.element, other.element))?;
+        // SAFETY: both are plain, and no Python code runs while they are read.
+        (one.shape == other.shape).then(|| unsafe { floats::differ(dtype, one.bytes(), other.bytes()) })
+    };
+    ones.iter().zip(&others).map(compare).collect()
+}
+
+/// Copies each array into its tensor, which no other thread may use meanwhile.
 ///
 /// Returns whether all that it has copied is finite, and the indices of the pairs that need a conversion instead.
 #[pyfunction]
@@ -87,7 +120,7 @@ fn transfer<'a>(tensor: &'a Bound<'_, PyAny>, array: &'a Bound<'_, PyUntypedArra
         dtype: element.combinable?,
         // SAFETY: the array is contiguous, and is borrowed for as long.
         source: unsafe { std::slice::from_raw_parts(source.start as *const u8, source.len()) },
-        // SAFETY: so is the tensor, and only the caller has it.
+        // SAFETY: so is the tensor, and only the caller uses it.
         target: unsafe { std::slice::from_raw_parts_mut(tensor.address as *mut u8, tensor.len()) },
     })
 }

@@ -1,13 +1,14 @@
 """The stand-in as a PyTorch program: one parameter for each tensor, real backward passes, and AdamW.
 
-Autograd is handed the recipe's gradients, so that the checker knows their mean. The optimizer and the digests count as
-compute. Everything else, from the adapter's hooks to its checks, is charged to the runtime.
+Autograd is handed the recipe's gradients, so that the checker knows their mean. Making those, the optimizer and the
+digests count as compute. All else is charged to the runtime: autograd's engine, the adapter's hooks, and its checks.
 """
 
 import dataclasses
 import gc
 import time
 import zlib
+from typing import Any
 
 import torch
 
@@ -58,6 +59,19 @@ class ModelState(State):
         self._digest = mix(self._digest ^ checksum)
 
 
+class Given(torch.autograd.Function):
+    """A loss that has the given gradients. Like a real layer it hands them over, so autograd needs no copy."""
+
+    @staticmethod
+    def forward(context: Any, gradients: list[torch.Tensor], *_: torch.Tensor) -> torch.Tensor:
+        context.gradients = gradients
+        return torch.zeros(())
+
+    @staticmethod
+    def backward(context: Any, *_: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
+        return None, *vars(context).pop("gradients")
+
+
 class Trainer:
     def __init__(self, plan: Plan, history: Writer) -> None:
         self._plan = plan
@@ -102,10 +116,11 @@ class Trainer:
         step.weight = 1
         done = 0
         for due_s, count in schedule.wakings():
-            clock.sleep_until(due_s)
             due, done = schedule.tensors[done:count], count
+            loss = Given.apply([self._gradients[it].clone() for it in due], *(self._parameters[it] for it in due))
+            clock.sleep_until(due_s)
             with clock:
-                torch.autograd.backward([self._parameters[it] for it in due], [self._gradients[it] for it in due])
+                loss.backward()
         self._history.hold(time.monotonic(), Record.SUBMITTED)
         if not (step.advance() if self._plan.finish == "advance" else step.commit()):
             self._history.write(Record.REFUSED)

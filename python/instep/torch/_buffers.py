@@ -8,6 +8,7 @@ No step has it, so a restart would lose it.
 
 import contextlib
 import itertools
+import operator
 from collections import defaultdict
 from collections.abc import Container, Iterator
 from typing import Any
@@ -15,15 +16,17 @@ from typing import Any
 import numpy as np
 import torch
 
+from .. import _native
 from .._errors import changed_state
 from .._replica import Update
 from .._step import Step
 from .._tensors import Layout
-from ._modules import Detached, ModuleTree
+from ._modules import Detached, ModuleTree, updated
 from ._transfers import Sender, fill
 from ._wire import BUFFER, CHANGED
 
 _MOST_JOINED_ELEMENTS = 1 << 16
+_FORM = operator.attrgetter("shape", "dtype")
 _LEAST = torch.iinfo(torch.int64).min
 # Those of both forms of `spectral_norm`, and of layers such as BatchNorm.
 _SINGULAR_VECTORS = ("_u", "_v", "weight_u", "weight_v")
@@ -45,37 +48,42 @@ class Buffers:
             if id(live) in saved and not _overlaps(live, parameters)
         }
         self._saved_count = len(tree.saved_buffers)
-        self._own = {name: self._live(name) for name in self._shadows}
+        self._forms = list(map(_FORM, self._shadows.values()))
+        paths = [name.rpartition(".") for name in self._shadows]
+        self._owners = {path: path.split(".") if path else [] for path, _, _ in paths}
+        self._places = {name: (path, key) for name, (path, _, key) in zip(self._shadows, paths, strict=True)}
+        self._own = self._lives()
         """The tensors that may be written to. One that a module has put in their place may be part of the data."""
+        self._listed: dict[str, Any] | None = None
+        self._with_shadows: dict[str, Any] = {}
         self._statistics = {name for name in self._shadows if name.rpartition(".")[2] in _STATISTICS}
         self._singular_vectors = {name for name in self._statistics if _is_singular_vector(model, name)}
 
-    def _live(self, name: str) -> torch.Tensor:
+    def _lives(self) -> dict[str, torch.Tensor]:
         # Looked up each time, since a module may replace a buffer instead of writing to it.
-        module, attribute = _owner_of(self._model, name)
-        buffer: torch.Tensor = module._buffers[attribute]
-        return buffer
+        tables = {path: _module_at(self._model, way)._buffers for path, way in self._owners.items()}
+        return {name: tables[path][key] for name, (path, key) in self._places.items()}
 
     def model_state(self) -> dict[str, Any]:
         """The model's `state_dict`, with shadows in place of buffers."""
-        shadow_of = {id(self._live(name)): shadow for name, shadow in self._shadows.items()}
-        state = self._tree.state_dict()
-        if shadow_of:
-            state.update({key: shadow_of[id(value)] for key, value in state.items() if id(value) in shadow_of})
-        return self._detached.of(state)
+        if (state := self._tree.state_dict()) is not self._listed:
+            shadow_of = dict(zip(map(id, self._lives().values()), self._shadows.values(), strict=True))
+            shadows = {key: shadow_of[id(value)] for key, value in state.items() if id(value) in shadow_of}
+            self._listed, self._with_shadows = state, updated(state, shadows)
+        return self._detached.of(self._with_shadows)
 
     def adopt(self) -> None:
         """Makes the model's buffers the state."""
-        for name in self._shadows:
-            self._keep(name)
+        self._keep(self._lives())
 
-    def _keep(self, name: str) -> None:
+    def _keep(self, lives: dict[str, torch.Tensor]) -> None:
         """A tensor that has replaced the buffer may be rounded to its type, but not cut down to whole numbers."""
-        live, shadow = self._live(name).detach(), self._shadows[name]
-        is_whole = not (shadow.is_floating_point() or shadow.is_complex())
-        if is_whole and live.dtype != shadow.dtype and not torch.equal(live.to(shadow.dtype).to(live.dtype), live):
-            raise changed_state(f"the buffer {name} was given values that {shadow.dtype} can't hold\n{_FINAL_SHAPE}")
-        shadow.copy_(live)
+        shadows = list(map(self._shadows.__getitem__, lives))
+        for (name, live), shadow in zip(lives.items(), shadows, strict=True):
+            if live.dtype != shadow.dtype and not _can_hold(shadow.dtype, live.detach()):
+                message = f"the buffer {name} was given values that {shadow.dtype} can't hold\n{_FINAL_SHAPE}"
+                raise changed_state(message)
+        _copy_all(shadows, list(lives.values()))
 
     def keep_changes(self, *, drops_singular_vectors: bool) -> None:
         """Makes whatever has changed since `reset` part of the state.
@@ -83,33 +91,33 @@ class Buffers:
         Merely reading a spectrally normalised weight moves its singular vectors, and one worker alone may do that for a
         report. That is an error, except in a step of format 4, whose result left the move out.
         """
-        outdated = {}
-        for name, shadow in self._shadows.items():
-            live = self._live(name)
-            is_dropped = name in self._singular_vectors and _differ(live, shadow)
-            if not is_dropped:
-                self._keep(name)
-            elif not drops_singular_vectors:
-                raise changed_state(
-                    f"an optimizer or its hook has moved the buffer {name}, by reading a spectrally normalised weight "
-                    "in training mode\nhint: read it inside `with job.evaluation():`, which puts the buffers back"
-                )
-            if is_dropped or live is not self._own[name]:
-                outdated[name] = shadow
+        lives = self._lives()
+        moved = [name for name in self._singular_vectors if _differ(lives[name], self._shadows[name])]
+        if moved and not drops_singular_vectors:
+            raise changed_state(
+                f"an optimizer or its hook has moved the buffer {min(moved)}, by reading a spectrally normalised "
+                "weight in training mode\n"
+                "hint: read it inside `with job.evaluation():`, which puts the buffers back"
+            )
         # All are read first, since one buffer may have been given another's tensor.
-        self._write(outdated)
+        self._keep({name: live for name, live in lives.items() if name not in moved})
+        self._write({name: self._shadows[name] for name in (*moved, *self._replaced(lives))})
 
     def reset(self) -> None:
         self._write(self._shadows)
 
+    def _replaced(self, lives: dict[str, torch.Tensor]) -> Iterator[str]:
+        return itertools.compress(lives, map(operator.is_not, lives.values(), self._own.values()))
+
     def _write(self, values: dict[str, torch.Tensor]) -> None:
-        for name, value in values.items():
-            if self._live(name) is not (own := self._own[name]):
-                setattr(*_owner_of(self._model, name), own)
-            (own.detach() if own.requires_grad else own).copy_(value)
+        if not values:
+            return
+        for name in filter(values.__contains__, self._replaced(self._lives())):
+            setattr(*_owner_of(self._model, name), self._own[name])
+        _copy_all(list(map(self._own.__getitem__, values)), list(values.values()))
 
     def copies(self) -> dict[str, torch.Tensor]:
-        return {name: self._live(name).detach().clone() for name in self._shadows}
+        return {name: live.detach().clone() for name, live in self._lives().items()}
 
     @contextlib.contextmanager
     def restored(self) -> Iterator[None]:
@@ -138,10 +146,12 @@ class Buffers:
 
     def _differing(self, values: dict[str, torch.Tensor]) -> list[str]:
         """The buffers that lack these values. Those on an accelerator are compared together."""
-        differs: dict[str, bool] = {}
+        every = self._lives()
+        verdicts = _native.compare_tensors(list(map(every.__getitem__, values)), list(values.values()))
+        differs = dict(zip(values, verdicts, strict=True))
         groups: dict[object, dict[str, torch.Tensor]] = defaultdict(dict)
-        for name, value in values.items():
-            live = self._live(name)
+        for name in [name for name, verdict in differs.items() if verdict is None]:
+            live, value = every[name], values[name]
             if live.is_cpu or live.shape != value.shape or live.numel() > _MOST_JOINED_ELEMENTS:
                 differs[name] = _differ(live, value)
             else:
@@ -154,8 +164,8 @@ class Buffers:
         """Raises `UsageError` if the buffers can't be submitted as the step has left them."""
         if len(self._tree.current().saved_buffers) != self._saved_count:
             raise changed_state(f"a buffer was added to the model or removed since join()\n{_FINAL_SHAPE}")
-        for name, shadow in self._shadows.items():
-            if (self._live(name).shape, self._live(name).dtype) != (shadow.shape, shadow.dtype):
+        for (name, live), form in zip(self._lives().items(), self._forms, strict=True):
+            if _FORM(live) != form:
                 raise changed_state(f"the buffer {name} has changed its shape or type since join()\n{_FINAL_SHAPE}")
 
     def submit(self, step: Step, sender: Sender) -> None:
@@ -163,8 +173,7 @@ class Buffers:
             return
         changed = np.zeros(len(self._shadows), np.int32)
         differing = set(self._differing(self._shadows)) if step.weight > 0 else set()
-        for index, name in enumerate(self._shadows):
-            live = self._live(name)
+        for index, (name, live) in enumerate(self._lives().items()):
             changed[index] = name in differing
             if live.is_floating_point() or live.is_complex():
                 sender.send(step, BUFFER + name, _real(live), "sample_mean")
@@ -185,24 +194,48 @@ class Buffers:
         shadows = {
             name: _real(self._shadows[name]) for name in changed if not (is_skipped and name in self._statistics)
         }
-        taken = list(map(torch.empty_like, shadows.values()))
-        fill(taken, [update[BUFFER + name] for name in shadows])
-        for shadow, values in zip(shadows.values(), taken, strict=True):
-            if not (is_skipped and _has_overflowed(values)):
-                shadow.copy_(values)
+        results = [update[BUFFER + name] for name in shadows]
+        if is_skipped:
+            taken = list(map(torch.empty_like, shadows.values()))
+            fill(taken, results)
+            for shadow, values in zip(shadows.values(), taken, strict=True):
+                if not _has_overflowed(values):
+                    shadow.copy_(values)
+        else:
+            fill(list(shadows.values()), results)
         self.reset()
 
 
-def _owner_of(model: torch.nn.Module, name: str) -> tuple[Any, str]:
-    """A buffer's module, and its name there.
-
-    A scripted model has no `get_submodule`, and `get_buffer` would cost a step of a deep model tens of milliseconds.
-    """
-    *path, attribute = name.split(".")
+def _module_at(model: torch.nn.Module, way: list[str]) -> Any:
+    """A scripted model has no `get_submodule`, and that would cost a step of a deep model tens of milliseconds."""
     module: Any = model
-    for child in path:
+    for child in way:
         module = module._modules[child]
-    return module, attribute
+    return module
+
+
+def _owner_of(model: torch.nn.Module, name: str) -> tuple[Any, str]:
+    """A buffer's module, and its name there."""
+    *way, attribute = name.split(".")
+    return _module_at(model, way), attribute
+
+
+def _can_hold(dtype: torch.dtype, values: torch.Tensor) -> bool:
+    return dtype.is_floating_point or dtype.is_complex or torch.equal(values.to(dtype).to(values.dtype), values)
+
+
+@torch.no_grad()
+def _copy_all(targets: list[torch.Tensor], sources: list[torch.Tensor]) -> None:
+    """On an accelerator, plain tensors of one type take one kernel together."""
+    groups: dict[torch.dtype, tuple[list[torch.Tensor], list[torch.Tensor]]] = defaultdict(lambda: ([], []))
+    for target, source in zip(targets, sources, strict=True):
+        if type(target) is type(source) is torch.Tensor and (dtype := target.dtype) == source.dtype:
+            groups[dtype][0].append(target)
+            groups[dtype][1].append(source)
+        else:
+            target.copy_(source)
+    for group in groups.values():
+        torch._foreach_copy_(*group)
 
 
 def _is_singular_vector(model: torch.nn.Module, name: str) -> bool:

@@ -13,7 +13,7 @@ from torch.amp.grad_scaler import GradScaler
 
 from .._errors import StateMismatch, UnsupportedType
 from .._tensors import adopt_layouts
-from ._modules import Detached, ModuleTree
+from ._modules import Detached, ModuleTree, updated
 from ._schedulers import is_scheduler
 from ._wrappers import check_is_unwrapped
 
@@ -47,7 +47,7 @@ class Extra:
 
     def with_own_objects(self) -> Any:
         """Like `state_dict`, with the very containers and tensors that the part holds."""
-        return self._tree.state_dict() if self._tree is not None else self.state_dict()
+        return updated(self._tree.state_dict(), {}) if self._tree is not None else self.state_dict()
 
     def read_quickly(self) -> tuple[object, dict[str, torch.Tensor]]:
         """Its state as a tree and further tensors. A deep module's `state_dict` would take milliseconds."""

@@ -25,11 +25,14 @@ class ModuleTree:
         return self
 
     def state_dict(self) -> dict[str, Any]:
-        """The model's, with `keep_vars=True`. It is kept too, unless a module has its own way to save itself."""
+        """The model's, with `keep_vars=True`. Unless a module has its own way to save itself, it is kept too.
+
+        So it must not be changed.
+        """
         self.current()
         if self._state is None or not self._saves_plainly:
             self._state = self.model.state_dict(keep_vars=True)
-        return _copied(self._state)
+        return self._state
 
     def _read(self) -> None:
         self._state = None
@@ -71,9 +74,16 @@ class Detached:
     def of(self, state: dict[str, Any]) -> dict[str, Any]:
         layouts = hash_of_layouts(dict.values(state))
         if layouts is None or layouts != hash_of_layouts(dict.values(self._state)) or list(state) != list(self._state):
-            state.update({name: value.detach() for name, value in state.items() if isinstance(value, torch.Tensor)})
-            self._state = state
+            detached = {name: value.detach() for name, value in state.items() if isinstance(value, torch.Tensor)}
+            self._state = updated(state, detached)
         return _copied(self._state)
+
+
+def updated(state: dict[str, Any], entries: dict[str, Any]) -> dict[str, Any]:
+    """A copy of a `state_dict`, with its class and attributes."""
+    copied = _copied(state)
+    copied.update(entries)
+    return copied
 
 
 def _copied(state: dict[str, Any]) -> dict[str, Any]:
