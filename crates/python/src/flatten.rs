@@ -7,6 +7,7 @@
 //! The node of a subclass has a `"class"` too (`python/instep/_classes.py`), and is `{"list": [...]}` for a list and
 //! `{"str": "..."}` for a string. The outermost node has no class, and has the keys of `python/instep/_structure.py`.
 
+use std::borrow::Cow;
 use std::fmt::Write;
 use std::ops::Range;
 
@@ -26,6 +27,8 @@ use crate::tensor::Tensor;
 /// The view of a larger tensor is not kept, so that its memory is freed as soon as `apply` replaces it.
 const LARGEST_KEPT_VIEW: usize = 256 << 10;
 
+const SHORTEST_KEPT_TEXT: usize = 1 << 10;
+
 const TORCH_NODE: &str = r#"{"array":"torch"}"#;
 
 /// Deeper than any real state, and shallow enough that a container that holds itself can't overflow the stack.
@@ -35,8 +38,8 @@ const MAX_DEPTH: usize = 64;
 const RESERVED_NAME: &str = "__metadata__";
 
 pub struct Leaf {
-    /// The keys that lead to the array, joined by slashes.
-    pub name: String,
+    /// Its place in [`Flat::names`].
+    pub name: Range<usize>,
     pub element: &'static Element,
     pub data: Data,
     /// Where the user's own array begins, if in host memory. `data` may be a copy.
@@ -55,12 +58,22 @@ pub struct Flat {
     pub mirror: Option<Mirror>,
     pub tree: String,
     pub leaves: Vec<Leaf>,
+    /// The leaves' names, end to end. Each has the keys that lead to its array, joined by slashes.
+    pub names: String,
     /// See [`sharing::describe`].
     pub sharing: String,
 }
 
-/// NumPy views of small PyTorch tensors, by the index of the leaf. A view keeps its memory alive, and is slow to make.
-pub type Views = Vec<Option<(&'static Element, Pinned)>>;
+/// What is slow to make, and is mostly the same from one reading of a state to the next.
+#[derive(Default)]
+pub struct Memo {
+    /// NumPy views of small PyTorch tensors, by the index of the leaf. A view keeps its memory alive.
+    views: Vec<Option<(&'static Element, Pinned)>>,
+    /// Long strings with their JSON, in the order of the walk. An optimizer's table of tensors is one.
+    texts: Vec<(Py<PyString>, String)>,
+    /// The leaves' names, if they were unique as they came.
+    unique_names: (String, Vec<Range<usize>>),
+}
 
 /// Where the user's own value lies, as `portable` tells it.
 #[derive(FromPyObject)]
@@ -73,21 +86,23 @@ enum Original<'py> {
 ///
 /// Its `portable(value, name)` turns whatever is not a plain NumPy array into its node, such an array, and its
 /// [`Original`] unless it is immutable. Its `describe_class(value, name)` gives the class of a container. Either may raise.
-pub fn flatten(replica: &Bound<'_, PyAny>, views: &mut Views, mirror: Option<Mirror>) -> PyResult<Flat> {
+pub fn flatten(replica: &Bound<'_, PyAny>, memo: &mut Memo, mirror: Option<Mirror>) -> PyResult<Flat> {
     let py = replica.py();
     let state = replica.call_method0(intern!(py, "current"))?;
     let portable = &replica.getattr(intern!(py, "portable"))?;
     let describe_class = &replica.getattr(intern!(py, "describe_class"))?;
     let mut walk = Walk {
-        flat: Flat { mirror, ..Flat::default() },
+        flat: Flat { mirror, leaves: Vec::with_capacity(memo.unique_names.1.len()), ..Flat::default() },
         path: String::new(),
-        layouts: Vec::new(),
-        views,
+        layouts: Vec::with_capacity(memo.unique_names.1.len()),
+        memo,
+        long_texts: 0,
         portable,
         describe_class,
     };
     walk.value(&state, 0)?;
-    walk.views.truncate(walk.flat.leaves.len());
+    walk.memo.views.truncate(walk.flat.leaves.len());
+    walk.memo.texts.truncate(walk.long_texts);
     let further_keys: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
     if !further_keys.is_empty() {
         let tree = &mut walk.flat.tree;
@@ -98,7 +113,7 @@ pub fn flatten(replica: &Bound<'_, PyAny>, views: &mut Views, mirror: Option<Mir
         }
         tree.extend([&further_keys, "}"]);
     }
-    make_names_unique(&mut walk.flat.leaves);
+    make_names_unique(&mut walk.flat, &mut walk.memo.unique_names);
     walk.flat.sharing = sharing::describe(walk.layouts);
     Ok(walk.flat)
 }
@@ -109,7 +124,7 @@ type Image<'py> = (String, String, Vec<String>, Vec<Bound<'py, PyUntypedArray>>)
 /// A copy of a replica's state, as its `restore` takes one. With it, a state can be saved and loaded without a job.
 #[pyfunction]
 pub fn image_of<'py>(replica: &Bound<'py, PyAny>) -> PyResult<Image<'py>> {
-    let Flat { tree, leaves, sharing, .. } = flatten(replica, &mut Views::default(), None)?;
+    let Flat { tree, leaves, names, sharing, .. } = flatten(replica, &mut Memo::default(), None)?;
     let arrays = leaves
         .iter()
         .map(|leaf| match &leaf.data {
@@ -117,19 +132,34 @@ pub fn image_of<'py>(replica: &Bound<'py, PyAny>) -> PyResult<Image<'py>> {
             Data::Mirrored(..) => unreachable!("there is no mirror"),
         })
         .collect::<PyResult<_>>()?;
-    Ok((tree, sharing, leaves.into_iter().map(|leaf| leaf.name).collect(), arrays))
+    Ok((tree, sharing, leaves.into_iter().map(|leaf| names[leaf.name].to_owned()).collect(), arrays))
 }
 
 /// The keys `1` and `"1"`, or `"a/b"` and `"a"` then `"b"`, lead to one name.
-fn make_names_unique(leaves: &mut [Leaf]) {
-    let mut seen = FxHashSet::with_capacity_and_hasher(leaves.len(), Default::default());
-    seen.insert(RESERVED_NAME);
-    for leaf in leaves {
-        while seen.contains(leaf.name.as_str()) {
-            leaf.name.push('\'');
-        }
-        seen.insert(leaf.name.as_str());
+fn make_names_unique(Flat { leaves, names, .. }: &mut Flat, known: &mut (String, Vec<Range<usize>>)) {
+    if *names == known.0 && leaves.iter().map(|leaf| &leaf.name).eq(&known.1) {
+        return;
     }
+    let given = names.clone();
+    let mut seen = FxHashSet::from_iter([Cow::Borrowed(RESERVED_NAME)]);
+    for leaf in leaves.iter_mut() {
+        let mut name = Cow::Borrowed(&given[leaf.name.clone()]);
+        while seen.contains(&name) {
+            name.to_mut().push('\'');
+        }
+        if name.len() != leaf.name.len() {
+            leaf.name = append(names, &name);
+        }
+        seen.insert(name);
+    }
+    if *names == given {
+        *known = (given, leaves.iter().map(|leaf| leaf.name.clone()).collect());
+    }
+}
+
+fn append(names: &mut String, name: &str) -> Range<usize> {
+    names.push_str(name);
+    names.len() - name.len()..names.len()
 }
 
 struct Walk<'a, 'py> {
@@ -137,7 +167,9 @@ struct Walk<'a, 'py> {
     path: String,
     /// With the index of the leaf.
     layouts: Vec<(usize, Layout)>,
-    views: &'a mut Views,
+    memo: &'a mut Memo,
+    /// How many of [`Memo::texts`] it has passed.
+    long_texts: usize,
     portable: &'a Bound<'py, PyAny>,
     describe_class: &'a Bound<'py, PyAny>,
 }
@@ -160,6 +192,10 @@ impl<'py> Walk<'_, 'py> {
             self.flat.tree.push_str(r#"{"str":"#);
             scalar(value, &mut self.flat.tree)?;
             self.end_node(value, true)
+        } else if let Ok(text) = value.cast::<PyString>()
+            && text.to_str()?.len() >= SHORTEST_KEPT_TEXT
+        {
+            self.long_text(text)
         } else if scalar(value, &mut self.flat.tree)? {
             Ok(())
         } else if let Ok(dict) = value.cast::<PyDict>() {
@@ -188,10 +224,23 @@ impl<'py> Walk<'_, 'py> {
                 && array.is_c_contiguous()
                 && crate::array::addresses(&array) == tensor.addresses()
             {
-                self.views[self.flat.leaves.len() - 1] = Some((element, Pinned::new(&array)?));
+                self.memo.views[self.flat.leaves.len() - 1] = Some((element, Pinned::new(&array)?));
             }
             Ok(())
         }
+    }
+
+    fn long_text(&mut self, text: &Bound<'py, PyString>) -> PyResult<()> {
+        let texts = &mut self.memo.texts;
+        if !texts.get(self.long_texts).is_some_and(|(known, _)| known.is(text)) {
+            let mut json = String::new();
+            scalar(text, &mut json)?;
+            let replaced = self.long_texts..texts.len().min(self.long_texts + 1);
+            texts.splice(replaced, [(text.clone().unbind(), json)]);
+        }
+        self.flat.tree.push_str(&texts[self.long_texts].1);
+        self.long_texts += 1;
+        Ok(())
     }
 
     /// Adds the leaf of a tensor that needs no Python, and says whether it was one.
@@ -217,7 +266,7 @@ impl<'py> Walk<'_, 'py> {
     }
 
     fn kept_view(&self, tensor: &Tensor) -> Option<Pinned> {
-        let (element, array) = self.views.get(self.flat.leaves.len())?.as_ref()?;
+        let (element, array) = self.memo.views.get(self.flat.leaves.len())?.as_ref()?;
         let is_alike = std::ptr::eq(*element, tensor.element) && array.shape.iter().eq(&tensor.shape);
         (is_alike && array.addresses.start == tensor.address && tensor.is_on_host() && tensor.is_contiguous())
             .then(|| array.clone_ref(self.portable.py()))
@@ -231,8 +280,9 @@ impl<'py> Walk<'_, 'py> {
         layout: Option<Layout>,
     ) -> PyResult<()> {
         let index = self.flat.leaves.len();
-        self.views.resize_with(self.views.len().max(index + 1), || None);
-        self.views[index] = None;
+        let views = &mut self.memo.views;
+        views.resize_with(views.len().max(index + 1), || None);
+        views[index] = None;
         self.leaf(node, element, Data::Host(Pinned::new(array)?), layout);
         Ok(())
     }
@@ -241,7 +291,8 @@ impl<'py> Walk<'_, 'py> {
         let address = layout.as_ref().and_then(Layout::host_address);
         self.layouts.extend(layout.map(|layout| (self.flat.leaves.len(), layout)));
         self.flat.tree.push_str(node);
-        self.flat.leaves.push(Leaf { name: self.path.clone(), element, data, address });
+        let name = append(&mut self.flat.names, &self.path);
+        self.flat.leaves.push(Leaf { name, element, data, address });
     }
 
     /// Closes the node of a container or a string whose contents have been written.
