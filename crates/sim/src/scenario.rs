@@ -28,6 +28,8 @@ pub enum Rarity {
     ManySteps,
     /// More disks may be lost than the copies allow for. Otherwise 1 run in 4.
     Reckless,
+    /// Learners join from the members' memory. Otherwise 1 run in 3.
+    FrozenStates,
     /// A store or one machine, and coordinators with `--save snapshots`. Otherwise no run.
     Snapshots,
 }
@@ -114,6 +116,8 @@ pub struct Scenario {
     pub renames: bool,
     /// One tensor is large enough to be worth a round of its own, of two shards. It is in one step of so many.
     pub ballast: Option<u64>,
+    /// Learners join from the members' memory, as they would if steps were large.
+    pub prefers_frozen_states: bool,
     /// The state's words, and how many bytes each is said to have. Large ones make several slices, and tiny ones make
     /// the log outgrow the state.
     pub words: u64,
@@ -186,6 +190,7 @@ impl Scenario {
             tensors: rng.u32(1..=4),
             renames,
             ballast: (ballast && !marathon).then_some(5),
+            prefers_frozen_states: steps % 3 == 1 || mix.always_has(Rarity::FrozenStates),
             words: rng.u64(1..=5),
             word_bytes: if huge {
                 3 << 30
