@@ -25,3 +25,27 @@ for step in steps:
 def test_a_program_that_keeps_its_iterator_to_the_end_exits_with_its_own_code(ending, code):
     run = subprocess.run([sys.executable, "-c", PROGRAM + ending], capture_output=True, text=True, timeout=120)
     assert run.returncode == code and "Exception ignored" not in run.stderr, run.stderr
+
+
+FREED = """
+import gc, weakref
+import torch
+import instep.torch
+
+def train():
+    model = torch.nn.Sequential(torch.nn.Linear(8, 8), torch.nn.BatchNorm1d(8))
+    optimizer = torch.optim.AdamW(model.parameters())
+    with instep.torch.join(model, optimizer, batch=1, on_commit=lambda receipt: None) as job:
+        for step in job.steps(3):
+            model(torch.randn(4, 8)).sum().backward()
+            step.advance()
+    return list(map(weakref.ref, [model, optimizer, model[0].weight, optimizer.state[model[0].weight]["exp_avg"]]))
+
+references = train()
+gc.collect()
+assert [each() for each in references] == [None] * 4
+"""
+
+
+def test_a_closed_job_keeps_neither_its_model_nor_its_optimizer():
+    subprocess.run([sys.executable, "-c", FREED], check=True, timeout=120)

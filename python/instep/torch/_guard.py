@@ -113,7 +113,7 @@ class Guard:
         _complain_of_any(self._others.follow(tensors) or self._others.differing(self._part_samples))
         if self._window is not None:
             name, start, copied = self._window
-            if self._read_window(name, start) != copied:
+            if not _is_same_window(self._read_window(name, start), copied):
                 _complain(name)
 
     def has_changed(self, owner: str, parameters: Container[int]) -> bool:
@@ -159,9 +159,11 @@ class Guard:
                     _complain(f"the state of optimizer {number}")
             _complain(name)
 
-    def _read_window(self, name: str, start: int) -> bytes:
+    def _read_window(self, name: str, start: int) -> bytes | torch.Tensor:
         """Looked up each time, since `weight.data = backup` leaves borrowed values behind in the old memory."""
-        return _bits([self._weights.flats[name][start : start + _WINDOW_ELEMENTS]])
+        window = self._weights.flats[name][start : start + _WINDOW_ELEMENTS]
+        # The copy of a window on an accelerator stays there.
+        return _bits([window]) if window.is_cpu else torch.cat([window]).view(torch.uint8)
 
     def _read_settings(self) -> dict[str, Any]:
         settings = {}
@@ -273,6 +275,10 @@ def _is_equal(one: Any, other: Any) -> bool:
     if isinstance(one, torch.Tensor) and isinstance(other, torch.Tensor):
         return (one.dtype, one.device) == (other.dtype, other.device) and torch.equal(one, other)
     return type(one) is type(other) and np.asarray(one).tobytes() == np.asarray(other).tobytes()
+
+
+def _is_same_window(one: bytes | torch.Tensor, other: bytes | torch.Tensor) -> bool:
+    return one == other if isinstance(one, bytes) and isinstance(other, bytes) else _is_equal(one, other)
 
 
 def _compare(now: Mapping[str, object], before: Mapping[str, object]) -> None:
