@@ -69,7 +69,11 @@ class TrainingMetrics:
         for key, (total, weight) in metrics.items():
             name, is_mean, options = json.loads(key)
             value = torch.tensor(total) / (weight if is_mean else 1)
-            self._results.log(_HOOK, name, value, batch_size=1, **options)
+            # `log` would move the metric to its device again, which takes longer than all else that follows a step.
+            if (known := f"{_HOOK}.{name}") in self._results:
+                self._results.update_metrics(known, value, 1)
+            else:
+                self._results.log(_HOOK, name, value, batch_size=1, **options)
 
     def to_text(self) -> str:
         return json.dumps([self._step, self._epoch])
