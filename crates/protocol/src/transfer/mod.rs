@@ -8,13 +8,14 @@
 //! | When is a request that failed sent again? | [`Retries`] |
 //! | How many requests may be in flight after a SlowDown? | [`Throttle`] |
 //! | When does the leader give a put to a second host? | [`PutWatch`], [`is_straggler`] |
-//! | When is another source asked for a piece? | [`Asked`] |
+//! | When is another source asked for a piece? | [`Asked`], [`SilentSources`] |
 //! | What does a failed download show? | [`FetchFailure`] |
 //! | How much is written between two signs of progress? | [`next_chunk`] |
 
 mod activity;
 mod failure;
 mod latency;
+mod lingering;
 mod puts;
 mod rate;
 mod slowing;
@@ -26,10 +27,11 @@ use std::time::Duration;
 pub use self::activity::{Activity, Backlog, Flow, Moved, Progress};
 pub use self::failure::{Failure, FailureKind, FetchFailure};
 pub use self::latency::Latency;
+pub use self::lingering::{MOST_LINGERING_BYTES, time_to_linger};
 pub use self::puts::{PutWatch, Puts, is_straggler};
 pub use self::rate::{CatchingUp, RateMeter};
 pub use self::slowing::{Retries, Throttle, backoff};
-pub use self::sources::Asked;
+pub use self::sources::{Asked, SilentSources};
 pub use self::timing::{Kind, Timing, Transfer, next_chunk};
 use crate::clock::ms;
 

@@ -137,6 +137,10 @@ impl Records {
         stored.any(|it| it.id.generation >= record.last_loss && it.state > Some(record.step))
     }
 
+    pub fn has_agreed_successor(&self, attempt: AttemptId) -> bool {
+        self.origins.iter().any(|(next, origin)| origin.parent == attempt && self.may_be_applied(*next))
+    }
+
     /// A leader acts on this entry, and so has this state, before its ledger has answered.
     pub fn is_released(&mut self, state: &JobState, body: &Body) -> Result<(), Violation> {
         let is_plain_step = matches!(body, Body::Agree { step, proposal: None, .. } if !step.finishes.commit);
