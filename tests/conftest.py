@@ -1,6 +1,7 @@
 """Fixtures for every test, and the logs of a cluster whose test failed."""
 
 import os
+import signal
 
 import pytest
 
@@ -10,6 +11,8 @@ pytest_plugins = ["harness.schedule"]
 
 # As in a cluster's workers. On small tensors, a thread for each core only spins, and starves the other tests.
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
+# Under `nohup`, hosts would inherit an ignored SIGHUP, and rightly take it for no notice.
+signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
 
 @pytest.fixture
