@@ -366,7 +366,7 @@ mod tests {
         let traffic = Traffic::default();
         let writer = DiskWriter::new(disk, Arc::default(), event_sender, traffic.clone()).unwrap();
         let key = PieceKey { kind: PieceKind::Slice, ..ObjectName::default().probe_key() };
-        let id = WriteId::Copy(instep_protocol::message::CopyId { kind: key.kind, of: 1, part: 0 });
+        let id = WriteId::Copy(instep_protocol::message::CopyId::new(key.kind, 1, 0));
         let written = [(); 2].map(|()| {
             writer.write(id, vec![Piece { key, bytes: vec![1; 1 << 20].into(), hash: None }]);
             assert!(matches!(events.blocking_recv(), Some(Event::Written(_, Sink::Disk, Ok(())))));
@@ -384,7 +384,7 @@ mod tests {
         let key = PieceKey { kind: PieceKind::Slice, ..ObjectName::default().probe_key() };
         disk.write(&[(key, b"wrong")]).unwrap();
         let writer = DiskWriter::new(disk.clone(), Arc::default(), event_sender, Traffic::default()).unwrap();
-        let id = WriteId::Copy(instep_protocol::message::CopyId { kind: key.kind, of: 1, part: 0 });
+        let id = WriteId::Copy(instep_protocol::message::CopyId::new(key.kind, 1, 0));
         writer.write(id, vec![Piece { key, bytes: "right".into(), hash: None }]);
         assert!(matches!(events.blocking_recv(), Some(Event::Written(_, Sink::Disk, Ok(())))));
         assert_eq!(disk.read(key).unwrap().unwrap(), "right");

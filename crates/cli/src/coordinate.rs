@@ -10,6 +10,7 @@ use instep_coordinator::{LedgerCalls, Monitor, Shell};
 use instep_net::{Listener, Security, SecurityArgs};
 use instep_protocol::coordinator::{Config, SaveMode};
 use instep_protocol::delegation::Grouping;
+use instep_protocol::kept::MOST_KEPT;
 use instep_protocol::membership::Limits;
 use instep_storage::{Disk, EtcdArgs, Ledger, Store};
 use tokio::runtime::Builder;
@@ -68,6 +69,14 @@ pub struct JobArgs {
     /// How steps are committed. `auto` uses the log while that keeps up, and otherwise saves snapshots back to back.
     #[arg(long, value_enum, default_value_t = Save::Auto)]
     save: Save,
+    // Lets a run go back, as after a loss spike. It is off because each kept step takes the state's size for good, and
+    // the step after it waits until it is saved. Turn it on for any long run. See journal/kept-steps.md.
+    /// Keep a snapshot of exactly every Nth step, for `export --step` and `fork`. The job remembers this; 0 keeps no further step.
+    #[arg(long, value_name = "N")]
+    keep_every: Option<u64>,
+    /// Delete all kept steps but the last K. The job remembers this [default: 100].
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(..=i64::from(MOST_KEPT)))]
+    keep_last: Option<u32>,
     // Keeps slow or briefly silent workers in the job. It is off because each silent loss then stalls the job for this
     // long (a median of 515 ms at 0.5 s, against 245 ms by default in other runs), and one host of eight that was four
     // times slower took goodput down to 0.36. Turn it on if some workers are slow by design. The gain was not measured.
@@ -131,6 +140,8 @@ impl JobArgs {
             limits: (purpose != Some(Purpose::Recover)).then_some(limits),
             copies: self.copies,
             save,
+            keep_every: self.keep_every,
+            keep_last: self.keep_last,
             allows_snapshots_on_disks: false,
             patience: self.patience,
             store: self.store.clone(),

@@ -67,6 +67,11 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     if let Some(saving) = status.saving.as_ref().filter(|it| it.by == instep_protocol::status::SavedBy::Snapshots) {
         row("saving", saving.to_string());
     }
+    match status.kept.as_slice() {
+        [] => {}
+        [only] => row("kept", format!("step {only}")),
+        all @ [first, .., last] => row("kept", format!("{} steps, from {first} to {last}", all.len())),
+    }
     if let Some(why) = status.snapshot_failure.as_ref().filter(|_| status.failed_snapshots >= FAILED_SNAPSHOTS) {
         let steps = count(status.committed.0.saturating_sub(status.snapshot.unwrap_or_default().0) as usize, "step");
         row(

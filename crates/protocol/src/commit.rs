@@ -11,6 +11,7 @@ use twox_hash::XxHash3_64;
 
 use crate::cursor::Cursor;
 use crate::format::Format;
+use crate::kept::{KeepPolicy, KeptPart, KeptSteps};
 use crate::lineage::{Ballot, Fence, Lineage, Shared};
 use crate::piece::{Location, ObjectName, Owner, Replicas};
 use crate::saved::{AgreedStep, Manifest, Segment};
@@ -74,6 +75,8 @@ pub struct CommitRecord {
     /// Its newest steps were committed by its snapshot alone, and are in no log.
     #[serde(default)]
     pub is_unlogged: bool,
+    #[serde(default)]
+    pub kept: KeptSteps,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -145,6 +148,11 @@ pub struct CommitUpdate {
     /// The hash in the next record's id. `None` while the job is of format 4.
     #[serde(default)]
     pub hash: Option<u64>,
+    /// `None` if it stays as it was.
+    #[serde(default)]
+    pub keep_policy: Option<KeepPolicy>,
+    #[serde(default)]
+    pub kept_parts: Vec<KeptPart>,
 }
 
 impl CommitUpdate {
@@ -374,6 +382,7 @@ impl CommitRecord {
             }
             next.log.retain(|segment| segment.last > next.keep_from);
         }
+        next.update_kept(update);
         if let StoreChange::Move(store) = &update.store {
             next.store.clone_from(store);
             next.is_closing = true;
@@ -385,6 +394,25 @@ impl CommitRecord {
         next
     }
 
+    fn update_kept(&mut self, update: &CommitUpdate) {
+        self.kept.policy = update.keep_policy.unwrap_or(self.kept.policy);
+        if let Some(snapshot) = &self.snapshot
+            && (update.snapshot.is_some() || self.kept.with_id(snapshot.id).is_none())
+        {
+            self.kept.add(snapshot);
+        }
+        self.kept.drop_oldest();
+        update.kept_parts.iter().for_each(|part| self.kept.place(part));
+    }
+
+    /// This record as it would be if it had gone back to a kept step.
+    #[must_use]
+    pub fn back_at(&self, kept: &Arc<Manifest>) -> Self {
+        let mut record = Self { snapshot: Some(kept.clone()), keep_from: kept.step, log: [].into(), ..self.clone() };
+        record.truncate(Some(kept.step));
+        record
+    }
+
     /// The first record of a new term, with the same steps.
     #[must_use]
     pub fn fenced(&self, generation: Generation, fence: Fence) -> Self {
@@ -392,6 +420,7 @@ impl CommitRecord {
         let id = RecordId { generation, term: fence.ballot.term, sequence: fence.sequence, hash };
         let mut next = Self { id, is_closing: false, ..self.clone() };
         next.lineage.push(fence);
+        next.kept.truncate(self.state());
         next
     }
 

@@ -20,6 +20,7 @@ pub mod host;
 pub mod ids;
 mod invariants;
 pub mod job_state;
+pub mod kept;
 pub mod lineage;
 pub mod local;
 pub mod loss;

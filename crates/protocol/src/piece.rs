@@ -1,5 +1,6 @@
 //! Names for what is saved: pieces on host disks, and objects in the store. Neither is ever changed once written.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -118,6 +119,12 @@ impl Location {
     /// A shard of a step that is not saved yet, and that these hosts have in memory.
     pub fn in_memory(key: PieceKey, len: u64, replicas: Replicas) -> Self {
         Self { key, len, hash: None, replicas, object: ObjectName::default(), offset: 0 }
+    }
+
+    /// Whether a listing of the store has its object, and that is long enough.
+    pub fn is_listed(&self, sizes: &BTreeMap<ObjectName, u64>) -> bool {
+        let end = self.offset.saturating_add(PIECE_HEADER_BYTES).saturating_add(self.len);
+        sizes.get(&self.object).is_some_and(|size| *size >= end)
     }
 
     pub fn is_saved(&self) -> bool {

@@ -336,7 +336,11 @@ impl Manifest {
 
     /// Where its slices are, in order. Each is an object of its own.
     pub fn locations(&self) -> impl Iterator<Item = Location> {
-        self.hashes.iter().zip(0..).map(|(hash, index)| Location {
+        (0..).map_while(|index| self.location(index))
+    }
+
+    pub fn location(&self, index: u32) -> Option<Location> {
+        self.hashes.get(index as usize).map(|hash| Location {
             key: Self::slice_key(self.step, self.id, index),
             len: self.range(index).end - self.range(index).start,
             hash: Some(*hash),

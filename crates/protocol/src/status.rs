@@ -55,6 +55,8 @@ pub struct Status {
     pub saving: Option<Saving>,
     pub snapshotting: bool,
     pub snapshot: Option<Step>,
+    /// The steps that can be exported or forked from, oldest first. One that is known to be damaged is in `warnings` instead.
+    pub kept: Vec<Step>,
     /// How many were given up since the last that was saved, and why the last one was.
     pub failed_snapshots: u32,
     pub snapshot_failure: Option<String>,

@@ -77,12 +77,15 @@ impl Control {
         };
         let is_stray = seat == world.stray_seat();
         let scenario = &world.scenario;
+        let keep = scenario.keep.filter(|_| scenario.has_keep_flags);
         let machine = Coordinator::new(Config {
             address: format!("c{seat}:1"),
             limits: Some(if is_stray { Default::default() } else { scenario.limits }),
             copies: scenario.copies,
             store: store.map(StoreId::url),
             save: scenario.save,
+            keep_every: keep.map(|policy| policy.every),
+            keep_last: keep.map(|policy| policy.last),
             allows_snapshots_on_disks: false,
             takeover_wait: scenario.takeover_wait,
             shared_ledger: world.is_shared(ledger),

@@ -34,6 +34,8 @@ struct Unheld {
     step: Step,
     /// The step of the snapshot before it.
     replaced: Step,
+    /// The ids of the kept snapshots at that time.
+    kept_then: Vec<u64>,
     since: Time,
 }
 
@@ -63,25 +65,36 @@ impl Cluster {
         if world.now < expiry {
             kept.unheld = None;
         } else if let Some((_, replaced)) = replaced.filter(|_| kept.unheld.is_none()) {
-            kept.unheld = Some(Unheld { step: snapshot.step, replaced, since: world.now });
+            kept.unheld = Some(Unheld {
+                step: snapshot.step,
+                replaced,
+                kept_then: commit.kept.ids().collect(),
+                since: world.now,
+            });
         }
-        let Some(Unheld { step, replaced, .. }) = kept.unheld.take_if(|it| world.now > it.since + DELETED_WITHIN)
+        let Some(Unheld { step, replaced, kept_then, .. }) =
+            kept.unheld.take_if(|it| world.now > it.since + DELETED_WITHIN)
         else {
             return Ok(());
         };
         world.count("checks that nothing is held");
+        let was_kept = |id: u64| kept_then.contains(&id) || commit.kept.with_id(id).is_some();
         // The step before a snapshot is kept for a learner that may be on its way.
         if let Some(store) = StoreId::of(&commit) {
             let is_ours = |name: &ObjectName| name.owner.job == commit.job && name.owner <= commit.owner();
             let objects = world.storage.store(store).contents.objects.iter();
-            let old = objects.filter(|(name, _)| is_ours(name) && name.step.next() < step);
+            let old = objects.filter(|(name, _)| is_ours(name) && name.step.next() < step && !was_kept(name.id));
             let bytes: u64 = old.map(|(_, object)| size_of_object(object)).sum();
             demand!(bytes == 0, Bounded, "the store keeps {bytes} bytes from before the snapshot of step {step}");
         }
         // A write to a disk may land just after the trim that it was too late for, and goes with the next.
         for machine in world.fleet().filter(|machine| world.machines[*machine].process.is_some()) {
-            let old =
-                world.storage.disks[machine].contents.pieces.keys().filter(|key| key.step.next() < replaced).count();
+            let old = world.storage.disks[machine]
+                .contents
+                .pieces
+                .keys()
+                .filter(|key| key.step.next() < replaced && !was_kept(key.origin))
+                .count();
             let is_ours = world.storage.disks[machine].contents.job() == Some(commit.job);
             demand!(
                 old == 0 || !is_ours,

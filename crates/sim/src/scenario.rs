@@ -8,6 +8,7 @@ use instep_protocol::Step;
 use instep_protocol::coordinator::SaveMode;
 use instep_protocol::cursor::Pace;
 use instep_protocol::delegation::Grouping;
+use instep_protocol::kept::KeepPolicy;
 use instep_protocol::membership::Limits;
 use instep_reduce::Tuning;
 
@@ -30,6 +31,8 @@ pub enum Rarity {
     Reckless,
     /// A store or one machine, and coordinators with `--save snapshots`. Otherwise no run.
     Snapshots,
+    /// Coordinators with `--keep-every`. Otherwise no run.
+    Kept,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -90,6 +93,9 @@ pub struct Scenario {
     /// The job is created with a store.
     pub store: bool,
     pub save: SaveMode,
+    pub keep: Option<KeepPolicy>,
+    /// Without the flags, only the job remembers that policy.
+    pub has_keep_flags: bool,
     pub takeover_wait: Duration,
     /// Some workers' `apply` gets one word wrong when it replays a step.
     pub faulty_replays: bool,
@@ -161,6 +167,11 @@ impl Scenario {
             embedded,
             store: store || (by_snapshots && !embedded),
             save: if by_snapshots { SaveMode::Snapshots } else { SaveMode::Auto },
+            keep: mix.always_has(Rarity::Kept).then(|| KeepPolicy {
+                every: pick(rng, if marathon { &[200, 1_000] } else { &[1, 2, 3, 5, 10] }),
+                last: pick(rng, &[1, 2, 5, 100]),
+            }),
+            has_keep_flags: true,
             takeover_wait: ms(pick(rng, &[1_500, 3_000, 10_000])),
             // In a marathon, steps are so short that a worker which follows the members doesn't hash at each.
             faulty_replays: !marathon && steps.is_multiple_of(2),

@@ -88,6 +88,18 @@ fn the_promises_hold_while_steps_are_committed_by_snapshot() {
     assert!(summary.tally.of("records whose steps are in no log") > 1_000);
 }
 
+#[test]
+fn the_promises_hold_while_steps_are_kept() {
+    const FIRST: u64 = 3_000_000;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    for rarities in [vec![Rarity::Kept], vec![Rarity::Kept, Rarity::Snapshots]] {
+        let summary = sweep(FIRST..FIRST + 400, &Mix::Always(rarities, Box::new(Mix::Full)), cores);
+        let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+        assert!(summary.tally.of("records with a kept step") > 1_000);
+    }
+}
+
 /// The seed that first showed journal/bugs/leaver-is-asked-about-a-later-step.md.
 #[test]
 fn an_evicted_worker_that_has_left_its_loop_is_released_although_later_steps_are_given_up() {

@@ -18,7 +18,7 @@ mod learning;
 mod persist;
 mod workers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -559,6 +559,7 @@ impl Host {
         let Some(before) = self.witness.releases_before(&self.cx.committed) else { return };
         let mut spared = self.exported.as_ref().map(|(ids, _)| ids.clone()).unwrap_or_default();
         spared.extend(self.old_reserves());
+        spared.extend(self.kept_steps(self.cx.disk.room_for_kept_steps()));
         let trim = (before, spared.clone());
         if trim != self.trimmed {
             self.trimmed = trim;
@@ -566,6 +567,12 @@ impl Host {
             self.earlier_copies.handle_trimmed(before);
             self.cx.out.push_back(Action::Trim { before, spared });
         }
+    }
+
+    /// The ids of the kept snapshots that the disk spares. `room` is for those of which it is only a cache.
+    fn kept_steps(&self, room: u64) -> BTreeSet<u64> {
+        let records = [&*self.cx.job.commit, &*self.cx.committed].into_iter().chain(self.witness.newest());
+        records.flat_map(|record| persist::kept_steps::spared(record, self.cx.id().disk, room)).collect()
     }
 
     /// The ids of the reserves that are older than the job's snapshot, so that a trim might delete them.
@@ -787,7 +794,8 @@ impl Host {
         if self.cx.disk.needs_probe(self.cx.now) {
             if let Some(before) = self.needed_from() {
                 self.earlier_copies.handle_trimmed(before);
-                self.cx.out.push_back(Action::Trim { before, spared: self.old_reserves().collect() });
+                let spared = self.old_reserves().chain(self.kept_steps(0)).collect();
+                self.cx.out.push_back(Action::Trim { before, spared });
             }
             self.cx.out.push_back(Action::ProbeDisk);
         }

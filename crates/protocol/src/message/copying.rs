@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::membership::HostInfo;
-use crate::piece::{ObjectName, PieceKey, PieceKind};
+use crate::piece::{Location, ObjectName, PieceKey, PieceKind};
 
 /// Tells a host to fetch one part of a segment or snapshot from other hosts, and to write it to its disk or the store.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +30,19 @@ pub struct CopyId {
     /// The id of that segment or snapshot.
     pub of: u64,
     pub part: u32,
+    /// Kept steps are copied beside the newest snapshot, and don't take its place in a host's queue.
+    pub is_of_kept_step: bool,
+}
+
+impl CopyId {
+    pub fn new(kind: PieceKind, of: u64, part: u32) -> Self {
+        Self { kind, of, part, is_of_kept_step: false }
+    }
+
+    /// Whether a host queues the two together.
+    pub fn shares_queue_with(self, other: Self) -> bool {
+        (self.kind, self.is_of_kept_step) == (other.kind, other.is_of_kept_step)
+    }
 }
 
 /// One piece of a [`CopyOrder`].
@@ -41,6 +54,12 @@ pub struct CopiedPiece {
     pub hash: Option<u64>,
     /// Its place in a store. With one, it may also be read from the store, and from the host's own disk.
     pub stored: Option<StoredAt>,
+}
+
+impl CopiedPiece {
+    pub fn saved_at(&Location { key, len, hash, object, offset, .. }: &Location) -> Self {
+        Self { key, len, hash, stored: Some(StoredAt { object, offset }) }
+    }
 }
 
 /// Where a piece's header starts in the store.

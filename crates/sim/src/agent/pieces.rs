@@ -116,18 +116,23 @@ impl Agent {
 
     pub(super) fn trim(&mut self, world: &mut World, before: Step, spared: &[u64]) {
         self.check_disk_is_ours(world, "trims");
-        world.storage.disks[self.machine]
-            .contents
-            .pieces
-            .retain(|key, _| key.step >= before || key.is_slice_of(spared));
+        self.delete_pieces(world, |key| key.step < before && !key.is_slice_of(spared));
         let judged = world.oracle.trimmed(&world.storage);
+        world.check(judged);
+    }
+
+    fn delete_pieces(&self, world: &mut World, goes: impl Fn(&PieceKey) -> bool) {
+        let pieces = &mut world.storage.disks[self.machine].contents.pieces;
+        let gone = Vec::from_iter(pieces.keys().copied().filter(goes));
+        gone.iter().for_each(|key| drop(pieces.remove(key)));
+        let judged = gone.iter().try_for_each(|key| world.oracle.lets_go(*key, || world.storage.copies(key) == 0));
         world.check(judged);
     }
 
     pub(super) fn discard_snapshots(&mut self, world: &mut World, ids: &[u64]) {
         self.check_disk_is_ours(world, "deletes snapshots from");
         let is_discarded = |key: &PieceKey| key.kind == PieceKind::Slice && ids.contains(&key.origin);
-        world.storage.disks[self.machine].contents.pieces.retain(|key, _| !is_discarded(key));
+        self.delete_pieces(world, is_discarded);
         // A write that hangs has begun, and holds up those behind it.
         let is_stuck = world.now < world.storage.disks[self.machine].stuck_until;
         let is_dropped = |_: &u64, write: &mut Unsynced| match write {

@@ -9,6 +9,7 @@
 mod blame;
 mod copies;
 mod forks;
+mod kept_steps;
 mod notices;
 mod receipts;
 mod records;
@@ -83,6 +84,8 @@ struct Seen {
 
 #[derive(Default)]
 pub struct Oracle {
+    /// The steps and ids of the snapshots that the last record keeps, if the job has no store.
+    kept_on_disks: Vec<(Step, u64)>,
     pace: Pace,
     attempts: FxHashMap<AttemptId, Seen>,
     /// The first attempt that was seen in each epoch.

@@ -132,6 +132,9 @@ impl World {
         self.tally.add("records whose steps are in no log", record.is_unlogged.into());
         let judged = self.oracle.names_snapshot(record, self.scenario.word_bytes);
         self.check(judged);
+        self.tally.add("records with a kept step", record.kept.iter().next().is_some().into());
+        let judged = self.oracle.keeps_steps(record, self.scenario.keep);
+        self.check(judged);
         let fence = self.oracle.lands(authority, ledger, record);
         // A leader puts its fence back if the store loses it.
         if is_fence(record) && !self.oracle.records.has_begun(record.ballot()) {

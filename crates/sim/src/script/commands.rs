@@ -135,4 +135,9 @@ impl Script {
     pub fn set_store_shared(&mut self, host: usize, is_shared: bool) {
         self.cluster.world.machines[host].mistake = (!is_shared).then_some(StoreMistake::Unshared);
     }
+
+    /// Coordinators that start from now on have neither `--keep-every` nor `--keep-last`.
+    pub fn leave_out_keep_flags(&mut self) {
+        self.cluster.world.scenario.has_keep_flags = false;
+    }
 }

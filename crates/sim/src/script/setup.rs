@@ -7,6 +7,7 @@ use instep_protocol::Step;
 use instep_protocol::coordinator::SaveMode;
 use instep_protocol::cursor::Pace;
 use instep_protocol::delegation::Grouping;
+use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
 use instep_protocol::membership::Limits;
 use instep_protocol::message::DecisionKind;
@@ -51,6 +52,8 @@ pub struct Setup {
     pub copies: u32,
     /// `--save`.
     pub save: SaveMode,
+    /// `--keep-every` and `--keep-last`.
+    pub keep: Option<KeepPolicy>,
     /// Each step has half a megabyte of results, and not a few bytes.
     pub large_steps: bool,
     /// How every worker ends its steps.
@@ -104,6 +107,7 @@ impl Default for Setup {
             store: false,
             copies: 3,
             save: SaveMode::Auto,
+            keep: None,
             large_steps: false,
             finish: Finish::Commit,
             mixes_finishes: false,
@@ -197,6 +201,8 @@ impl Setup {
             borrows: self.borrows,
             copies: self.copies,
             save: self.save,
+            keep: self.keep,
+            has_keep_flags: true,
             limits: Limits {
                 min_workers: self.min_workers,
                 max_workers: if self.spares > 0 { members } else { u32::MAX },

@@ -497,6 +497,10 @@ impl World {
             demand!(!records.contains(&newest.id.sequence), Saved, "the newest commit record is deleted");
             let needed = newest.needed().find(|location| objects.contains(&location.object));
             demand!(needed.is_none(), Saved, "the newest commit record needs the deleted {needed:?}");
+            let kept = objects
+                .iter()
+                .find(|object| newest.kept.iter().any(|it| it.locations().any(|it| it.object == **object)));
+            demand!(kept.is_none(), Saved, "the newest commit record keeps the deleted {kept:?}");
         }
         for sequence in records {
             let was_fence =

@@ -13,6 +13,7 @@ mod failover;
 mod fallback;
 mod full_store;
 mod handover;
+mod kept_steps;
 mod large_spares;
 mod last_copies;
 mod last_snapshot_lost;

@@ -6,6 +6,7 @@
 mod budgets;
 mod by_snapshot;
 mod holdup;
+pub mod kept;
 mod log;
 pub mod piece_map;
 mod records;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use self::budgets::Budgets;
 use self::by_snapshot::BySnapshot;
+use self::kept::copies::KeptCopies;
 use self::log::segments::Intake;
 pub use self::log::segments::SegmentWriter;
 use self::log::stranded::StrandedSteps;
@@ -28,6 +30,7 @@ use self::piece_map::{Counting, PieceMap};
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
 pub use self::replication::copies::{Protection, do_all_disks_fail, why_unprotected};
+use self::replication::disk_copies::is_copying;
 use self::replication::handover::Handover;
 use self::replication::last_copies::LastCopies;
 use self::replication::lone_disk;
@@ -47,7 +50,7 @@ use super::shared::store_calls::Answered;
 use super::{Context, Restart, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
-use crate::departure::Verdict;
+use crate::departure::{KeepReason, Verdict};
 use crate::job_state::Body;
 use crate::message::{Answer, ToLeader};
 use crate::piece::PieceKind;
@@ -71,6 +74,7 @@ pub struct Durability {
     handover: Handover,
     pub reserve_copies: ReserveCopies,
     last_copies: LastCopies,
+    kept_copies: KeptCopies,
     records: RecordWriter,
     scrub: Scrub,
     deleter: Deleter,
@@ -108,6 +112,7 @@ impl Durability {
             handover: Handover::default(),
             reserve_copies: ReserveCopies::default(),
             last_copies: LastCopies::new(cx),
+            kept_copies: KeptCopies::default(),
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
@@ -224,6 +229,8 @@ impl Durability {
         self.handover.handle_reconnected(host);
         self.reserve_copies.handle_reconnected(host);
         self.scrub.restoring.handle_reconnected(host);
+        self.scrub.kept.handle_reconnected(host);
+        self.kept_copies.handle_reconnected(host);
         checks::handle_reconnected(cx, host);
         if let Some(copier) = self.store_change.as_mut().and_then(PendingChange::disk_copier) {
             copier.handle_reconnected(host);
@@ -235,6 +242,12 @@ impl Durability {
     }
 
     pub fn handle_message(&mut self, cx: &mut Context, host: HostId, message: ToLeader) {
+        if let ToLeader::Copied { id, error } = &message
+            && id.is_of_kept_step
+        {
+            self.scrub.kept.handle_copied(cx, *id, error.as_ref());
+            return self.kept_copies.handle_copied(cx, &mut self.scrub.kept, host, *id, error.as_ref());
+        }
         if let ToLeader::Copied { id, error } = &message
             && self.scrub.restoring.has_ordered(*id)
         {
@@ -368,7 +381,8 @@ impl Durability {
         failed_copies::handle_tick(cx, PieceKind::Slice, elapsed, |host| of_snapshot.contains(&host));
         lone_disk::handle_tick(cx, snapshots.saved().is_some());
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
-        self.store_change = change.and_then(|it| it.advance(cx));
+        self.kept_copies.advance(cx, &self.scrub.kept, change.as_ref().is_some_and(|it| it.url.is_none()));
+        self.store_change = change.and_then(|it| it.advance(cx, self.do_disks_lack_kept(cx)));
         checks::start_due(cx, self.scrub.fence().id);
         self.scrub.restoring.advance(cx, snapshots.is_taking());
         self.scrub.handle_tick(cx, self.segments.is_paused());
@@ -392,7 +406,25 @@ impl Durability {
     /// What the saved data needs of the hosts that have said goodbye. One that is not listed is free to go.
     pub fn judge_departures(&mut self, cx: &Context, snapshots: &Snapshots) -> BTreeMap<HostId, Verdict> {
         let new = self.snapshot_copies.awaited_snapshot().filter(|_| !members::has_state(cx));
-        self.last_copies.judge(cx, snapshots, new.or(self.reserve_copies.copies().awaited_snapshot()))
+        let mut verdicts =
+            self.last_copies.judge(cx, snapshots, new.or(self.reserve_copies.copies().awaited_snapshot()));
+        for (host, verdict) in verdicts.iter_mut().filter(|(_, verdict)| **verdict == Verdict::Free) {
+            if self.kept_copies.needs(cx, &self.scrub.kept, *host) {
+                let is_moving = cx.fleet.heard(cx.now).any(|peer| is_copying(cx, peer));
+                *verdict = Verdict::Hold { why: KeepReason::LastCopy, is_moving };
+            }
+        }
+        verdicts
+    }
+
+    /// Whether the job is leaving its store for none, and has yet to take its kept steps along.
+    fn do_disks_lack_kept(&self, cx: &Context) -> bool {
+        cx.job.commit.store.is_some() && self.kept_copies.has_work(cx, &self.scrub.kept)
+    }
+
+    /// The kept steps of which some part can't be had.
+    pub fn damaged_kept_steps(&self, cx: &Context) -> Vec<Step> {
+        [self.scrub.kept.damaged_steps(cx), kept::copies::steps_out_of_reach(cx)].concat()
     }
 
     /// Whether a snapshot of the newest step would wait for a host that can't copy it, although the disks that are here
@@ -406,7 +438,7 @@ impl Durability {
     /// The hosts whose writes are waited for.
     pub fn writers(&self) -> BTreeSet<HostId> {
         let of_snapshots = self.snapshot_copies.awaited().into_iter().chain(self.scrub.restoring.awaited());
-        self.segments.awaited().into_iter().chain(of_snapshots).collect()
+        self.segments.awaited().into_iter().chain(of_snapshots).chain(self.scrub.kept.awaited()).collect()
     }
 
     /// How long workers have been kept from catching up, because every host that has an unsaved step is silent.
@@ -437,7 +469,7 @@ impl Durability {
             || cx.job.unsaved_end(&cx.job.commit).is_some();
         let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
-            let change = self.store_change.as_ref().filter(|_| self.records.is_idle());
+            let change = self.store_change.as_ref().filter(|_| self.records.is_idle() && !self.do_disks_lack_kept(cx));
             let closing = change.and_then(|change| change.closing_update(cx, self.window.lag(cx.now)));
             let is_closing = closing.is_some();
             let update = closing.unwrap_or_else(|| self.next_update(cx, snapshots));
@@ -487,6 +519,11 @@ impl Durability {
             update.changed_after = unsaved_change(cx);
             update.damaged = (cx.job.damaged != cx.job.commit.damaged).then(|| cx.job.damaged.clone());
             update.ended_after = cx.job.unsaved_end(&cx.job.commit);
+            update.kept_parts = self.kept_copies.unrecorded(cx);
+            // The same policy is named again if it wants the present snapshot, which a fence may have put in place.
+            let is_unkept =
+                kept::is_owed(cx) && cx.job.commit.snapshot.as_ref().is_some_and(|it| it.step == cx.job.agreed);
+            update.keep_policy = Some(kept::policy(cx)).filter(|it| *it != cx.job.commit.kept.policy || is_unkept);
         }
         update
     }

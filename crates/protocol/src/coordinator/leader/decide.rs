@@ -167,6 +167,9 @@ impl Leader {
         }
         self.snapshots.handle_state_size(negotiation.audit.state_bytes());
         cx.room.handle_state_size(self.snapshots.state_bytes);
+        if self.snapshots.await_kept(cx) {
+            return None;
+        }
         if self.snapshots.needs_remaining_room(cx) {
             self.snapshots.order_for_room(cx);
             return None;

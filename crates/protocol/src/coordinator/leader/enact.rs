@@ -2,6 +2,7 @@
 
 use super::Leader;
 use crate::coordinator::Context;
+use crate::coordinator::durability::kept;
 use crate::coordinator::integrity::{changed_state, replays};
 use crate::coordinator::operator::decisions;
 use crate::coordinator::step::negotiation::Negotiation;
@@ -38,6 +39,8 @@ impl Leader {
                 let do_all_leave = self.negotiation.as_ref().is_some_and(|it| !it.leaving.is_empty());
                 if do_all_leave || cx.job.is_over() {
                     self.snapshots.order_last(cx);
+                } else if kept::is_owed(cx) {
+                    self.snapshots.order_kept(cx);
                 } else {
                     if self.durability.commits_by_snapshot(cx) && !step.finishes.commit {
                         self.snapshots.order_next(cx);

@@ -18,7 +18,7 @@ use crate::message::{Awaited, Holdup, Stage, ToHost};
 use crate::mismatch::spans;
 use crate::status::{HostStatus, NetworkCounts, Phase, Status, WorkerState};
 use crate::transfer::Flow;
-use crate::{HostId, Rank, WorkerId};
+use crate::{HostId, Rank, Step, WorkerId};
 
 pub fn status(cx: &Context, view: &View) -> Status {
     let job = &cx.job;
@@ -68,6 +68,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         saving: leader.map(|leader| leader.durability.saving(cx)),
         snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
         snapshot: snapshot.map(|snapshot| snapshot.step),
+        kept: kept_steps(cx, leader),
         failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
         snapshot_failure: leader.and_then(|leader| {
             let room = leader.durability.room_holdup(cx).map(|room| format!("; it waits for {room}"));
@@ -87,6 +88,12 @@ pub fn status(cx: &Context, view: &View) -> Status {
         network: NetworkCounts::default(),
         steps: leader.iter().flat_map(|leader| leader.timing.steps.iter().cloned()).collect(),
     }
+}
+
+fn kept_steps(cx: &Context, leader: Option<&LeaderView>) -> Vec<Step> {
+    let record = if leader.is_some() && cx.committed.snapshot.is_some() { &cx.committed } else { &cx.job.commit };
+    let damaged = leader.map(|leader| leader.durability.damaged_kept_steps(cx)).unwrap_or_default();
+    record.kept.iter().map(|kept| kept.step).filter(|step| !damaged.contains(step)).collect()
 }
 
 /// What the job is waiting for, unless it has only just committed a step.
@@ -199,6 +206,13 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
             "a snapshot, to free the log: the hosts' disks have no room for more{}",
             moving::writes(cx)
         )));
+    }
+    if is_stalled && leader.snapshots.is_awaited_for_keeping(cx) {
+        let failure = leader.snapshots.last_failure.as_ref().map(|why| {
+            format!(". The last was given up: {why}. To go on without it, start the coordinator with --keep-every 0")
+        });
+        let detail = failure.unwrap_or_else(|| moving::writes(cx));
+        return Some(Awaited::Snapshot.said_as(format!("a snapshot of step {}, to keep it{detail}", job.agreed)));
     }
     let Some(negotiation) = &leader.negotiation else {
         // The job has not stopped while its last step is still being committed.

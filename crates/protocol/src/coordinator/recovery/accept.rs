@@ -250,6 +250,20 @@ impl Recovery {
                 (best, saved) = (Salvaged { record, kept: kept.max(best.kept), ..best }, kept);
             }
         }
+        // The kept steps are read one at a time, since each is as large as the state.
+        for record in chosen.kept.iter().rev().map(|kept| chosen.back_at(kept)) {
+            if record.state() <= best.kept {
+                break;
+            }
+            search.seek(&record);
+            search.advance(cx);
+            if !search.is_idle(cx) {
+                return searching();
+            }
+            if let kept @ Some(_) = reach(&record, &search.found, limit) {
+                best = Salvaged { record, kept, ..best };
+            }
+        }
         best.is_unreplayable = limit.is_some() && best.kept >= limit && best.kept < chosen.state();
         Ok(best)
     }

@@ -112,6 +112,7 @@ impl Sightings {
             let is_shared = other.lineage.shared_with(&chosen.lineage).includes(Some(theirs.step));
             if is_beside && is_shared && ours.step < theirs.step && theirs.step <= chosen.step {
                 record.snapshot = Some(theirs.clone());
+                record.kept.clone_from(&other.kept);
                 record.keep_from = record.keep_from.max(other.keep_from);
                 record.log.retain(|segment| segment.last > record.keep_from);
             }

@@ -30,6 +30,9 @@ pub struct Config {
     pub limits: Option<Limits>,
     pub copies: u32,
     pub save: SaveMode,
+    /// `--keep-every` and `--keep-last`. Without a flag, the job's saved policy stays.
+    pub keep_every: Option<u64>,
+    pub keep_last: Option<u32>,
     /// Lets a fleet without a store commit by snapshot. Only the model checker sets it, since its world has no store.
     pub allows_snapshots_on_disks: bool,
     /// The least time to wait for a silent or late member.

@@ -51,7 +51,8 @@ pub struct Copying {
 impl Copying {
     pub fn handle_order(&mut self, cx: &mut Context, order: CopyOrder) {
         // The leader saves one segment and one snapshot at a time, so it has given up any earlier one.
-        self.queued.retain(|old| old.id.kind != order.id.kind || (old.id.of == order.id.of && old.id != order.id));
+        self.queued
+            .retain(|old| !old.id.shares_queue_with(order.id) || (old.id.of == order.id.of && old.id != order.id));
         match self.begun.get_mut(&order.id) {
             Some(begun) => begun.fetch_from_new_sources(cx, order),
             None => self.queued.push_back(order),
@@ -73,7 +74,7 @@ impl Copying {
     }
 
     fn has_room_for(&self, order: &CopyOrder) -> bool {
-        let alike = self.begun.values().filter(|begun| begun.order.id.kind == order.id.kind);
+        let alike = self.begun.values().filter(|begun| begun.order.id.shares_queue_with(order.id));
         alike.map(|begun| begun.order.bytes()).fold(0, u64::saturating_add) < MOST_BYTES
     }
 
@@ -93,7 +94,8 @@ impl Copying {
             let sources = std::mem::take(&mut order.sources);
             // The orders that wait for the same sources would fail a few at a time. The leader may know of others by now.
             let has_other_source = |order: &CopyOrder| order.sources.iter().any(|source| !sources.contains(source));
-            let (kept, hopeless) = self.queued.drain(..).partition(|it| it.id.kind != id.kind || has_other_source(it));
+            let (kept, hopeless) =
+                self.queued.drain(..).partition(|it| !it.id.shares_queue_with(id) || has_other_source(it));
             self.queued = kept;
             for CopyOrder { id, .. } in hopeless {
                 cx.send(ToLeader::Copied { id, error: Some(CopyError::Fetch(missing.clone())) });
@@ -202,7 +204,7 @@ mod tests {
     fn order(kind: PieceKind, of: u64, part: u32) -> CopyOrder {
         let piece = CopiedPiece { key: ObjectName::default().probe_key(), len: MOST_BYTES, hash: None, stored: None };
         let source = HostInfo { id: HostId { disk: 7, boot: 0 }, ..HostInfo::default() };
-        CopyOrder { id: CopyId { kind, of, part }, pieces: vec![piece], sources: vec![source], to_store: None }
+        CopyOrder { id: CopyId::new(kind, of, part), pieces: vec![piece], sources: vec![source], to_store: None }
     }
 
     fn fetches(cx: &mut Context) -> Vec<(u64, u32)> {

@@ -78,6 +78,11 @@ impl DiskHealth {
         self.room.is_none_or(|room| room >= wanted) && !self.is_failing(now) && self.backlog() < MOST_CACHE_BACKLOG
     }
 
+    /// What kept steps may take of a disk that is only a cache.
+    pub fn room_for_kept_steps(&self) -> u64 {
+        self.room.map_or(u64::MAX, |_| self.most_room / 2)
+    }
+
     fn backlog(&self) -> u64 {
         self.writes.iter().map(|write| write.bytes).fold(0, u64::saturating_add)
     }

@@ -35,7 +35,9 @@ pub fn unrecorded(cx: &Context, synced: Option<u64>) -> Vec<u64> {
 
 fn unnamed(cx: &Context, synced: Option<u64>) -> impl Iterator<Item = (u64, Step)> {
     let named = [synced, cx.job.commit.snapshot_id(), cx.committed.snapshot_id()];
-    let is_named = move |id: u64| named.contains(&Some(id)) || cx.reserves().any(|reserve| reserve.id == id);
+    let is_kept = |id: u64| cx.job.commit.kept.with_id(id).is_some();
+    let is_named =
+        move |id: u64| named.contains(&Some(id)) || is_kept(id) || cx.reserves().any(|reserve| reserve.id == id);
     cx.disk_snapshots.0.iter().map(|(id, step)| (*id, *step)).filter(move |(id, _)| !is_named(*id))
 }
 

@@ -410,7 +410,7 @@ impl Writing {
     fn copy_order(&self, cx: &Context, part: u32) -> CopyOrder {
         let shards = self.segment.layout().filter(|placed| placed.part == part).map(|placed| placed.shard);
         CopyOrder {
-            id: CopyId { kind: PieceKind::Shard, of: self.segment.id, part },
+            id: CopyId::new(PieceKind::Shard, self.segment.id, part),
             pieces: shards
                 .map(|shard| CopiedPiece { key: shard.key, len: shard.len, hash: None, stored: None })
                 .collect(),

@@ -95,7 +95,7 @@ fn order_copies(cx: &mut Context, segment: &Segment, copies: &mut DiskCopies) {
                 let stored = Some(StoredAt { object: it.object, offset: it.offset });
                 CopiedPiece { key: it.key, len: it.len, hash: None, stored }
             });
-            let id = CopyId { kind: PieceKind::Shard, of: segment.id, part };
+            let id = CopyId::new(PieceKind::Shard, segment.id, part);
             let order = CopyOrder {
                 id,
                 pieces: pieces.collect(),

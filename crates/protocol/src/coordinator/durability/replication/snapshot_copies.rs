@@ -15,8 +15,8 @@ use crate::commit::NewSnapshot;
 use crate::coordinator::Context;
 use crate::coordinator::durability::snapshots::Snapshots;
 use crate::coordinator::shared::failed_copies::is_excused;
-use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, StoredAt, ToHost};
-use crate::piece::{Location, PieceKind, Replicas};
+use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, ToHost};
+use crate::piece::{PieceKind, Replicas};
 use crate::saved::Manifest;
 use crate::{HostId, Time};
 
@@ -171,12 +171,9 @@ impl Spreading {
             for part in parts {
                 let slices = manifest.locations().skip(part as usize).step_by(manifest.replicas.len());
                 // The host looks on its own disk first for a piece that has been saved.
-                let stored = |slice: &Location| Some(StoredAt { object: slice.object, offset: slice.offset });
                 let order = CopyOrder {
-                    id: CopyId { kind: PieceKind::Slice, of: manifest.id, part },
-                    pieces: slices
-                        .map(|it| CopiedPiece { key: it.key, len: it.len, hash: it.hash, stored: stored(&it) })
-                        .collect(),
+                    id: CopyId::new(PieceKind::Slice, manifest.id, part),
+                    pieces: slices.map(|it| CopiedPiece::saved_at(&it)).collect(),
                     sources: self.copies.sources(cx, part, &no_holders),
                     to_store: None,
                 };

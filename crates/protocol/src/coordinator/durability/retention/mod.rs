@@ -3,6 +3,7 @@
 //! | saved data | kept | decided in |
 //! | --- | --- | --- |
 //! | needed: the newest snapshot, the log after it, and whatever is being saved | always | `objects.rs` |
+//! | kept steps | as long as the commit record lists them | `kept.rs` at the top |
 //! | the fallback: the snapshot before the newest, and its log | until a host's disk or a later snapshot can take its place | `fallback.rs` |
 //! | held: an older snapshot and its log, for a learner or an export | while that makes progress, up to a bound, and while there is room | `holds.rs` |
 //! | anything else | not at all | `objects.rs`, `old_records.rs`; `abandoned.rs` for disks |

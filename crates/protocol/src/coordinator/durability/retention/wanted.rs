@@ -16,6 +16,8 @@ enum Reason {
     Proposed,
     /// The committed record needs it.
     Committed,
+    /// It is of a [kept step](crate::kept). The hosts spare those by themselves.
+    Kept,
     /// It is the [reserve](crate::reserve).
     Reserve,
     /// The store needs it if it loses its newest records. See `fallback.rs`.
@@ -48,10 +50,11 @@ pub enum OnDisks {
     Always,
 }
 
-const RULES: [(Reason, InStore, OnDisks); 8] = [
+const RULES: [(Reason, InStore, OnDisks); 9] = [
     (Reason::Saving, InStore::Always, OnDisks::UntilReleased),
     (Reason::Proposed, InStore::Always, OnDisks::UntilReleased),
     (Reason::Committed, InStore::Always, OnDisks::UntilReleased),
+    (Reason::Kept, InStore::Always, OnDisks::UntilReleased),
     (Reason::Reserve, InStore::Never, OnDisks::UntilReleased),
     (Reason::Fallback, InStore::Always, OnDisks::Never),
     (Reason::Probe, InStore::Always, OnDisks::Never),
@@ -84,6 +87,7 @@ impl<'a> Wanted<'a> {
                 self.proposed.iter().copied().chain(self.proposed_snapshot).chain(cx.job.commit.snapshot_id()).collect()
             }
             Reason::Committed => needed_by(committed).collect(),
+            Reason::Kept => committed.kept.ids().chain(cx.job.commit.kept.ids()).collect(),
             Reason::Reserve => cx.job.reserve.iter().map(|reserve| reserve.snapshot.id).collect(),
             Reason::Fallback => self.fallback.into_iter().flat_map(needed_by).collect(),
             Reason::Probe => probes(cx).collect(),

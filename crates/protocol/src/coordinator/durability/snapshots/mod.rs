@@ -20,8 +20,8 @@ use self::taking::{Failure, NewestResult, Taking};
 use super::piece_map::{Counting, lacks_a_piece};
 use super::replication::copies::Protection;
 use super::replication::lone_disk;
-use super::retention;
 use super::retention::disk_room;
+use super::{kept, retention};
 use crate::audit::{Finding, time_to_hash};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
@@ -98,6 +98,8 @@ pub struct Snapshots {
     pub missing: Option<(String, Time)>,
     /// The step of the last snapshot that was saved after such a report.
     saved_for_learner: Option<Step>,
+    /// The last step whose kept snapshot the next step has had to wait for.
+    awaited_kept: Option<Step>,
 }
 
 impl Snapshots {
@@ -234,6 +236,31 @@ impl Snapshots {
             self.cancel(cx);
             self.begin(cx, sources);
         }
+    }
+
+    /// Called in place of [`Self::consider`] for a step that is to be kept. It doesn't wait for an older snapshot to end.
+    pub fn order_kept(&mut self, cx: &mut Context) {
+        let comparison = if self.has_ended_flushes { Comparison::Whole } else { Comparison::of(cx) };
+        if let Some(sources) = Sources::choose(cx, comparison) {
+            self.cancel(cx);
+            self.begin(cx, sources);
+        }
+    }
+
+    /// Returns whether the next step must wait, since the newest is to be kept and is not yet. If so, this sees to that.
+    pub fn await_kept(&mut self, cx: &mut Context) -> bool {
+        if !kept::is_owed(cx) {
+            return false;
+        }
+        self.awaited_kept = Some(cx.job.agreed);
+        if cx.job.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.job.agreed) {
+            self.order_from_members(cx);
+        }
+        true
+    }
+
+    pub fn is_awaited_for_keeping(&self, cx: &Context) -> bool {
+        self.awaited_kept == Some(cx.job.agreed) && kept::is_owed(cx)
     }
 
     /// Called when the membership changes between steps. If every member is new, they save the snapshot that their

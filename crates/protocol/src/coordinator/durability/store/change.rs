@@ -30,6 +30,8 @@ const DRAINING: Duration = ms(5_000);
 enum Stage {
     /// The new store is tested, and must hold no other job. Steps go on.
     Testing(StoreScan),
+    /// Steps go on while the kept ones are copied, to the new store or without one to the hosts' disks.
+    CopyingKept(Option<ObjectCopier>),
     CopyingToStore {
         copier: ObjectCopier,
         /// A second test, begun once the store has our objects. Of two jobs that copy at once, one at least sees the other.
@@ -39,6 +41,17 @@ enum Stage {
     NothingToCopy,
     /// The closing record is on its way, and the change can't be called off any more.
     Closing,
+}
+
+impl Stage {
+    fn copying_to_store(cx: &mut Context, mut copier: ObjectCopier) -> Self {
+        copier.copy_kept_steps(cx);
+        if copier.is_queue_empty() {
+            Self::CopyingToStore { copier, retest: None }
+        } else {
+            Self::CopyingKept(Some(copier))
+        }
+    }
 }
 
 /// A change of the store that an operator has asked for.
@@ -62,19 +75,21 @@ impl PendingChange {
         }
         let stage = match &url {
             Some(url) => Stage::Testing(StoreScan::begin(cx, url, true)),
+            None if cx.job.commit.kept.iter().next().is_some() => Stage::CopyingKept(None),
             None => Stage::CopyingToDisks(DiskCopier::default()),
         };
         Some(Self { decision: id, url, stage })
     }
 
     pub fn pauses_steps(&self) -> bool {
-        !matches!(self.stage, Stage::Testing(_))
+        !matches!(self.stage, Stage::Testing(_) | Stage::CopyingKept(_))
     }
 
     /// What it is waiting for.
     pub fn describe(&self, cx: &Context) -> String {
         match &self.stage {
             Stage::Testing(_) => "the new store, to be tested".into(),
+            Stage::CopyingKept(_) => "the kept steps, to be copied".into(),
             Stage::CopyingToStore { copier, .. } if copier.is_complete(cx) => {
                 "the new store, to be tested again".into()
             }
@@ -90,6 +105,11 @@ impl PendingChange {
             Stage::Testing(scan) => scan.handle(cx, answered),
             Stage::CopyingToStore { copier, .. } if matches!(answered.request, StoreRequest::CopyObject { .. }) => {
                 copier.handle_store(cx, answered);
+                copier.advance(cx);
+            }
+            Stage::CopyingKept(Some(copier)) => {
+                copier.handle_store(cx, answered);
+                copier.copy_kept_steps(cx);
             }
             Stage::CopyingToStore { retest: Some(scan), .. } => scan.handle(cx, answered),
             _ => {}
@@ -100,8 +120,8 @@ impl PendingChange {
         if let Stage::CopyingToDisks(copier) = &mut self.stage { Some(copier) } else { None }
     }
 
-    /// Returns the change for as long as it goes on.
-    pub fn advance(mut self, cx: &mut Context) -> Option<Self> {
+    /// Returns the change for as long as it goes on. `do_disks_lack_kept` says that kept steps have yet to be copied there.
+    pub fn advance(mut self, cx: &mut Context, do_disks_lack_kept: bool) -> Option<Self> {
         let is_wanted = cx.decisions.current().is_some_and(|decision| decision.id == self.decision);
         match &mut self.stage {
             Stage::Closing => {}
@@ -112,8 +132,9 @@ impl PendingChange {
             Stage::Testing(scan) => match (judge(cx, scan), cx.config.store.clone()) {
                 (None, _) => {}
                 (Some(Ok(())), Some(from)) => {
-                    self.stage =
-                        Stage::CopyingToStore { copier: ObjectCopier::new(from, scan.url.clone()), retest: None }
+                    let mut copier = ObjectCopier::new(from, scan.url.clone());
+                    copier.queue_kept_steps(cx);
+                    self.stage = Stage::copying_to_store(cx, copier);
                 }
                 (Some(Ok(())), None) => self.stage = Stage::NothingToCopy,
                 (Some(Err(why)), _) => {
@@ -121,6 +142,9 @@ impl PendingChange {
                     return None;
                 }
             },
+            Stage::CopyingKept(Some(copier)) => self.stage = Stage::copying_to_store(cx, std::mem::take(copier)),
+            Stage::CopyingKept(None) if do_disks_lack_kept => {}
+            Stage::CopyingKept(None) => self.stage = Stage::CopyingToDisks(DiskCopier::default()),
             Stage::CopyingToStore { copier, retest } => {
                 if let Some(Err(why)) = retest.as_ref().and_then(|scan| judge(cx, scan)) {
                     cx.decisions.conclude(self.decision, Answer::Refused(why));
@@ -141,7 +165,7 @@ impl PendingChange {
     /// The closing record, if it may follow the newest record. `lag` is the age of the oldest step that is only agreed.
     pub fn closing_update(&self, cx: &Context, lag: Duration) -> Option<CommitUpdate> {
         let has_everything = match &self.stage {
-            Stage::Testing(_) | Stage::Closing => false,
+            Stage::Testing(_) | Stage::CopyingKept(_) | Stage::Closing => false,
             Stage::CopyingToStore { copier, retest } => {
                 copier.is_complete(cx) && retest.as_ref().is_some_and(|scan| judge(cx, scan) == Some(Ok(())))
             }

@@ -3,17 +3,18 @@
 //! Objects keep their names and never change. So the record describes a copy as well as it does the original, and what
 //! has been copied stays valid whatever is committed meanwhile.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::scrub_reads;
 use crate::clock::ms;
+use crate::coordinator::durability::kept;
 use crate::coordinator::durability::replication::copies;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::shared::store_health::Fault;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
-use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, StoredAt, ToHost};
+use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, ToHost};
 use crate::piece::{Location, ObjectName, PieceKind, Replicas};
 use crate::{DiskId, HostId, Time};
 
@@ -32,6 +33,9 @@ pub struct ObjectCopier {
     in_flight: BTreeMap<ObjectName, u64>,
     copied: BTreeSet<ObjectName>,
     not_before: Time,
+    /// The ids of the kept snapshots that have been queued, and their slices that are yet to be copied, with the sizes.
+    kept: BTreeSet<u64>,
+    kept_slices: VecDeque<(ObjectName, u64)>,
 }
 
 impl ObjectCopier {
@@ -49,7 +53,44 @@ impl ObjectCopier {
     }
 
     pub fn is_complete(&self, cx: &Context) -> bool {
-        self.lacking(cx).is_empty()
+        self.lacking(cx).is_empty() && self.has_kept_steps(cx)
+    }
+
+    fn has_kept_steps(&self, cx: &Context) -> bool {
+        let is_queued = |id: u64| self.kept.contains(&id);
+        self.kept_slices.is_empty()
+            && !self.in_flight.keys().any(|object| is_queued(object.id))
+            && kept::older(&cx.job.commit).all(|kept| is_queued(kept.id))
+    }
+
+    /// The kept steps may be many times the rest, so they are copied while steps go on.
+    pub fn queue_kept_steps(&mut self, cx: &Context) {
+        for kept in kept::older(&cx.job.commit).filter(|kept| self.kept.insert(kept.id)) {
+            self.kept_slices.extend(kept.locations().map(|location| (location.object, location.len)));
+        }
+    }
+
+    pub fn copy_kept_steps(&mut self, cx: &mut Context) {
+        while self.has_room()
+            && let Some((object, bytes)) = self.kept_slices.pop_front()
+        {
+            self.begin(cx, object, bytes);
+        }
+    }
+
+    /// Whether the slices that were queued have all been begun.
+    pub fn is_queue_empty(&self) -> bool {
+        self.kept_slices.is_empty()
+    }
+
+    fn has_room(&self) -> bool {
+        self.in_flight.values().sum::<u64>() < MOST_BYTES
+    }
+
+    fn begin(&mut self, cx: &mut Context, object: ObjectName, bytes: u64) {
+        if self.in_flight.insert(object, bytes.clamp(LEAST_BYTES, MOST_BYTES)).is_none() {
+            cx.call_store(&self.to, StoreRequest::CopyObject { from: self.from.clone(), object });
+        }
     }
 
     pub fn describe(&self, cx: &Context) -> String {
@@ -60,21 +101,23 @@ impl ObjectCopier {
         } else {
             ""
         };
-        format!("{} more object(s), to be copied to the new store{way_back}", self.lacking(cx).len())
+        let count = self.lacking(cx).len() + self.kept_slices.len();
+        format!("{count} more object(s), to be copied to the new store{way_back}")
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
         for (object, bytes) in self.lacking(cx) {
-            if cx.now < self.not_before || self.in_flight.values().sum::<u64>() >= MOST_BYTES {
+            if cx.now < self.not_before || !self.has_room() {
                 break;
             }
-            if self.in_flight.insert(object, bytes.clamp(LEAST_BYTES, MOST_BYTES)).is_none() {
-                cx.call_store(&self.to, StoreRequest::CopyObject { from: self.from.clone(), object });
-            }
+            self.begin(cx, object, bytes);
         }
+        self.queue_kept_steps(cx);
+        self.copy_kept_steps(cx);
     }
 
     /// An object that the old store has lost is replaced there by a snapshot, which is then copied in its place.
+    /// That of a kept step is left for the scrub to find in the new store.
     pub fn handle_store(&mut self, cx: &mut Context, Answered { request, answer, .. }: Answered) {
         let (StoreRequest::CopyObject { object, .. }, StoreAnswer::Pieces(found)) = (request, answer) else { return };
         self.in_flight.remove(&object);
@@ -84,7 +127,6 @@ impl ObjectCopier {
             self.not_before = cx.now + READ_AGAIN_AFTER;
             cx.store_health.report(cx.now, [object], Fault::Damaged);
         }
-        self.advance(cx);
     }
 }
 
@@ -133,15 +175,9 @@ impl DiskCopier {
     fn order(&self, cx: &Context, part: u32) -> CopyOrder {
         let locations = &self.objects[part as usize];
         let cached: BTreeSet<DiskId> = locations.iter().flat_map(|it| &it.replicas).map(|host| host.disk).collect();
-        let piece = |&Location { key, len, hash, object, offset, .. }| CopiedPiece {
-            key,
-            len,
-            hash,
-            stored: Some(StoredAt { object, offset }),
-        };
         CopyOrder {
-            id: CopyId { kind: PieceKind::Slice, of: self.id, part },
-            pieces: locations.iter().map(piece).collect(),
+            id: CopyId::new(PieceKind::Slice, self.id, part),
+            pieces: locations.iter().map(CopiedPiece::saved_at).collect(),
             sources: self.copies.sources(cx, part, &cx.fleet.ids().filter(|it| cached.contains(&it.disk)).collect()),
             to_store: None,
         }

@@ -14,7 +14,7 @@ use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::store_health::Fault;
 use crate::membership::HostInfo;
-use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, StoredAt, ToHost};
+use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, ToHost};
 use crate::piece::{Location, ObjectName};
 use crate::{HostId, Time};
 
@@ -95,17 +95,11 @@ impl Restoring {
         };
         // Parts of different segments have the same index, but the lower bits of their ids are random.
         let part = object.index ^ object.id as u32;
-        let id = CopyId { kind: first.key.kind, of: *self.id.get_or_insert_with(|| cx.random()), part };
+        let id = CopyId::new(first.key.kind, *self.id.get_or_insert_with(|| cx.random()), part);
         let upload =
             Upload { writer, sources: sources.iter().map(|host| host.id).collect(), stage: Stage::Ordered(id) };
         self.uploads.insert(object, upload);
-        let copied = |&Location { key, len, hash, offset, .. }: &Location| CopiedPiece {
-            key,
-            len,
-            hash,
-            stored: Some(StoredAt { object, offset }),
-        };
-        let pieces = pieces.iter().map(copied).collect();
+        let pieces = pieces.iter().map(CopiedPiece::saved_at).collect();
         cx.send(writer, ToHost::Copy(CopyOrder { id, pieces, sources, to_store: Some(object) }));
     }
 

@@ -14,11 +14,12 @@ use super::verification::{self, Verification};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
+use crate::coordinator::durability::kept::scrub::KeptScrub;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::shared::store_health::{Fault, ListingStart};
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::job_state::Body;
-use crate::piece::{Location, ObjectName, PIECE_HEADER_BYTES};
+use crate::piece::ObjectName;
 
 const LIST_EVERY: Duration = ms(2_000);
 /// The fence is unreadable after so many errors in a row, over at least this long, each followed by a good read of another
@@ -34,6 +35,7 @@ pub struct Scrub {
     next_listing: Time,
     reads: ScrubReads,
     pub restoring: Restoring,
+    pub kept: KeptScrub,
     pub verification: Verification,
     /// The store may have lost the records that name the snapshot.
     wants_record: bool,
@@ -52,6 +54,7 @@ impl Scrub {
             next_listing: cx.now,
             reads: ScrubReads::default(),
             restoring: Restoring::default(),
+            kept: KeptScrub::default(),
             verification: Verification::default(),
             wants_record: false,
             fence_read: cx.now,
@@ -90,6 +93,7 @@ impl Scrub {
             self.reads.handle_tick(cx, &url);
         }
         self.verification.handle_tick(cx, &url);
+        self.kept.handle_tick(cx, &url, is_congested);
     }
 
     pub fn handle_store(&mut self, cx: &mut Context, Answered { id, url, request, answer }: Answered) {
@@ -98,6 +102,7 @@ impl Scrub {
             (_, answer) if self.verification.has_asked(id) => {
                 self.wants_record |= self.verification.handle_answer(cx, &url, id, answer);
             }
+            (_, answer) if self.kept.has_asked(id) => self.kept.handle_read(cx, &answer),
             (StoreRequest::ListObjects, StoreAnswer::Objects(sizes)) => self.compare(cx, &sizes),
             (StoreRequest::ListObjects, _) => self.compare(cx, &BTreeMap::new()),
             (StoreRequest::ReadObject(_), answer) => self.reads.handle_read(cx, id, answer),
@@ -142,14 +147,11 @@ impl Scrub {
         self.next_listing = cx.now + LIST_EVERY;
         cx.store_health.handle_listed(start);
         // The listing may lack objects that were committed, or deleted, while it ran.
-        let is_listed = |piece: &Location| {
-            let end = piece.offset.saturating_add(PIECE_HEADER_BYTES).saturating_add(piece.len);
-            sizes.get(&piece.object).is_some_and(|size| *size >= end)
-        };
-        let missing: BTreeSet<_> = before.needed().filter(|it| !is_listed(it)).map(|it| it.object).collect();
+        let missing: BTreeSet<_> = before.needed().filter(|it| !it.is_listed(sizes)).map(|it| it.object).collect();
         self.wants_record |= self.restoring.handle_listed(cx, |object| missing.contains(object));
         let lost = cx.committed.needed().map(|location| location.object).filter(|object| missing.contains(object));
         cx.store_health.report(cx.now, lost, Fault::Lost);
+        self.kept.handle_listed(cx, &before, sizes);
     }
 }
 

@@ -21,7 +21,7 @@ use crate::transfer::FetchFailure;
 use crate::{HostId, Time};
 
 /// The pause after reading an object: this long, and a millisecond for every so many bytes.
-const PAUSE: (Duration, u64) = (ms(100), 4_000);
+pub const PAUSE: (Duration, u64) = (ms(100), 4_000);
 /// The pause in an idle job, which reads only a doubtful object.
 const IDLE_PAUSE: Duration = ms(2_000);
 

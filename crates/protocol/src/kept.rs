@@ -1,0 +1,118 @@
+//! Kept steps: older snapshots that stay, so that a job can be exported or forked from them. See journal/kept-steps.md.
+//!
+//! They and their policy are part of every commit record, so a leader that was started without the flags deletes none.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Step;
+use crate::piece::Replicas;
+use crate::saved::Manifest;
+
+/// The most that `--keep-last` may be. Each kept step takes up to 12 KB of every commit record, at a state of 16 GB.
+pub const MOST_KEPT: u32 = 500;
+const DEFAULT_KEPT: u32 = 100;
+
+/// Which steps are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeepPolicy {
+    /// `--keep-every`. With 0, no further step is kept.
+    pub every: u64,
+    /// `--keep-last`.
+    pub last: u32,
+}
+
+impl Default for KeepPolicy {
+    fn default() -> Self {
+        Self { every: 0, last: DEFAULT_KEPT }
+    }
+}
+
+impl KeepPolicy {
+    pub fn wants(self, step: Step) -> bool {
+        self.last > 0 && step > Step(0) && step.0.is_multiple_of(self.every)
+    }
+}
+
+/// The new replica hosts of one part of a kept snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeptPart {
+    pub snapshot: u64,
+    pub part: u32,
+    pub replicas: Replicas,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeptSteps {
+    pub policy: KeepPolicy,
+    /// Oldest first, and one for each step.
+    snapshots: Vec<Arc<Manifest>>,
+}
+
+impl KeptSteps {
+    pub fn new(policy: KeepPolicy) -> Self {
+        Self { policy, snapshots: Vec::new() }
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<Manifest>> {
+        self.snapshots.iter()
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = u64> {
+        self.iter().map(|snapshot| snapshot.id)
+    }
+
+    pub fn of_step(&self, step: Step) -> Option<&Arc<Manifest>> {
+        self.iter().rfind(|snapshot| snapshot.step == step)
+    }
+
+    pub fn with_id(&self, id: u64) -> Option<&Arc<Manifest>> {
+        self.iter().rfind(|snapshot| snapshot.id == id)
+    }
+
+    /// Keeps the job's snapshot if the policy wants its step, or in place of an earlier snapshot of that step.
+    pub fn add(&mut self, snapshot: &Manifest) {
+        if self.policy.wants(snapshot.step) || self.of_step(snapshot.step).is_some() {
+            self.snapshots.retain(|kept| kept.step != snapshot.step);
+            let place = self.snapshots.partition_point(|kept| kept.step < snapshot.step);
+            self.snapshots.insert(place, Arc::new(Manifest { farewell_hashes: Vec::new(), ..snapshot.clone() }));
+        }
+    }
+
+    pub fn drop_oldest(&mut self) {
+        self.snapshots.drain(..self.snapshots.len().saturating_sub(self.policy.last as usize));
+    }
+
+    /// The job gives up its steps after `last`.
+    pub fn truncate(&mut self, last: Option<Step>) {
+        self.snapshots.retain(|kept| Some(kept.step) <= last);
+    }
+
+    pub fn place(&mut self, placed: &KeptPart) {
+        let snapshot = self.snapshots.iter_mut().find(|kept| kept.id == placed.snapshot);
+        if let Some(replicas) = snapshot.and_then(|it| Arc::make_mut(it).replicas.get_mut(placed.part as usize)) {
+            replicas.clone_from(&placed.replicas);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_multiples_are_kept_and_a_later_snapshot_of_one_takes_its_place() {
+        let mut kept = KeptSteps::new(KeepPolicy { every: 4, last: 2 });
+        for (id, step) in (0..).zip([0, 4, 6, 8, 12, 12, 13]) {
+            kept.add(&Manifest { id, step: Step(step), ..Manifest::default() });
+            kept.drop_oldest();
+        }
+        assert_eq!(Vec::from_iter(kept.iter().map(|it| (it.step.0, it.id))), [(8, 3), (12, 5)]);
+        assert!(!KeepPolicy::default().wants(Step(4)));
+    }
+}

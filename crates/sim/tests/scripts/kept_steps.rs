@@ -1,0 +1,171 @@
+//! Kept steps. The oracle checks in every script that exactly the right ones are listed.
+
+use std::sync::Arc;
+
+use instep_protocol::kept::KeepPolicy;
+use instep_protocol::local::Finish;
+use instep_protocol::message::{Answer, DecisionKind};
+use instep_protocol::saved::Manifest;
+use instep_sim::script::{Script, Setup, StoreId, ms, secs};
+
+fn setup(store: bool) -> Setup {
+    Setup { store, keep: Some(KeepPolicy { every: 5, last: 100 }), finish: Finish::Advance, ..Setup::default() }
+}
+
+/// Runs until step 5 is kept, and has been replaced as the job's snapshot.
+fn first_kept(job: &mut Script) -> Arc<Manifest> {
+    job.run_until_committed(17);
+    job.ledger().commit.kept.iter().next().unwrap().clone()
+}
+
+fn lists(job: &Script, kept: &Manifest) -> bool {
+    job.status().kept.contains(&kept.step)
+}
+
+fn is_in_store(job: &Script, kept: &Manifest) -> bool {
+    let is_sound = |object| job.store().objects.get(&object).is_some_and(|pieces| !pieces[0].is_damaged);
+    kept.locations().all(|slice| is_sound(slice.object))
+}
+
+fn is_on_disk(job: &Script, host: usize, kept: &Manifest) -> bool {
+    kept.locations().all(|slice| job.disk(host).pieces.contains_key(&slice.key))
+}
+
+#[test]
+fn a_takeover_or_a_blackout_at_any_moment_misses_no_step() {
+    for (delay, store) in (0..300).step_by(30).zip([false, true].into_iter().cycle()) {
+        Setup { coordinators: 2, store_delay: ms(40), disk_delay: ms(40), timings: 1, ..setup(store) }.play(|job| {
+            job.run_until("step 10 is agreed", |job| job.ledger().agreed.0 >= 10);
+            job.run_for(ms(delay));
+            job.kill_coordinator(job.leader().unwrap());
+            job.run_until("step 20 is agreed", |job| job.leader().is_some() && job.ledger().agreed.0 >= 20);
+            job.run_for(ms(delay));
+            job.black_out();
+            job.start_all();
+            job.run_until_committed(26);
+            assert_eq!(Vec::from_iter(job.status().kept.iter().map(|step| step.0))[..5], [5, 10, 15, 20, 25]);
+        });
+    }
+}
+
+#[test]
+fn a_coordinator_without_the_flags_goes_on_keeping() {
+    setup(true).play(|job| {
+        let kept = first_kept(job);
+        job.leave_out_keep_flags();
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_until_committed(80);
+        assert!(is_in_store(job, &kept) && job.status().kept.len() >= 15);
+    });
+}
+
+#[test]
+fn the_oldest_are_deleted() {
+    for store in [false, true] {
+        Setup { keep: Some(KeepPolicy { every: 5, last: 3 }), ..setup(store) }.play(|job| {
+            let kept = first_kept(job);
+            job.expect_within(secs(10), "it is gone", |job| {
+                let is_stored = store && job.store().objects.keys().any(|object| object.id == kept.id);
+                !is_stored && (0..3).all(|host| job.disk(host).pieces.keys().all(|key| key.origin != kept.id))
+            });
+        });
+    }
+}
+
+#[test]
+fn a_lost_a_damaged_and_an_unreadable_slice_are_found() {
+    Setup { keep: Some(KeepPolicy { every: 50, last: 100 }), ..setup(true) }.play(|job| {
+        job.run_until_committed(102);
+        let kept = job.ledger().commit.kept.iter().next().unwrap().clone();
+        let objects = Vec::from_iter(kept.locations().map(|slice| slice.object));
+        job.damage_store(|store| {
+            store.objects.remove(&objects[0]);
+            store.objects.get_mut(&objects[1]).unwrap()[0].is_damaged = true;
+        });
+        job.expect_within(secs(20), "both are put back", |job| is_in_store(job, &kept) && lists(job, &kept));
+        job.make_unreadable(objects[2]);
+        job.expect_within(secs(60), "the third is reported", |job| !lists(job, &kept));
+    });
+}
+
+#[test]
+fn a_step_that_nobody_can_repair_is_reported_and_holds_up_neither_steps_nor_a_move() {
+    for gets_store in [false, true] {
+        setup(true).play(|job| {
+            let kept = first_kept(job);
+            let slice = kept.locations().next().unwrap();
+            for host in 0..3 {
+                job.damage_disk(host, |disk| drop(disk.pieces.remove(&slice.key)));
+            }
+            job.damage_store(|store| drop(store.objects.remove(&slice.object)));
+            job.expect_within(secs(5), "status tells of it", |job| !lists(job, &kept));
+            assert!(job.status().warnings[0].contains("kept step 5"));
+            job.run_steps(20);
+            let target = gets_store.then(|| job.new_store());
+            assert!(matches!(job.decide(DecisionKind::Store(target.map(StoreId::url)), false), Answer::Done(_)));
+            job.run_steps(5);
+        });
+    }
+}
+
+#[test]
+fn kept_steps_move_with_the_job() {
+    for (had_store, gets_store) in [(false, true), (true, true), (true, false)] {
+        setup(had_store).play(|job| {
+            let kept = first_kept(job);
+            if had_store {
+                (0..3)
+                    .for_each(|host| job.damage_disk(host, |disk| disk.pieces.retain(|key, _| key.origin != kept.id)));
+            }
+            let target = gets_store.then(|| job.new_store());
+            assert!(matches!(job.decide(DecisionKind::Store(target.map(StoreId::url)), false), Answer::Done(_)));
+            let has_moved = |job: &Script| match gets_store {
+                true => is_in_store(job, &kept),
+                false => (0..3).all(|host| is_on_disk(job, host, &kept)),
+            };
+            // From the disks, it is put in the store as a repair.
+            job.expect_within(if had_store { ms(1) } else { secs(5) }, "it has moved", has_moved);
+            job.run_steps(60);
+            assert!(has_moved(job) && lists(job, &kept));
+        });
+    }
+}
+
+#[test]
+fn without_a_store_they_outlive_every_host_that_saved_them() {
+    for has_notice in [false, true] {
+        Setup { late_hosts: 3, ..setup(false) }.play(|job| {
+            let kept = first_kept(job);
+            (3..6).for_each(|host| job.start_host(host));
+            job.run_until_members(6);
+            for host in 0..3 {
+                if has_notice {
+                    job.give_notice(host);
+                } else {
+                    job.kill_host(host);
+                    job.run_for(secs(4));
+                }
+            }
+            job.run_for(secs(5));
+            assert!((3..6).all(|host| is_on_disk(job, host, &kept)) && lists(job, &kept));
+        });
+    }
+}
+
+#[test]
+fn recover_goes_back_to_a_kept_step_if_nothing_newer_is_left() {
+    setup(true).play(|job| {
+        let kept = first_kept(job);
+        job.black_out();
+        job.run_until_requests_land();
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.damage_store(|store| store.objects.retain(|object, _| object.id == kept.id));
+        job.start_all();
+        job.run_for(secs(5));
+        let answer = job.decide(DecisionKind::Recover, true);
+        assert!(matches!(&answer, Answer::Done(report) if report.contains("goes on after step 5")), "{answer:?}");
+        job.run_until_committed(22);
+        assert!(is_in_store(job, &kept) && lists(job, &kept));
+    });
+}
