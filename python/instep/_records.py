@@ -1,6 +1,6 @@
 """What the job tells a worker about a step."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True, slots=True)
@@ -16,10 +16,12 @@ class Membership:
 
 @dataclass(frozen=True, slots=True)
 class Cursor:
-    """The committed samples are exactly `range(next)` less `owed`."""
+    """The committed samples are exactly `range(next)` less `owed` and `skipped`."""
 
     next: int
     owed: list[range]
+    skipped: list[range] = field(default_factory=list)
+    """What `instep fork --skip-samples` has left out, whether or not `next` has passed it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,10 +38,11 @@ class Receipt:
     cursor: Cursor
 
 
-ReceiptFields = tuple[int, int, int, list[str], list[int], int, list[tuple[int, int]]]
+ReceiptFields = tuple[int, int, int, list[str], list[int], int, list[tuple[int, int]], list[tuple[int, int]]]
 
 
 def receipt_from(fields: ReceiptFields) -> Receipt:
     """Builds the receipt that the native module describes."""
-    step, epoch, rank, members, samples, fresh, owed = fields
-    return Receipt(step, epoch, rank, members, samples, Cursor(fresh, [range(*ends) for ends in owed]))
+    step, epoch, rank, members, samples, fresh, owed, skipped = fields
+    cursor = Cursor(fresh, [range(*ends) for ends in owed], [range(*ends) for ends in skipped])
+    return Receipt(step, epoch, rank, members, samples, cursor)

@@ -23,12 +23,14 @@ mod decide;
 mod export;
 mod first_process;
 mod forecasts;
+mod fork;
 mod local_job;
 mod log_queue;
 mod logs;
 mod operate;
 mod own_address;
 mod run;
+mod saved_data;
 mod status;
 
 use std::process::ExitCode;
@@ -72,8 +74,10 @@ enum Command {
     Recover(decide::Recover),
     /// Move the job to another store, or to none.
     Store(decide::ChangeStore),
-    /// Write the newest snapshot of the state as safetensors, with its step and cursor.
+    /// Write the newest snapshot of the state, or a kept step, as safetensors, with its step and cursor.
     Export(export::Args),
+    /// Copy a kept step into a new job, to go back after a loss spike.
+    Fork(fork::Args),
     /// Rehearse a bad day: run a workload's fleet and faults, check the promises, and write a report.
     Drill(instep_drill::Args),
     /// Check recorded histories, from one machine or many.
@@ -108,6 +112,7 @@ fn execute(command: Command) -> anyhow::Result<ExitCode> {
         Command::Recover(args) => decide::recover(args),
         Command::Store(args) => decide::change_store(args),
         Command::Export(args) => export::run(args),
+        Command::Fork(args) => fork::run(args),
         Command::Drill(args) => Ok(instep_drill::run(args)),
         Command::Check(args) => Ok(instep_report::run(args)),
         Command::StandIn(args) => Ok(instep_standin::run(args)),

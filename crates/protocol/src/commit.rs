@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::cursor::Cursor;
+use crate::fork::Origin;
 use crate::format::Format;
 use crate::kept::{KeepPolicy, KeptPart, KeptSteps};
 use crate::lineage::{Ballot, Fence, Lineage, Shared};
@@ -77,6 +78,9 @@ pub struct CommitRecord {
     pub is_unlogged: bool,
     #[serde(default)]
     pub kept: KeptSteps,
+    /// What the job was forked from.
+    #[serde(default)]
+    pub origin: Option<Origin>,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -295,10 +299,9 @@ impl CommitRecord {
 
     /// How many samples the steps up to `step` have consumed, if the record still says so.
     pub fn samples_after(&self, step: Step) -> Option<u64> {
-        let consumed = |cursor: &Cursor| cursor.next.saturating_sub(cursor.owed.len());
         match self.logged(step) {
-            Some(logged) => Some(consumed(&logged.cursor)),
-            None if step == self.step => Some(consumed(&self.position().cursor)),
+            Some(logged) => Some(logged.cursor.trained_count()),
+            None if step == self.step => Some(self.position().cursor.trained_count()),
             None if step == Step(0) => Some(0),
             None => (Some(step) == self.confirmed).then_some(self.confirmed_samples),
         }

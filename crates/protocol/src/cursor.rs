@@ -63,6 +63,14 @@ impl Samples {
     }
 }
 
+impl From<Range<u64>> for Samples {
+    fn from(range: Range<u64>) -> Self {
+        let mut samples = Self::default();
+        samples.push(range);
+        samples
+    }
+}
+
 impl FromIterator<Range<u64>> for Samples {
     fn from_iter<I: IntoIterator<Item = Range<u64>>>(ranges: I) -> Self {
         let mut ranges: Vec<_> = ranges.into_iter().collect();
@@ -123,28 +131,54 @@ pub fn total(counts: &[u64]) -> u64 {
     counts.iter().copied().fold(0, u64::saturating_add)
 }
 
-/// The consumed samples are exactly `0..next` less `owed`.
+/// The consumed samples are exactly `0..next` less `owed` and `skipped`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cursor {
     pub next: u64,
     /// Samples of lost workers. They are handed out before fresh ones.
     pub owed: Samples,
+    /// Samples that a fork has left out. They are never dealt, and never owed. They may lie on either side of `next`.
+    #[serde(default)]
+    pub skipped: Samples,
 }
 
 impl Cursor {
     pub fn is_exhausted(&self, pace: Pace) -> bool {
-        self.owed.is_empty() && pace.limit.is_some_and(|limit| self.next >= limit)
+        self.left(pace) == Some(0)
     }
 
-    /// Those of the `samples` that are not consumed yet.
+    fn trained(&self) -> Samples {
+        Samples::from(0..self.next).without(&self.owed).without(&self.skipped)
+    }
+
+    pub fn trained_count(&self) -> u64 {
+        self.trained().len()
+    }
+
+    pub fn trained_among(&self, samples: &Samples) -> Samples {
+        samples.shared_with(&self.trained())
+    }
+
+    /// Those of the `samples` that are yet to be consumed.
     pub fn unconsumed(&self, samples: &Samples) -> Samples {
-        samples.without(&Samples::from_iter(std::iter::once(0..self.next)).without(&self.owed))
+        samples.without(&self.trained()).without(&self.skipped)
+    }
+
+    /// Leaves out those of the `samples` that are yet to be consumed.
+    pub fn skip(&mut self, samples: &Samples) {
+        self.skipped = self.unconsumed(samples).0.into_iter().chain(self.skipped.0.clone()).collect();
+        self.owed = self.owed.without(&self.skipped);
+    }
+
+    /// The samples that have never been dealt.
+    fn fresh(&self, pace: Pace) -> Samples {
+        Samples::from(self.next..pace.limit.unwrap_or(u64::MAX)).without(&self.skipped)
     }
 
     /// How many samples are not consumed yet, if the job has a limit.
     pub fn left(&self, pace: Pace) -> Option<u64> {
-        Some(pace.limit?.saturating_sub(self.next).saturating_add(self.owed.len()))
+        pace.limit.map(|_| self.fresh(pace).len().saturating_add(self.owed.len()))
     }
 
     /// The most members that the next step can have if each is to get a sample. A global batch is the user's own choice,
@@ -166,17 +200,22 @@ impl Cursor {
                 self.owed.0.remove(0);
             }
         }
-        let end = self.next.saturating_add(count).min(pace.limit.unwrap_or(u64::MAX)).max(self.next);
-        taken.push(self.next..end);
-        self.next = end;
+        for range in self.fresh(pace).0 {
+            if count == 0 {
+                break;
+            }
+            self.next = range.end.min(range.start.saturating_add(count));
+            count -= self.next - range.start;
+            taken.push(range.start..self.next);
+        }
         taken
     }
 
-    /// Consumes the given samples. Fresh ones that they jump over become owed.
+    /// Consumes the given samples. Fresh ones that they jump over become owed, unless they are skipped.
     fn consume(&mut self, samples: &Samples) {
         let end = samples.0.last().map_or(0, |last| last.end).max(self.next);
         self.owed.push(self.next..end);
-        self.owed = self.owed.without(samples);
+        self.owed = self.owed.without(samples).without(&self.skipped);
         self.next = end;
     }
 }
@@ -234,7 +273,7 @@ mod tests {
             &[(2, Some(&first.by_rank[0])), (2, Some(&first.by_rank[2]))],
         );
         assert_eq!(again.by_rank, [first.by_rank[0].clone(), first.by_rank[2].clone()]);
-        assert_eq!(again.after, Cursor { next: 6, owed: first.by_rank[1].clone() });
+        assert_eq!(again.after, Cursor { next: 6, owed: first.by_rank[1].clone(), ..Cursor::default() });
         let next = SampleAssignment::new(&again.after, pace, &[(3, None)]);
         assert_eq!(next.by_rank[0].iter().collect::<Vec<_>>(), [2, 3, 6]);
     }
@@ -263,6 +302,30 @@ mod tests {
             prop_assert_eq!(total(&quotas), left.min(total(&batches)));
             prop_assert!(quotas.iter().zip(&batches).all(|(quota, batch)| quota <= batch));
             prop_assert!(left < batches.len() as u64 || !quotas.contains(&0));
+        }
+
+        #[test]
+        fn a_skipped_sample_is_never_dealt_or_owed_whoever_is_lost(
+            skipped in proptest::collection::vec((0..100u64, 1..20u64), 1..4),
+            steps in proptest::collection::vec(proptest::collection::vec((1..5u64, any::<bool>()), 1..9), 100),
+        ) {
+            let pace = Pace { limit: Some(100), ..Pace::default() };
+            let skipped = Samples::from_iter(skipped.into_iter().map(|(start, count)| start..start + count));
+            let (mut cursor, mut dealt) = (Cursor { next: 10, owed: (2..8).into(), ..Cursor::default() }, vec![0, 1, 8, 9]);
+            let expected = Vec::from_iter((0..100).filter(|it| dealt.contains(it) || !skipped.iter().any(|other| other == *it)));
+            cursor.skip(&skipped);
+            for members in steps {
+                let first = SampleAssignment::new(&cursor, pace, &members.iter().map(|m| (m.0, None)).collect::<Vec<_>>());
+                let survivors = members.iter().zip(&first.by_rank).filter(|(m, _)| m.1).map(|(m, hand)| (m.0, Some(hand)));
+                let deal = SampleAssignment::new(&cursor, pace, &survivors.chain([(1, None)]).collect::<Vec<_>>());
+                dealt.extend(deal.by_rank.iter().flat_map(Samples::iter));
+                cursor = deal.after;
+                prop_assert!(!cursor.owed.overlaps(&skipped));
+                prop_assert_eq!(cursor.trained_count(), dealt.len() as u64);
+            }
+            dealt.sort_unstable();
+            prop_assert!(cursor.is_exhausted(pace));
+            prop_assert_eq!(dealt, expected);
         }
 
         #[test]

@@ -12,6 +12,7 @@ pub mod delegation;
 pub mod demand;
 pub mod departure;
 pub mod evaluation;
+pub mod fork;
 pub mod format;
 pub mod frame;
 pub mod grid;

@@ -7,8 +7,9 @@ use instep_worker::{OnCommit, Receipt};
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
-/// Step, epoch, rank, members, samples, the cursor's next sample, and its owed ranges.
-pub type ReceiptFields = (u64, u64, u32, Py<PyList>, Vec<u64>, u64, Vec<(u64, u64)>);
+/// Step, epoch, rank, members, samples, the cursor's next sample, and its owed and skipped ranges.
+pub type ReceiptFields = (u64, u64, u32, Py<PyList>, Vec<u64>, u64, Ranges, Ranges);
+type Ranges = Vec<(u64, u64)>;
 
 /// The worker strings of the newest epoch that was asked for. There may be thousands, so they are made once.
 #[derive(Default)]
@@ -28,8 +29,9 @@ impl MemberList {
 
 pub fn fields(py: Python<'_>, receipt: &Receipt, member_list: &mut MemberList) -> PyResult<ReceiptFields> {
     let Receipt { step, epoch, rank, members, samples, cursor } = receipt;
-    let owed = cursor.owed.ranges().iter().map(|range| (range.start, range.end)).collect();
-    Ok((step.0, epoch.0, rank.0, member_list.of(py, members)?, samples.iter().collect(), cursor.next, owed))
+    let [owed, skipped] =
+        [&cursor.owed, &cursor.skipped].map(|it| it.ranges().iter().map(|range| (range.start, range.end)).collect());
+    Ok((step.0, epoch.0, rank.0, member_list.of(py, members)?, samples.iter().collect(), cursor.next, owed, skipped))
 }
 
 /// Calls `callback` with each receipt's fields and the last step in the state, after bringing `committed` up to date.

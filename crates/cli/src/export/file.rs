@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use anyhow::{anyhow, ensure};
+use instep_protocol::cursor::{Cursor, Samples};
 use instep_protocol::saved::Manifest;
 use instep_worker::{Outline, SavedArray};
 use safetensors::tensor::{Dtype, Metadata, TensorInfo};
@@ -80,11 +81,13 @@ impl<'a> Contents<'a> {
             parts.push(Part { in_state: range.clone(), file_offset: start as u64 });
         }
 
-        let owed: Vec<_> = manifest.cursor.owed.ranges().iter().map(|range| [range.start, range.end]).collect();
-        self.metadata.extend([
-            ("step".into(), manifest.step.to_string()),
-            ("cursor".into(), serde_json::json!({ "next": manifest.cursor.next, "owed": owed }).to_string()),
-        ]);
+        let Cursor { next, owed, skipped } = &manifest.cursor;
+        let pairs = |samples: &Samples| Vec::from_iter(samples.ranges().iter().map(|range| [range.start, range.end]));
+        let mut cursor = serde_json::json!({ "next": next, "owed": pairs(owed) });
+        if !skipped.is_empty() {
+            cursor["skipped"] = serde_json::json!(pairs(skipped));
+        }
+        self.metadata.extend([("step".into(), manifest.step.to_string()), ("cursor".into(), cursor.to_string())]);
 
         let mut json = serde_json::to_vec(&Metadata::new(Some(self.metadata), tensors)?)?;
         json.resize(json.len().next_multiple_of(8), b' ');

@@ -11,14 +11,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use indicatif::{ProgressBar, ProgressStyle};
 use instep_agent::fetch::Fetcher;
 use instep_protocol::saved::Manifest;
 use instep_worker::Outline;
 use rustix::fs::{Advice, fadvise};
-use tokio::sync::mpsc;
 
-const BAR: &str = "exporting {wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
+use crate::saved_data::{Failure, transfer};
 
 /// A file as its header, and the parts of the state that follow it.
 pub struct Layout {
@@ -40,19 +38,6 @@ impl Layout {
             let in_state = part.in_state.start.max(slice.start)..part.in_state.end.min(slice.end);
             Part { file_offset: part.file_offset + (in_state.start - part.in_state.start), in_state }
         })
-    }
-}
-
-pub enum Failure {
-    /// This slice can't be had, so another snapshot is worth a try.
-    Missing(String),
-    Write(io::Error),
-    Other(anyhow::Error),
-}
-
-impl From<io::Error> for Failure {
-    fn from(error: io::Error) -> Self {
-        Self::Write(error)
     }
 }
 
@@ -82,30 +67,13 @@ pub async fn write(fetcher: &Fetcher, manifest: &Manifest, layout: &Layout, out:
 }
 
 async fn copy_slices(fetcher: &Fetcher, manifest: &Manifest, layout: &Layout, file: &Arc<File>) -> Result<(), Failure> {
-    let bytes_of = |parts: &[Part]| parts.iter().map(|part| part.in_state.end - part.in_state.start).sum();
-    // It is drawn only on a terminal.
-    let style = ProgressStyle::with_template(BAR).expect("the template is a constant");
-    let bar = ProgressBar::new(bytes_of(&layout.parts)).with_style(style);
-    let (report, mut errors) = mpsc::unbounded_channel();
     let place = async |index: u32, slice: Bytes| {
         let (range, file) = (manifest.range(index), file.clone());
         let parts = Vec::from_iter(layout.within(range.clone()));
-        let bytes = bytes_of(&parts);
-        let written = tokio::task::spawn_blocking(move || write_parts(&file, &slice, range.start, &parts)).await;
-        match written.unwrap_or_else(|error| Err(error.into())) {
-            Ok(()) => bar.inc(bytes),
-            Err(error) => {
-                report.send(error).ok();
-                // The download must not end as a success before that error is seen.
-                std::future::pending().await
-            }
-        }
+        tokio::task::spawn_blocking(move || write_parts(&file, &slice, range.start, &parts)).await?
     };
     let needed = manifest.locations().filter(|slice| layout.within(manifest.range(slice.key.index)).next().is_some());
-    tokio::select! {
-        Some(error) = errors.recv() => Err(Failure::Write(error)),
-        outcome = fetcher.slices(needed.collect(), place) => outcome.map_err(Failure::Missing),
-    }
+    transfer::slices("exporting", fetcher, needed.collect(), place).await
 }
 
 /// `slice` begins at `start` in the state.

@@ -52,6 +52,13 @@ const PROMISE_SLOT_BYTES: u64 = 16 << 10;
 const RESCAN_PAUSE: Duration = Duration::from_secs(1);
 const RESCAN_PAUSE_FACTOR: u32 = 20;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Opening {
+    ToWrite,
+    ToRead,
+    Unverified,
+}
+
 /// The pieces in one directory. Every method blocks, and any thread may call any of them at any time.
 pub struct Disk {
     dir: Arc<LockedDir>,
@@ -85,7 +92,7 @@ impl Disk {
         Self::check_format(dir)?;
         let dir = Arc::new(LockedDir::open(dir)?);
         let names = dir.names()?;
-        let (mut disk, empty) = Self::load(&dir, &names, true, Pins::default())?;
+        let (mut disk, empty) = Self::load(&dir, &names, Opening::ToWrite, Pins::default())?;
         let last_serial = names.iter().filter_map(|name| Name::parse(name)).map(|name| name.serial).max();
         let next_serial = last_serial.map_or(0, |serial| serial.wrapping_add(1));
         disk.writers = Some([Lane::Log, Lane::Snapshot].map(|lane| Writer::new(dir.clone(), lane, next_serial)));
@@ -100,10 +107,20 @@ impl Disk {
     /// Opens `dir` as it is now, without changing it. If a host is running there, shards that it lets go later read as
     /// `None`, but slices stay readable for as long as this is open.
     pub fn open_read_only(dir: &Path) -> Result<Self> {
+        Self::open_to_read(dir, Opening::ToRead)
+    }
+
+    /// As [`Self::open_read_only`], but it reads only the pieces' headers. A piece is still verified when it is read.
+    /// Those behind a damaged header are missed.
+    pub fn open_unverified(dir: &Path) -> Result<Self> {
+        Self::open_to_read(dir, Opening::Unverified)
+    }
+
+    fn open_to_read(dir: &Path, opening: Opening) -> Result<Self> {
         Self::check_format(dir)?;
         let dir = Arc::new(LockedDir::open_unlocked(dir)?);
         let names = dir.names()?;
-        Ok(Self::load(&dir, &names, false, Pins::take(&dir, &names))?.0)
+        Ok(Self::load(&dir, &names, opening, Pins::take(&dir, &names))?.0)
     }
 
     /// Fails if `dir` has files of an older format, whether or not its commit record is left. It changes nothing.
@@ -128,7 +145,8 @@ impl Disk {
     }
 
     /// Also returns the segments that hold nothing.
-    fn load(dir: &Arc<LockedDir>, names: &[String], sync: bool, pins: Pins) -> Result<(Self, Vec<Name>)> {
+    fn load(dir: &Arc<LockedDir>, names: &[String], opening: Opening, pins: Pins) -> Result<(Self, Vec<Name>)> {
+        let sync = opening == Opening::ToWrite;
         let record = Slots::<Arc<CommitRecord>>::load(dir, "record", RECORD_SLOT_BYTES, sync)?;
         let promise = Slots::load(dir, "promise", PROMISE_SLOT_BYTES, sync)?;
         let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
@@ -136,7 +154,10 @@ impl Disk {
         let (mut index, mut empty) = (Index::default(), Vec::new());
         for name in segments {
             let path = dir.join(&name.file());
-            let salvage = salvage(pins.open(dir, name), name, sync);
+            let salvage = match pins.open(dir, name) {
+                Ok(file) if opening == Opening::Unverified => segment::follow_headers(&file, name),
+                file => salvage(file, name, sync),
+            };
             if salvage.damaged > 0 {
                 tracing::warn!("left out {} torn or corrupt pieces of {}", salvage.damaged, path.display());
             }

@@ -5,8 +5,10 @@
 //! number in the file's name, so renaming a file empties it, and nothing inside a body can pass for a record. The
 //! name also says whose job the pieces are, so that can't be lost without them.
 
+use std::fs::File;
 use std::hash::Hasher;
 use std::io::{self, BufRead, Read};
+use std::os::unix::fs::FileExt;
 
 use instep_protocol::JobId;
 use instep_protocol::piece::{PieceKey, PieceKind};
@@ -129,6 +131,24 @@ pub fn scan(mut input: impl BufRead, segment: Name) -> Salvage {
     let mut salvage = Salvage::default();
     salvage.error = scan_into(&mut salvage, &mut input, segment).err();
     salvage.error.take_if(|error| error.kind() == io::ErrorKind::UnexpectedEof);
+    salvage
+}
+
+/// Finds the records up to the first header that is missing or can't be read, without looking at their bodies.
+pub fn follow_headers(file: &File, segment: Name) -> Salvage {
+    let (mut salvage, mut offset, mut bytes) = (Salvage::default(), 0, [0; HEADER]);
+    let size = file.metadata().map_or(0, |metadata| metadata.len());
+    while file.read_exact_at(&mut bytes, offset).is_ok() {
+        match Header::decode(&bytes, segment.salt_at(offset)).filter(|header| header.len <= size) {
+            Some(Header { key, len, .. }) => {
+                salvage.pieces.push((key, Place { segment, offset, len }));
+                offset += record_size(len);
+            }
+            // Each batch begins on a page.
+            None if !offset.is_multiple_of(PAGE) => offset = offset.next_multiple_of(PAGE),
+            None => break,
+        }
+    }
     salvage
 }
 

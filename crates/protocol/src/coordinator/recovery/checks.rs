@@ -11,7 +11,7 @@ use crate::coordinator::shared::quorum;
 use crate::coordinator::shared::quorum::Heard;
 use crate::message::{Awaited, Holdup, Inventory, Promise};
 use crate::piece::Owner;
-use crate::{HostId, JobId, Step, Term};
+use crate::{HostId, JobId, Step, Term, fork};
 
 impl Recovery {
     /// A leader that our ledger knows is deposed already. Any other may be alive, and a stray run must not end its job.
@@ -32,7 +32,7 @@ impl Recovery {
         // A leader puts no further record until its ledger has the last. So ours is a copy if it lacks more than one.
         let is_fence = stored.id.sequence == stored.lineage.current().sequence;
         let is_in_step = is_fence || stored.id.sequence <= cx.job.commit.id.sequence.saturating_add(1);
-        let is_deposed = (is_known && is_in_step) || cx.last_fence == Some(nonce);
+        let is_deposed = (is_known && is_in_step) || cx.last_fence == Some(nonce) || fork::is_first_record(stored);
         if is_deposed || listing.unchanged_for >= cx.config.takeover_wait {
             return Ok(());
         }

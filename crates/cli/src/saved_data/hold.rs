@@ -1,4 +1,4 @@
-//! Asking a running job to keep the snapshot that is being exported.
+//! Asking a running job to keep the snapshot that is being exported or forked.
 //!
 //! The hold is renewed only when more bytes have arrived, so it expires if the export hangs, dies or loses its source.
 

@@ -1,0 +1,132 @@
+//! `instep fork`: copies a kept step into a new job. See journal/forks.md.
+//!
+//! The slices are copied first and the commit record last, so there is either a whole job or none. A later try goes on
+//! with the slices that an earlier one has left.
+
+mod destination;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use instep_net::SecurityArgs;
+use instep_protocol::cursor::{Cursor, Samples};
+use instep_protocol::fork::{self, Origin};
+use instep_protocol::saved::Manifest;
+use instep_protocol::{JobId, Step};
+
+use self::destination::{Destination, Place};
+use crate::saved_data::{Failure, Found, Source, transfer};
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("source").args(["from", "join"]).required(true))]
+#[command(group = clap::ArgGroup::new("place").args(["dir", "store"]).required(true))]
+pub struct Args {
+    /// The old job's directory or store, whether or not it is running. For a fleet without a store, give as many hosts' directories as it takes.
+    #[arg(long, value_name = "DIR_OR_URL")]
+    from: Vec<String>,
+    /// The coordinators of the old job, in place of --from.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::address::host_and_port)]
+    join: Vec<String>,
+    /// A step that the old job keeps, or that of its newest snapshot. The new job goes on after it.
+    #[arg(long, value_name = "N")]
+    step: u64,
+    /// Never train on the samples from A up to, but not including, B. May be given several times.
+    #[arg(long, value_name = "A:B", value_parser = sample_range)]
+    skip_samples: Vec<Range<u64>>,
+    /// The new job's directory, for `instep run --dir`.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The new job's store. It needs no `instep init`.
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    #[command(flatten)]
+    security: SecurityArgs,
+}
+
+fn sample_range(text: &str) -> anyhow::Result<Range<u64>> {
+    let range = text.split_once(':').and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    let range = range.context("expected two positions of samples, such as 64000:96000")?;
+    ensure!(!range.is_empty(), "the second position must be after the first, and is itself not skipped");
+    Ok(range)
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (urls, dirs): (Vec<_>, Vec<_>) = args.from.iter().partition(|from| from.contains("://"));
+    ensure!(urls.len() <= 1, "--from names several stores, and a job has only one");
+    let place = match (&args.dir, &args.store) {
+        (Some(dir), _) => Place::Dir(dir.clone()),
+        (None, url) => Place::store(url.as_deref().unwrap_or_default())?,
+    };
+    let dirs = dirs.into_iter().map(PathBuf::from).collect();
+    crate::saved_data::run("the fork is not complete. Run the command again", async {
+        let mut source = Source::new(&args.join, dirs, urls.first().map(|url| url.as_str()), &args.security)?;
+        loop {
+            let found = source.look().await?;
+            match fork(&args, &found, &place).await {
+                Ok(()) => return Ok(ExitCode::SUCCESS),
+                Err(Failure::Missing(_)) if source.look_closer() => {}
+                Err(Failure::Missing(missing)) => {
+                    bail!(
+                        "{missing} is missing\nhint: give --from with the old job's store, or with each host's directory"
+                    )
+                }
+                Err(Failure::Write(error)) => {
+                    bail!("can't write to {place}: {error}\nhint: the command can be run again")
+                }
+                Err(Failure::Other(error)) => return Err(error),
+            }
+        }
+    })
+}
+
+async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> {
+    let (step, skipped) = (Step(args.step), Samples::from_iter(args.skip_samples.iter().cloned()));
+    let origin = Origin { job: found.newest.job, step, skipped };
+    if let Some(record) = place.record().await? {
+        if record.origin.as_ref() != Some(&origin) {
+            return Err(place.refusal().into());
+        }
+        eprintln!("{place} has this fork already, and is at step {}", record.step);
+        return Ok(());
+    }
+    let source = found.of_step(step)?;
+    let cursor = skip(&source, &origin.skipped)?;
+    let destination = Destination::open(place, fork::snapshot_id(&source)).await?;
+    let job = destination.job.unwrap_or_else(|| JobId(instep_agent::random().max(1)));
+    let copy = fork::snapshot(&source, job, cursor, &destination.home());
+
+    let pairs = source.locations().zip(copy.locations());
+    let lacking = pairs.filter(|(_, new)| !destination.has(new)).map(|(old, _)| old).collect();
+    let save =
+        async |index, slice| destination.save(copy.location(index).expect("it has the same slices"), slice).await;
+    found.holding(&source, transfer::slices("forking", &found.fetcher, lacking, save)).await?;
+
+    let next = copy.cursor.next;
+    destination.commit(fork::first_record(copy, origin, found.newest.kept.policy, destination.home())).await?;
+    eprintln!("forked step {step} into {place} as job {job}, with the cursor at sample {next}");
+    Ok(())
+}
+
+/// The snapshot's cursor, without those samples.
+fn skip(source: &Manifest, samples: &Samples) -> anyhow::Result<Cursor> {
+    let (mut cursor, step) = (source.cursor.clone(), source.step);
+    let trained = cursor.trained_among(samples);
+    if let Some(first) = trained.ranges().first() {
+        let what = format!(
+            "the state of step {step} has been trained on {} of those samples, from {} on",
+            trained.len(),
+            first.start
+        );
+        if trained == *samples {
+            return Err(anyhow!(
+                "{what}\nhint: its cursor is at sample {}. Skip later samples, or fork an earlier step",
+                cursor.next
+            ));
+        }
+        eprintln!("warning: {what}. Only the others are skipped");
+    }
+    cursor.skip(samples);
+    Ok(cursor)
+}
