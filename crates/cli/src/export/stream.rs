@@ -67,13 +67,15 @@ pub async fn write(fetcher: &Fetcher, manifest: &Manifest, layout: &Layout, out:
 }
 
 async fn copy_slices(fetcher: &Fetcher, manifest: &Manifest, layout: &Layout, file: &Arc<File>) -> Result<(), Failure> {
+    let bytes_of = |parts: &[Part]| parts.iter().map(|part| part.in_state.end - part.in_state.start).sum();
     let place = async |index: u32, slice: Bytes| {
         let (range, file) = (manifest.range(index), file.clone());
         let parts = Vec::from_iter(layout.within(range.clone()));
-        tokio::task::spawn_blocking(move || write_parts(&file, &slice, range.start, &parts)).await?
+        let bytes = bytes_of(&parts);
+        tokio::task::spawn_blocking(move || write_parts(&file, &slice, range.start, &parts).map(|()| bytes)).await?
     };
     let needed = manifest.locations().filter(|slice| layout.within(manifest.range(slice.key.index)).next().is_some());
-    transfer::slices("exporting", fetcher, needed.collect(), place).await
+    transfer::slices("exporting", fetcher, needed.collect(), bytes_of(&layout.parts), place).await
 }
 
 /// `slice` begins at `start` in the state.

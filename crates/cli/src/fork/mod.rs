@@ -98,10 +98,13 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
     let copy = fork::snapshot(&source, job, cursor, &destination.home());
 
     let pairs = source.locations().zip(copy.locations());
-    let lacking = pairs.filter(|(_, new)| !destination.has(new)).map(|(old, _)| old).collect();
-    let save =
-        async |index, slice| destination.save(copy.location(index).expect("it has the same slices"), slice).await;
-    found.holding(&source, transfer::slices("forking", &found.fetcher, lacking, save)).await?;
+    let lacking = Vec::from_iter(pairs.filter(|(_, new)| !destination.has(new)).map(|(old, _)| old));
+    let total = lacking.iter().map(|slice| slice.len).sum();
+    let save = async |index, bytes| {
+        let slice = copy.location(index).expect("it has the same slices");
+        destination.save(slice.clone(), bytes).await.map(|()| slice.len)
+    };
+    found.holding(&source, transfer::slices("forking", &found.fetcher, lacking, total, save)).await?;
 
     let next = copy.cursor.next;
     destination.commit(fork::first_record(copy, origin, found.newest.kept.policy, destination.home())).await?;

@@ -9,6 +9,7 @@ use instep_coordinator::Client;
 use instep_protocol::message::{Answer, Command};
 use instep_protocol::piece::ExportHold;
 use instep_storage::Store;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 /// The leader lets a hold go after 15 s without a renewal.
@@ -39,8 +40,25 @@ impl Hold {
         Self { route, hold, placed: None, refusal: None }
     }
 
-    /// Places the hold, and renews it whenever the fetcher has moved on. It never returns.
-    pub async fn keep(&mut self, fetcher: &Fetcher) -> std::convert::Infallible {
+    /// Has the hold in place while `read` runs.
+    pub async fn during<T>(&mut self, fetcher: &Fetcher, read: impl Future<Output = T>) -> T {
+        let (has_ended, mut outcome) = (Notify::new(), None);
+        let read_and_linger = async {
+            outcome = Some(read.await);
+            has_ended.notify_one();
+            // A put that was cut off would leave its draft in the store.
+            sleep(REMOVAL).await;
+        };
+        tokio::select! {
+            () = read_and_linger => {}
+            () = self.keep(fetcher, &has_ended) => {}
+        }
+        self.release().await;
+        outcome.expect("both end only after the reading")
+    }
+
+    /// Places the hold, and renews it whenever the fetcher has moved on.
+    async fn keep(&mut self, fetcher: &Fetcher, has_ended: &Notify) {
         loop {
             self.hold.bytes_read = fetcher.bytes_fetched();
             if self.placed != Some(self.hold) {
@@ -50,7 +68,9 @@ impl Hold {
                     Err(_) => {}
                 }
             }
-            sleep(RENEW_EVERY).await;
+            if timeout(RENEW_EVERY, has_ended.notified()).await.is_ok() {
+                return;
+            }
         }
     }
 
@@ -65,7 +85,7 @@ impl Hold {
         }
     }
 
-    pub async fn release(&self) {
+    async fn release(&self) {
         if let Route::Store(store) = &self.route {
             // The newest may have been on its way.
             let holds: Vec<_> = self.placed.into_iter().chain([self.hold]).collect();

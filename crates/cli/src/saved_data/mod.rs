@@ -144,11 +144,7 @@ impl Found {
         let (job, export) = (manifest.owner.job, instep_agent::random());
         let hold = ExportHold { job, export, snapshot: manifest.id, step: manifest.step, bytes_read: 0 };
         let mut hold = Hold::new(self.route.clone(), hold);
-        let outcome = tokio::select! {
-            outcome = read => outcome,
-            never = hold.keep(&self.fetcher) => match never {},
-        };
-        hold.release().await;
+        let outcome = hold.during(&self.fetcher, read).await;
         if let (Err(Failure::Missing(_)), Some(why)) = (&outcome, &hold.refusal) {
             eprintln!("warning: the job could not be asked to keep its snapshot: {why}");
             eprintln!("hint: to export a running job, use --join, or allow writes to `holds/` in its store");

@@ -12,21 +12,22 @@ use super::Failure;
 
 const BAR: &str = "{prefix} {wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
 
-/// Hands each slice to `write` with its number, in any order, until all are written or one fails.
+/// Hands each slice to `write` with its number, in any order, until all are written or one fails. `write` returns how
+/// many of the `total` bytes it has written.
 pub async fn slices(
     verb: &'static str,
     fetcher: &Fetcher,
     slices: Vec<Location>,
-    write: impl AsyncFn(u32, Bytes) -> io::Result<()>,
+    total: u64,
+    write: impl AsyncFn(u32, Bytes) -> io::Result<u64>,
 ) -> Result<(), Failure> {
     // It is drawn only on a terminal.
     let style = ProgressStyle::with_template(BAR).expect("the template is a constant");
-    let bar = ProgressBar::new(slices.iter().map(|slice| slice.len).sum()).with_style(style).with_prefix(verb);
+    let bar = ProgressBar::new(total).with_style(style).with_prefix(verb);
     let (report, mut errors) = mpsc::unbounded_channel();
     let take = async |index: u32, slice: Bytes| {
-        let bytes = slice.len() as u64;
         match write(index, slice).await {
-            Ok(()) => bar.inc(bytes),
+            Ok(bytes) => bar.inc(bytes),
             Err(error) => {
                 report.send(error).ok();
                 // The download must not end as a success before that error is seen.

@@ -27,14 +27,17 @@ impl Oracle {
         // Going back doesn't bring back the steps that had been deleted.
         let is_exact = if record.last_loss.0 > 1 { expected.ends_with(&steps) } else { steps == expected };
         demand!(is_exact, Saved, "the record of step {} keeps {steps:?}, and not {expected:?}", record.step);
-        let on_disks = record.kept.iter().filter(|_| record.store.is_none());
-        self.kept_on_disks = on_disks.map(|kept| (kept.step, kept.id)).collect();
+        // A deposed leader's ledger may still take records.
+        if record.id >= self.kept_on_disks.0 {
+            let on_disks = record.kept.iter().filter(|_| record.store.is_none());
+            self.kept_on_disks = (record.id, on_disks.map(|kept| kept.id).collect());
+        }
         Ok(())
     }
 
     /// A disk lets go of a piece. `was_last` says that no other disk has it.
     pub fn lets_go(&self, key: PieceKey, was_last: impl Fn() -> bool) -> Result<(), Violation> {
-        let is_kept = self.kept_on_disks.contains(&(key.step, key.origin));
+        let is_kept = key.is_slice_of(&self.kept_on_disks.1);
         demand!(!is_kept || self.fork.is_some() || !was_last(), Saved, "the last copy of the kept {key:?} is let go");
         Ok(())
     }

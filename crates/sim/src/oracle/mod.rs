@@ -84,8 +84,8 @@ struct Seen {
 
 #[derive(Default)]
 pub struct Oracle {
-    /// The steps and ids of the snapshots that the last record keeps, if the job has no store.
-    kept_on_disks: Vec<(Step, u64)>,
+    /// The newest record, and the ids of the snapshots that it keeps if the job has no store.
+    kept_on_disks: (instep_protocol::commit::RecordId, Vec<u64>),
     pace: Pace,
     attempts: FxHashMap<AttemptId, Seen>,
     /// The first attempt that was seen in each epoch.

@@ -382,7 +382,7 @@ impl Durability {
         lone_disk::handle_tick(cx, snapshots.saved().is_some());
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
         self.kept_copies.advance(cx, &self.scrub.kept, change.as_ref().is_some_and(|it| it.url.is_none()));
-        self.store_change = change.and_then(|it| it.advance(cx, self.do_disks_lack_kept(cx)));
+        self.store_change = change.and_then(|it| it.advance(cx, self.kept_copies.oldest_lacking(cx, &self.scrub.kept)));
         checks::start_due(cx, self.scrub.fence().id);
         self.scrub.restoring.advance(cx, snapshots.is_taking());
         self.scrub.handle_tick(cx, self.segments.is_paused());

@@ -54,7 +54,7 @@ impl KeptCopies {
         self.placed.get(&part).or(trusted).cloned().unwrap_or_default()
     }
 
-    /// The parts that lack a copy which could be made, newest first.
+    /// The parts that lack a copy which could be made, oldest first.
     fn lacking(&self, cx: &Context, scrub: &KeptScrub) -> Vec<Portion> {
         let commit = &cx.job.commit;
         let snapshots = match &commit.store {
@@ -70,7 +70,7 @@ impl KeptCopies {
         }
         let (lacks_copies, heard) = (copies::lacks_staying_copies(cx), PieceMap::of(cx, Counting::Heard));
         let mut lacking = Vec::new();
-        for snapshot in snapshots.into_iter().rev() {
+        for snapshot in snapshots {
             for (part, recorded) in parts(snapshot) {
                 let writers = self.writers(part, recorded);
                 let is_stored = || self.is_leaving_store && !slices(snapshot, part).any(|it| scrub.has_fault(it));
@@ -158,6 +158,10 @@ impl KeptCopies {
         let news = self.placed.iter().filter(|(part, hosts)| recorded(cx, **part).is_some_and(|it| it != *hosts));
         news.map(|(part, hosts)| KeptPart { snapshot: part.snapshot, part: part.index, replicas: hosts.clone() })
             .collect()
+    }
+
+    pub fn oldest_lacking(&self, cx: &Context, scrub: &KeptScrub) -> Option<Step> {
+        Some(cx.job.commit.kept.with_id(self.lacking(cx, scrub).first()?.snapshot)?.step)
     }
 
     /// Whether some part has yet to be copied or recorded.

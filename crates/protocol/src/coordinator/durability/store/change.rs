@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use super::copy::{DiskCopier, ObjectCopier};
 use super::scan::StoreScan;
+use crate::Step;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, StoreChange, store_name};
 use crate::coordinator::shared::store_calls::Answered;
@@ -30,8 +31,11 @@ const DRAINING: Duration = ms(5_000);
 enum Stage {
     /// The new store is tested, and must hold no other job. Steps go on.
     Testing(StoreScan),
-    /// Steps go on while the kept ones are copied, to the new store or without one to the hosts' disks.
-    CopyingKept(Option<ObjectCopier>),
+    /// Steps go on while those that were kept at first are copied. Later ones wait for the next stage, so that this ends.
+    CopyingKeptToStore(ObjectCopier),
+    CopyingKeptToDisks {
+        up_to: Step,
+    },
     CopyingToStore {
         copier: ObjectCopier,
         /// A second test, begun once the store has our objects. Of two jobs that copy at once, one at least sees the other.
@@ -49,7 +53,7 @@ impl Stage {
         if copier.is_queue_empty() {
             Self::CopyingToStore { copier, retest: None }
         } else {
-            Self::CopyingKept(Some(copier))
+            Self::CopyingKeptToStore(copier)
         }
     }
 }
@@ -75,21 +79,23 @@ impl PendingChange {
         }
         let stage = match &url {
             Some(url) => Stage::Testing(StoreScan::begin(cx, url, true)),
-            None if cx.job.commit.kept.iter().next().is_some() => Stage::CopyingKept(None),
+            None if cx.job.commit.kept.iter().next().is_some() => {
+                Stage::CopyingKeptToDisks { up_to: cx.job.commit.step }
+            }
             None => Stage::CopyingToDisks(DiskCopier::default()),
         };
         Some(Self { decision: id, url, stage })
     }
 
     pub fn pauses_steps(&self) -> bool {
-        !matches!(self.stage, Stage::Testing(_) | Stage::CopyingKept(_))
+        !matches!(self.stage, Stage::Testing(_) | Stage::CopyingKeptToStore(_) | Stage::CopyingKeptToDisks { .. })
     }
 
     /// What it is waiting for.
     pub fn describe(&self, cx: &Context) -> String {
         match &self.stage {
             Stage::Testing(_) => "the new store, to be tested".into(),
-            Stage::CopyingKept(_) => "the kept steps, to be copied".into(),
+            Stage::CopyingKeptToStore(_) | Stage::CopyingKeptToDisks { .. } => "the kept steps, to be copied".into(),
             Stage::CopyingToStore { copier, .. } if copier.is_complete(cx) => {
                 "the new store, to be tested again".into()
             }
@@ -107,7 +113,7 @@ impl PendingChange {
                 copier.handle_store(cx, answered);
                 copier.advance(cx);
             }
-            Stage::CopyingKept(Some(copier)) => {
+            Stage::CopyingKeptToStore(copier) => {
                 copier.handle_store(cx, answered);
                 copier.copy_kept_steps(cx);
             }
@@ -120,8 +126,8 @@ impl PendingChange {
         if let Stage::CopyingToDisks(copier) = &mut self.stage { Some(copier) } else { None }
     }
 
-    /// Returns the change for as long as it goes on. `do_disks_lack_kept` says that kept steps have yet to be copied there.
-    pub fn advance(mut self, cx: &mut Context, do_disks_lack_kept: bool) -> Option<Self> {
+    /// Returns the change for as long as it goes on. `oldest_uncopied` is a kept step that the disks have yet to get.
+    pub fn advance(mut self, cx: &mut Context, oldest_uncopied: Option<Step>) -> Option<Self> {
         let is_wanted = cx.decisions.current().is_some_and(|decision| decision.id == self.decision);
         match &mut self.stage {
             Stage::Closing => {}
@@ -142,9 +148,9 @@ impl PendingChange {
                     return None;
                 }
             },
-            Stage::CopyingKept(Some(copier)) => self.stage = Stage::copying_to_store(cx, std::mem::take(copier)),
-            Stage::CopyingKept(None) if do_disks_lack_kept => {}
-            Stage::CopyingKept(None) => self.stage = Stage::CopyingToDisks(DiskCopier::default()),
+            Stage::CopyingKeptToStore(copier) => self.stage = Stage::copying_to_store(cx, std::mem::take(copier)),
+            Stage::CopyingKeptToDisks { up_to } if oldest_uncopied.is_some_and(|step| step <= *up_to) => {}
+            Stage::CopyingKeptToDisks { .. } => self.stage = Stage::CopyingToDisks(DiskCopier::default()),
             Stage::CopyingToStore { copier, retest } => {
                 if let Some(Err(why)) = retest.as_ref().and_then(|scan| judge(cx, scan)) {
                     cx.decisions.conclude(self.decision, Answer::Refused(why));
@@ -165,7 +171,9 @@ impl PendingChange {
     /// The closing record, if it may follow the newest record. `lag` is the age of the oldest step that is only agreed.
     pub fn closing_update(&self, cx: &Context, lag: Duration) -> Option<CommitUpdate> {
         let has_everything = match &self.stage {
-            Stage::Testing(_) | Stage::CopyingKept(_) | Stage::Closing => false,
+            Stage::Testing(_) | Stage::CopyingKeptToStore(_) | Stage::CopyingKeptToDisks { .. } | Stage::Closing => {
+                false
+            }
             Stage::CopyingToStore { copier, retest } => {
                 copier.is_complete(cx) && retest.as_ref().is_some_and(|scan| judge(cx, scan) == Some(Ok(())))
             }
