@@ -316,6 +316,10 @@ impl Control {
             Action::Send(hosts, message) => {
                 match &message {
                     ToHost::Committed(_) => world.oracle.commits_in(self.machine.record().commit.ballot()),
+                    ToHost::Replay { serial, attempt } => {
+                        let worker = instep_protocol::WorkerId { host: hosts[0], serial: *serial };
+                        world.oracle.orders_replay(worker, *attempt, self.machine.record().veteran_count());
+                    }
                     ToHost::TurnedAway(why) => {
                         self.check_rejection(world, &hosts, why);
                         for host in &hosts {
@@ -331,6 +335,13 @@ impl Control {
             }
             Action::Disconnect(host) => self.dispatcher.disconnect(host),
             Action::Append { position, after, item } => {
+                if let Item::Entry(entry) = &item
+                    && entry.id() == self.machine.record().head
+                {
+                    world.count("steps released early");
+                    let judged = world.oracle.records.is_released(self.machine.record(), &entry.body);
+                    world.check(judged);
+                }
                 if let Item::Checkpoint(state) = &item {
                     self.judge_steps_kept(world, &state.commit);
                 }
