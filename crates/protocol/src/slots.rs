@@ -16,9 +16,10 @@ pub struct Slots(Vec<u32>);
 impl Slots {
     /// For each zone in the order of their names, its hosts by slot, as indices into `hosts`.
     pub fn by_zone(&self, hosts: &RankedHosts) -> Vec<Vec<usize>> {
-        let mut zones: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
+        let mut zones: BTreeMap<Option<&String>, Vec<usize>> = BTreeMap::new();
         for (index, members) in hosts.iter().enumerate() {
-            zones.entry(&members.host.zone).or_default().push(index);
+            // This runs in every step, and comparing empty names took most of its time.
+            zones.entry(Some(&members.host.zone).filter(|zone| !zone.is_empty())).or_default().push(index);
         }
         zones.values_mut().for_each(|zone| zone.sort_by_key(|index| self.0.get(*index)));
         zones.into_values().collect()
