@@ -177,6 +177,7 @@ impl Shell {
                     mut answer => {
                         if let Answer::Status(status) = &mut answer {
                             status.page.clone_from(&self.page);
+                            self.dispatcher.name_delegates(status);
                             status.network = instep_net::network_counts();
                         }
                         reply.send(answer).ok();

@@ -131,6 +131,9 @@ pub struct HostStatus {
     pub id: String,
     pub name: String,
     pub address: String,
+    pub zone: Option<String>,
+    /// In a wide job, the name of the host through which it speaks to the leader.
+    pub delegate: Option<String>,
     pub silent_ms: u64,
     pub disk_failing: bool,
     /// It has had a notice of preemption, and is leaving.

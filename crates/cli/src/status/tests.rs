@@ -12,6 +12,8 @@ fn fleet(hosts: usize, each: usize) -> Status {
         id: format!("{host:016x}"),
         name: format!("spot-{host}"),
         address: format!("10.0.1.{host}:7100"),
+        zone: None,
+        delegate: None,
         silent_ms: 20,
         disk_failing: false,
         has_notice: false,

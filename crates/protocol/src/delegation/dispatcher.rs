@@ -18,6 +18,7 @@ use crate::clock::{AwakeClock, ms};
 use crate::job_state::JobState;
 use crate::membership::{HostInfo, Membership};
 use crate::message::{Cadence, ToHost, ToLeader};
+use crate::status::Status;
 use crate::{HostId, Time};
 
 /// A heartbeat may be half a host's tick late, and its delegate may keep it for a whole one.
@@ -124,6 +125,13 @@ impl Dispatcher {
     /// The host through which this one's messages go now, which may be itself.
     pub fn delegate_of(&self, host: HostId) -> Option<HostId> {
         self.routes.get(&host)?.session.as_ref().filter(|it| it.stage == Stage::Open).map(|it| it.delegate)
+    }
+
+    /// Fills in what the coordinator doesn't know.
+    pub fn name_delegates(&self, status: &mut Status) {
+        let name = |host: &HostId| Some((host.to_string(), &self.groups.get(&self.delegate_of(*host)?)?.delegate.name));
+        let names = BTreeMap::from_iter(self.routes.keys().filter_map(name));
+        status.hosts.iter_mut().for_each(|host| host.delegate = names.get(&host.id).map(|name| name.to_string()));
     }
 
     /// Takes an `Action::Send`.

@@ -46,8 +46,9 @@ fn a_loss_or_a_join_among_a_thousand_hosts_makes_few_new_links() {
         let losses = new_links(&mut membership, |before, nth| left_by(before, nth as usize * 131 % 900));
         let joins = new_links(&mut membership, |before, nth| joined_by(before, 1_000 + nth..1_001 + nth, zones));
         for counts in [losses, joins] {
+            println!("{zones} zones: {counts:?}");
             // One change in 36 makes or dissolves a circle of the second level in each of six columns.
-            assert!(counts[30] <= 25 && counts[55] <= 100 && counts[59] <= 240, "{zones} zones: {counts:?}");
+            assert!(counts[30] <= 25 && counts[55] <= 100 && counts[59] <= 240);
         }
     }
 }

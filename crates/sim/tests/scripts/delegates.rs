@@ -135,3 +135,50 @@ fn a_starved_fleet_with_delegates_removes_nobody_else() {
         go_on(job, 10, 199);
     });
 }
+
+#[test]
+fn a_wave_that_takes_delegates_too_removes_nobody_else() {
+    Setup { zones: 3, ..fleet(240) }.play(|job| {
+        run_until_grouped(job, 0..240);
+        job.starve_hosts(Costs { message: Duration::from_micros(100), handshake: ms(3) });
+        for host in (0..240).step_by(5) {
+            job.power_off_host(host);
+            job.run_for(ms(30));
+        }
+        let (ended, agreed) = (job.now(), job.ledger().agreed);
+        job.run_until("a step is agreed", |job| job.ledger().agreed > agreed);
+        println!("wave {:?}", job.now() - ended);
+        assert!(job.now() - ended < ms(1_500), "the job stood still for {:?} after the wave", job.now() - ended);
+        go_on(job, 3, 192);
+    });
+}
+
+#[test]
+fn a_zone_that_only_the_leader_reaches_is_removed_whole_and_comes_back() {
+    for hosts in [12, 33, 210] {
+        Setup { zones: 3, timings: 1, ..fleet(hosts) }.play(|job| {
+            job.run_steps(3);
+            let nodes = |is_first| Vec::from_iter((0..hosts).filter(|it| (it % 3 == 0) == is_first).map(Node::Host));
+            let began = job.now();
+            let split = job.cut(&nodes(true), &nodes(false));
+            go_on(job, 5, hosts / 3 * 2);
+            println!("wave split {hosts} {:?} {}", job.now() - began, members(job));
+            job.end(split);
+            job.run_until_members(hosts);
+        });
+    }
+}
+
+#[test]
+fn a_busy_standby_takes_over_a_wide_job_and_removes_nobody() {
+    Setup { timings: 1, ..fleet(240) }.play(|job| {
+        run_until_grouped(job, 0..240);
+        // As busy as with a thousand hosts and messages of 50 µs.
+        let costs = Costs { message: Duration::from_micros(200), handshake: ms(3) };
+        (0..3).for_each(|coordinator| _ = job.starve_coordinator(coordinator, costs));
+        let term = job.ledger().term;
+        job.power_off_coordinator(job.leader().unwrap());
+        go_on(job, 8, 240);
+        assert_eq!(job.ledger().term, term.next());
+    });
+}

@@ -350,6 +350,8 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             id: info.id.to_string(),
             name: info.name.clone(),
             address: info.address.clone(),
+            zone: Some(info.zone.clone()).filter(|zone| !zone.is_empty()),
+            delegate: None,
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
             has_notice: roster.has_notice,
