@@ -41,7 +41,8 @@ Radix 4 is no better in the model, and has a level more. The rest of this sectio
 ## What failed
 **Stable slots got a healthy host removed.** In the simulator's starved fleet, only the host that filled a hole fell behind with its handshakes. Before, all had, and that had earned the fleet its slack.
 A longer failure timeout for that host did not help: it was then removed as late. Its silence now adds 300 ms of slack for each of its new links, until the next step (`coordinator/shared/new_links.rs`).
-So a host that vanishes just after it was moved is found up to 5 s later.
+That first cost a wave of 48 losses 2.8 s, since lost hosts had been moved too. So it applies only after one or two losses, and while few hosts are silent.
+A single host that vanishes just after it was moved is still found up to 5 s later.
 
 ## What is left
 - One change in 36 makes or dissolves a circle of the second level in six columns, and is the worst case above.

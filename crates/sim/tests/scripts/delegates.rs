@@ -147,7 +147,6 @@ fn a_wave_that_takes_delegates_too_removes_nobody_else() {
         }
         let (ended, agreed) = (job.now(), job.ledger().agreed);
         job.run_until("a step is agreed", |job| job.ledger().agreed > agreed);
-        println!("wave {:?}", job.now() - ended);
         assert!(job.now() - ended < ms(1_500), "the job stood still for {:?} after the wave", job.now() - ended);
         go_on(job, 3, 192);
     });
@@ -159,10 +158,8 @@ fn a_zone_that_only_the_leader_reaches_is_removed_whole_and_comes_back() {
         Setup { zones: 3, timings: 1, ..fleet(hosts) }.play(|job| {
             job.run_steps(3);
             let nodes = |is_first| Vec::from_iter((0..hosts).filter(|it| (it % 3 == 0) == is_first).map(Node::Host));
-            let began = job.now();
             let split = job.cut(&nodes(true), &nodes(false));
             go_on(job, 5, hosts / 3 * 2);
-            println!("wave split {hosts} {:?} {}", job.now() - began, members(job));
             job.end(split);
             job.run_until_members(hosts);
         });

@@ -16,6 +16,8 @@ use crate::{Epoch, HostId};
 const TIME_FOR_A_LINK: Duration = ms(300);
 /// More silent hosts than this are a wave of losses, or an overload that has its slack.
 const MOST_EXCUSED: usize = 8;
+/// After more losses than this, a silent host is probably the next. Many have handshakes to do, and so earn slack if they need it.
+const MOST_LOSSES: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct NewLinks {
@@ -36,10 +38,12 @@ impl NewLinks {
         if self.slack.0 != membership.epoch {
             self.slack = (membership.epoch, Duration::ZERO);
         }
-        if membership.epoch != self.settled.epoch {
+        if membership.epoch != self.settled.epoch && membership.hosts.len() + MOST_LOSSES >= self.settled.hosts.len() {
             let silent = Vec::from_iter(silent.filter(|host| membership.host(*host).is_some()));
-            let excused = silent.iter().filter(|_| silent.len() <= MOST_EXCUSED);
-            let links = excused.filter_map(|host| self.count(membership, *host)).max().unwrap_or(0);
+            if silent.len() > MOST_EXCUSED {
+                return Duration::ZERO;
+            }
+            let links = silent.iter().filter_map(|host| self.count(membership, *host)).max().unwrap_or(0);
             self.slack.1 = self.slack.1.max(TIME_FOR_A_LINK * links as u32);
         }
         self.slack.1
