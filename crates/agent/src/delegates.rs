@@ -7,7 +7,7 @@ use instep_protocol::HostId;
 use instep_protocol::delegation::PeerMessage;
 use instep_protocol::host::Link;
 use instep_protocol::membership::HostInfo;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Task;
 use crate::collective::peers::IDLE;
@@ -18,20 +18,30 @@ pub struct DelegateConnections {
     me: HostId,
     security: Security,
     event_sender: EventSender,
-    /// To this host's delegate for each coordinator.
-    delegates: BTreeMap<Link, (Outbox, Task)>,
+    /// To this host's delegate or relays for each coordinator.
+    delegates: BTreeMap<Link, Vec<(Outbox, Task)>>,
     /// From the hosts that this one is the delegate of.
     members: BTreeMap<HostId, Outbox>,
+    kept_alive: Instant,
 }
 
 impl DelegateConnections {
     pub fn new(me: HostId, security: Security, event_sender: EventSender) -> Self {
-        Self { me, security, event_sender, delegates: BTreeMap::new(), members: BTreeMap::new() }
+        Self {
+            me,
+            security,
+            event_sender,
+            delegates: BTreeMap::new(),
+            members: BTreeMap::new(),
+            kept_alive: Instant::now(),
+        }
     }
 
-    pub fn connect(&mut self, link: Link, delegate: Option<HostInfo>) {
-        self.delegates.remove(&link);
-        let Some(delegate) = delegate else { return };
+    pub fn connect(&mut self, link: Link, delegates: Vec<HostInfo>) {
+        self.delegates.insert(link, delegates.into_iter().map(|delegate| self.dial(delegate)).collect());
+    }
+
+    fn dial(&self, delegate: HostInfo) -> (Outbox, Task) {
         let (outbox, queue) = Outbox::channel();
         outbox.push(Frame::of(&Purpose::Delegate { from: self.me }));
         let (security, event_sender) = (self.security.clone(), self.event_sender.clone());
@@ -40,7 +50,16 @@ impl DelegateConnections {
                 converse(delegate.id, reader, writer, queue, &event_sender).await;
             }
         });
-        self.delegates.insert(link, (outbox, Task(task)));
+        (outbox, Task(task))
+    }
+
+    /// A relay's connection is idle until it is needed, and one that carries nothing is taken for dead.
+    pub fn keep_alive(&mut self) {
+        if self.kept_alive.elapsed() >= IDLE / 4 {
+            self.kept_alive = Instant::now();
+            let outboxes = self.delegates.values().flatten().map(|(outbox, _)| outbox).chain(self.members.values());
+            outboxes.for_each(|outbox| outbox.push(Frame::of(&None::<PeerMessage>)));
+        }
     }
 
     pub fn handle_member(&mut self, host: HostId, outbox: Outbox) {
@@ -49,14 +68,14 @@ impl DelegateConnections {
     }
 
     pub fn send_to_delegate(&self, link: Link, message: &PeerMessage) {
-        if let Some((outbox, _)) = self.delegates.get(&link) {
-            outbox.push(Frame::of(message));
+        for (outbox, _) in self.delegates.get(&link).into_iter().flatten() {
+            outbox.push(Frame::of(&Some(message)));
         }
     }
 
     pub fn send_to_member(&self, host: HostId, message: &PeerMessage) {
         if let Some(outbox) = self.members.get(&host) {
-            outbox.push(Frame::of(message));
+            outbox.push(Frame::of(&Some(message)));
         }
     }
 }
@@ -71,7 +90,9 @@ pub async fn serve(host: HostId, reader: Reader, writer: Writer, event_sender: &
 async fn converse(peer: HostId, mut reader: Reader, writer: Writer, queue: Queue, event_sender: &EventSender) {
     let read = async {
         while let Ok(Ok((message, _))) = timeout(IDLE, reader.recv()).await {
-            event_sender.post(Event::Delegated(peer, message));
+            if let Some(message) = message {
+                event_sender.post(Event::Delegated(peer, message));
+            }
         }
     };
     tokio::select! {

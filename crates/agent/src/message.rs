@@ -14,7 +14,7 @@ pub enum Purpose {
     Fetch,
     /// Answered with the host's id.
     Probe,
-    /// `PeerMessage`s follow both ways, between a host and its delegate.
+    /// `Option<PeerMessage>`s follow both ways, between a host and its delegate.
     Delegate { from: HostId },
 }
 

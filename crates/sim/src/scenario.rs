@@ -167,7 +167,11 @@ impl Scenario {
             compute,
             latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
             zones: if steps % 7 < 5 { 1 } else { steps as usize % 7 - 3 },
-            grouping: if steps % 3 == 1 { Grouping { from_hosts: 2, group_size: 3 } } else { Grouping::default() },
+            grouping: match steps % 4 {
+                1 => Grouping { from_hosts: 3, group_size: 3, relays_from: 2 },
+                2 => Grouping { relays_from: 3, ..Grouping::default() },
+                _ => Grouping::default(),
+            },
             tuning: Tuning {
                 direct_up_to: pick(rng, &[3, 48]),
                 intake: pick(rng, &[16, 4096]),

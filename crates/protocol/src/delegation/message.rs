@@ -10,8 +10,8 @@ use crate::message::{Report, ToLeader};
 
 /// A `ToHost` or a `ToLeader`. A delegate never decodes it.
 pub type Encoded = Arc<[u8]>;
-/// Differs between coordinators too, since a host may have sessions with two that both think they lead.
-pub type GroupId = u64;
+/// A host may have sessions with two coordinators that both think they lead.
+pub type LeaderId = u64;
 pub type SessionId = u64;
 
 /// From the leader, on a direct link.
@@ -19,10 +19,12 @@ pub type SessionId = u64;
 pub enum Down {
     Assign {
         session: SessionId,
-        group: GroupId,
+        leader: LeaderId,
         delegate: HostInfo,
     },
     Switch,
+    /// The hosts to dial as relays, in place of any others.
+    Relays(Vec<HostInfo>),
     Close(Parcel),
     /// For a delegate to pass on. A message for many hosts is listed once, and the parcels have its index.
     Batch {
@@ -45,8 +47,8 @@ pub enum Up {
 /// Between a delegate and a host of its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
-    ForLeader(GroupId, Parcel, Hold),
-    FromLeader(GroupId, Parcel),
+    ForLeader(LeaderId, Parcel, Hold),
+    FromLeader(LeaderId, Parcel),
 }
 
 /// Consecutive messages of one session, in one direction.

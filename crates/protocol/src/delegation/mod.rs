@@ -12,6 +12,9 @@
 //! | the leader, and in reply the host | `Close`, with all that it has kept | the direct link | that end's messages go directly again |
 //!
 //! Only the leader's [`Dispatcher`] decides. It closes a session well before the host could be removed for its silence.
+//!
+//! In a narrower job each host is its own delegate, and has dialled two others as *relays*. If its direct link stalls, both ends
+//! send everything through those too. So a healthy host is asked before it is removed, and its control thread must answer.
 
 mod dispatcher;
 mod message;

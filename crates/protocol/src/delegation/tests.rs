@@ -27,7 +27,7 @@ fn id(host: usize) -> HostId {
 struct Network {
     dispatcher: Dispatcher,
     uplinks: Vec<Uplink>,
-    delegates: [usize; HOSTS],
+    delegates: [Vec<usize>; HOSTS],
     connections: BTreeMap<(usize, usize), VecDeque<Packet>>,
     /// How many messages each host has received, and how many the leader has from it.
     down: [u64; HOSTS],
@@ -77,9 +77,13 @@ impl Network {
                 match action {
                     UplinkAction::Send(_, message) => self.push(host, LEADER, Packet::Up(message.into())),
                     UplinkAction::Deliver(_, message) => self.receive(now, LEADER, host, Packet::Down(message.into())),
-                    UplinkAction::Connect(_, to) => self.delegates[host] = to.map_or(host, |to| to.id.disk as usize),
+                    UplinkAction::Connect(_, to) => {
+                        self.delegates[host] = to.iter().map(|to| to.id.disk as usize).collect()
+                    }
                     UplinkAction::ToDelegate(_, message) => {
-                        self.push(host, self.delegates[host], Packet::Peer(message))
+                        for to in self.delegates[host].clone() {
+                            self.push(host, to, Packet::Peer(message.clone()));
+                        }
                     }
                     UplinkAction::ToMember(to, message) => self.push(host, to.disk as usize, Packet::Peer(message)),
                 }
@@ -107,7 +111,10 @@ fn every_message_arrives_once_and_in_order_whatever_becomes_of_the_delegates() {
             state = twox_hash::XxHash3_64::oneshot(&u64::to_le_bytes(state));
             state.is_multiple_of(odds)
         };
-        let dispatcher = Dispatcher::new(Grouping { from_hosts: 2, group_size: 3 }, seed);
+        let dispatcher = Dispatcher::new(
+            Grouping { from_hosts: if seed % 2 == 0 { 2 } else { 99 }, group_size: 3, relays_from: 2 },
+            seed,
+        );
         let mut net =
             Network { dispatcher, uplinks: (0..HOSTS).map(id).map(Uplink::new).collect(), ..Network::default() };
         (0..HOSTS).for_each(|host| net.dispatcher.handle_linked(id(host)));

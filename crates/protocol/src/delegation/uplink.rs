@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::message::{Barrier, Down, Encoded, GroupId, Hold, Parcel, PeerMessage, Up};
+use super::message::{Barrier, Down, Encoded, Hold, LeaderId, Parcel, PeerMessage, Up};
 use super::stream::Stream;
 use crate::clock::ms;
 use crate::host::Link;
@@ -12,6 +12,8 @@ use crate::message::{ToHost, ToLeader};
 use crate::{HostId, Time};
 
 const KEEP_ALIVE_EVERY: Duration = ms(10_000);
+/// The leader sends something twice a second, so it has stopped using the relays after this long.
+const RELAYED_FOR: Duration = ms(1_200);
 /// More than a step has.
 const BARRIERS: usize = 16;
 
@@ -22,8 +24,9 @@ pub enum UplinkAction {
     Send(Link, ToLeader),
     /// Hand this to the host, as a message on that link. It also shows that the coordinator is alive.
     Deliver(Link, ToHost),
-    /// Replace the connection to this link's delegate, or with `None` close it. A failure needs no report.
-    Connect(Link, Option<HostInfo>),
+    /// Replace the connections to this link's delegate or relays. A failure needs no report.
+    Connect(Link, Vec<HostInfo>),
+    /// Send this on each of those.
     ToDelegate(Link, PeerMessage),
     /// Send this on the connection that the host has made to this one, if there is one.
     ToMember(HostId, PeerMessage),
@@ -31,9 +34,11 @@ pub enum UplinkAction {
 
 #[derive(Clone, Debug)]
 struct Session {
-    group: GroupId,
+    leader: LeaderId,
     stream: Stream,
     has_switched: bool,
+    /// Until then, its relays get a copy of all that it sends.
+    relayed_until: Time,
     /// If this host is the delegate.
     collected: Option<Collected>,
 }
@@ -51,6 +56,9 @@ impl Collected {
     /// Returns whether all are to be sent now.
     fn add(&mut self, host: HostId, parcel: Parcel, hold: Hold) -> bool {
         self.parcels.push((host, parcel));
+        if self.group_size <= 1 {
+            return true;
+        }
         let Hold::UntilAll(barrier) = hold else { return hold == Hold::Never };
         let index = self.barriers.iter().position(|(other, _)| *other == barrier);
         let hosts = 1 + index.and_then(|index| self.barriers.remove(index)).map_or(0, |(_, hosts)| hosts);
@@ -75,13 +83,14 @@ fn send(link: Link, message: Up) -> UplinkAction {
 pub struct Uplink {
     me: HostId,
     sessions: BTreeMap<Link, Session>,
+    last_tick: Time,
     last_keep_alive: Time,
     out: VecDeque<UplinkAction>,
 }
 
 impl Uplink {
     pub fn new(me: HostId) -> Self {
-        Self { me, sessions: BTreeMap::new(), last_keep_alive: Time::ZERO, out: VecDeque::new() }
+        Self { me, sessions: BTreeMap::new(), last_tick: Time::ZERO, last_keep_alive: Time::ZERO, out: VecDeque::new() }
     }
 
     pub fn poll(&mut self) -> Option<UplinkAction> {
@@ -109,21 +118,27 @@ impl Uplink {
 
     fn send_parcel(&mut self, link: Link, parcel: Parcel, hold: Hold) {
         let session = &self.sessions[&link];
-        let message = PeerMessage::ForLeader(session.group, parcel, hold);
-        match session.collected {
-            Some(_) => self.handle_peer(self.me, message),
-            None => self.out.push_back(UplinkAction::ToDelegate(link, message)),
+        let message = PeerMessage::ForLeader(session.leader, parcel, hold);
+        if session.collected.is_none() {
+            return self.out.push_back(UplinkAction::ToDelegate(link, message));
         }
+        if self.last_tick < session.relayed_until {
+            self.out.push_back(UplinkAction::ToDelegate(link, message.clone()));
+        }
+        self.handle_peer(self.me, message);
     }
 
     /// Takes a `ToHost::Delegation`.
     pub fn handle_message(&mut self, link: Link, message: Down) {
         match (message, self.sessions.get_mut(&link)) {
-            (Down::Assign { session, group, delegate }, _) => {
+            (Down::Assign { session, leader, delegate }, _) => {
                 let (stream, is_delegate) = (Stream::new(session), delegate.id == self.me);
                 let (probe, collected) = (stream.next_parcel(), is_delegate.then(Collected::default));
-                self.sessions.insert(link, Session { group, stream, has_switched: false, collected });
-                self.out.push_back(UplinkAction::Connect(link, (!is_delegate).then_some(delegate)));
+                self.sessions.insert(
+                    link,
+                    Session { leader, stream, has_switched: false, relayed_until: Time::ZERO, collected },
+                );
+                self.out.push_back(UplinkAction::Connect(link, Vec::from_iter((!is_delegate).then_some(delegate))));
                 self.send_parcel(link, probe, Hold::UntilTick);
             }
             (Down::Switch, Some(session)) => {
@@ -140,13 +155,13 @@ impl Uplink {
             }
             (
                 Down::Batch { messages, parcels, group_size },
-                Some(Session { group, collected: Some(collected), .. }),
+                Some(Session { leader, collected: Some(collected), .. }),
             ) => {
                 collected.group_size = group_size;
-                let group = *group;
+                let leader = *leader;
                 for (host, Parcel { session, received, first, messages: indices }) in parcels {
                     let messages = indices.iter().map_while(|index| messages.get(*index as usize).cloned()).collect();
-                    let message = PeerMessage::FromLeader(group, Parcel { session, received, first, messages });
+                    let message = PeerMessage::FromLeader(leader, Parcel { session, received, first, messages });
                     if host == self.me {
                         self.handle_peer(host, message);
                     } else {
@@ -159,8 +174,8 @@ impl Uplink {
     }
 
     pub fn handle_peer(&mut self, from: HostId, message: PeerMessage) {
-        let (PeerMessage::ForLeader(group, ..) | PeerMessage::FromLeader(group, _)) = message;
-        let Some((&link, session)) = self.sessions.iter_mut().find(|(_, it)| it.group == group) else { return };
+        let (PeerMessage::ForLeader(leader, ..) | PeerMessage::FromLeader(leader, _)) = message;
+        let Some((&link, session)) = self.sessions.iter_mut().find(|(_, it)| it.leader == leader) else { return };
         match message {
             PeerMessage::ForLeader(_, parcel, hold) => {
                 if let Some(collected) = &mut session.collected
@@ -171,6 +186,13 @@ impl Uplink {
             }
             PeerMessage::FromLeader(_, parcel) => {
                 let messages = session.stream.accept(parcel).unwrap_or_default();
+                let is_relayed = from != self.me && session.collected.is_some();
+                if is_relayed
+                    && std::mem::replace(&mut session.relayed_until, self.last_tick + RELAYED_FOR) <= self.last_tick
+                {
+                    let kept = PeerMessage::ForLeader(leader, session.stream.kept(), Hold::Never);
+                    self.out.push_back(UplinkAction::ToDelegate(link, kept));
+                }
                 self.deliver(link, messages);
             }
         }
@@ -183,12 +205,13 @@ impl Uplink {
     /// The direct link has closed, or has been replaced. What was on its way is lost, as it is without a delegate.
     pub fn handle_unlinked(&mut self, link: Link) {
         if self.sessions.remove(&link).is_some() {
-            self.out.push_back(UplinkAction::Connect(link, None));
+            self.out.push_back(UplinkAction::Connect(link, Vec::new()));
         }
     }
 
     /// To be called with each tick of the host.
     pub fn handle_tick(&mut self, now: Time) {
+        self.last_tick = now;
         for (link, session) in &mut self.sessions {
             self.out.extend(session.collected.as_mut().and_then(|collected| collected.take(*link)));
         }

@@ -14,7 +14,7 @@ use crate::world::{Event, Pid, World};
 pub struct Delegation {
     pub uplink: Uplink,
     /// With the breaks of the path to each when it was dialled.
-    delegates: BTreeMap<Link, (HostId, Breaks)>,
+    delegates: BTreeMap<Link, Vec<(HostId, Breaks)>>,
 }
 
 impl Delegation {
@@ -38,15 +38,14 @@ impl Agent {
                 self.links[link].silence = Duration::ZERO;
                 self.hear(world, link, message);
             }
-            UplinkAction::Connect(link, None) => _ = self.delegation.delegates.remove(&link),
-            UplinkAction::Connect(link, Some(delegate)) => {
-                self.delegation.delegates.insert(link, (delegate.id, breaks(delegate.id)));
-                world.count("handshakes with delegates");
+            UplinkAction::Connect(link, hosts) => {
+                self.delegation.delegates.insert(link, hosts.iter().map(|host| (host.id, breaks(host.id))).collect());
+                world.tally.add("handshakes with delegates", hosts.len() as u64);
             }
             UplinkAction::ToDelegate(link, message) => {
-                let (delegate, at_dial) = self.delegation.delegates[&link];
-                if breaks(delegate) == at_dial {
-                    self.send_delegated(world, delegate, message);
+                let unbroken = self.delegation.delegates[&link].iter().filter(|(host, then)| breaks(*host) == *then);
+                for (delegate, _) in Vec::from_iter(unbroken) {
+                    self.send_delegated(world, *delegate, message.clone());
                 }
             }
             UplinkAction::ToMember(host, message) => self.send_delegated(world, host, message),

@@ -14,7 +14,7 @@ fn fleet(hosts: usize) -> Setup {
 }
 
 fn small_groups() -> Setup {
-    Setup { grouping: Grouping { from_hosts: 8, group_size: 8 }, ..fleet(HOSTS) }
+    Setup { grouping: Grouping { from_hosts: 8, group_size: 8, ..Grouping::default() }, ..fleet(HOSTS) }
 }
 
 fn members(job: &Script) -> usize {
@@ -96,6 +96,37 @@ fn a_host_that_cannot_reach_its_delegate_costs_no_attempt() {
         job.cut(&[Node::Host(delegate)], &[Node::Host(other)]);
         go_on(job, 10, HOSTS);
         assert!(job.delegate_of(other).is_none() && job.ledger().epoch() == epoch && !job.has_logged("runs again"));
+    });
+}
+
+#[test]
+fn hosts_of_a_narrow_job_that_are_cut_off_from_the_leader_for_a_moment_hardly_delay_a_step() {
+    fleet(12).play(|job| {
+        // After a loss the failure timeout is at its shortest.
+        job.power_off_host(11);
+        go_on(job, 3, 11);
+        let epoch = job.ledger().epoch();
+        for host in 0..10 {
+            let agreed = job.ledger().agreed.0;
+            let cut = job.cut(&[host, host + 1].map(Node::Host), &[0, 1, 2].map(Node::Coordinator));
+            job.run_for(ms(1_600));
+            assert!(job.ledger().agreed.0 >= agreed + 3);
+            job.end(cut);
+            job.run_for(ms(500));
+        }
+        assert!(job.ledger().epoch() == epoch && !job.has_logged("runs again"));
+    });
+}
+
+#[test]
+fn one_that_stays_cut_off_is_removed_after_all_and_comes_back() {
+    fleet(12).play(|job| {
+        job.run_steps(1);
+        let cut = job.cut(&[Node::Host(4)], &[0, 1, 2].map(Node::Coordinator));
+        job.expect_within(ms(5_000), "it is removed", |job| members(job) == 11);
+        go_on(job, 10, 11);
+        job.end(cut);
+        job.run_until_members(12);
     });
 }
 

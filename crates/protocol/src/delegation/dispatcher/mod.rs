@@ -5,14 +5,17 @@
 //! | a wide job that is taking steps | its members' hosts are put in groups, each within one zone |
 //! | a host that is silent, or leaves a message unacknowledged, for a little longer than a heartbeat | its session is closed |
 //! | the same of a delegate, or the end of its link | the sessions of its whole group are closed |
-//! | a host that is no member, or a job that is narrow or stands still | the same |
+//! | a host that is no member, or a job that stands still | the same |
+//! | a narrower job | its hosts get [`relays`] in place of delegates |
 //!
 //! A host whose session has failed gets another only after a wait, which doubles with each failure in a row.
+
+mod relays;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::message::{Down, Encoded, GroupId, Parcel, SessionId, Up};
+use super::message::{Down, Encoded, LeaderId, Parcel, SessionId, Up};
 use super::stream::Stream;
 use crate::clock::{AwakeClock, ms};
 use crate::job_state::JobState;
@@ -33,11 +36,13 @@ pub struct Grouping {
     /// A job gets delegates with so many hosts, and keeps them down to three quarters of that.
     pub from_hosts: usize,
     pub group_size: usize,
+    /// A narrower job has relays from so many hosts on.
+    pub relays_from: usize,
 }
 
 impl Default for Grouping {
     fn default() -> Self {
-        Self { from_hosts: 192, group_size: 32 }
+        Self { from_hosts: 192, group_size: 32, relays_from: 8 }
     }
 }
 
@@ -67,6 +72,14 @@ struct Session {
     stage: Stage,
     stream: Stream,
     heard: Time,
+    relays: relays::Relays,
+}
+
+impl Session {
+    /// Since when it has owed a message or an acknowledgement.
+    fn quiet_since(&self) -> Time {
+        self.stream.unacknowledged_since().map_or(self.heard, |sent| sent.min(self.heard))
+    }
 }
 
 /// The way to a host that has a direct link.
@@ -79,7 +92,6 @@ struct Route {
 
 #[derive(Clone, Debug, Default)]
 struct Group {
-    id: GroupId,
     delegate: HostInfo,
     /// Those whose sessions are dialling or open, with the delegate.
     hosts: BTreeSet<HostId>,
@@ -89,12 +101,22 @@ struct Group {
     parcels: BTreeMap<HostId, Parcel<u32>>,
 }
 
+impl Group {
+    fn add(&mut self, host: HostId, stream: &Stream, message: &Encoded) {
+        if !self.messages.last().is_some_and(|last| Encoded::ptr_eq(last, message)) {
+            self.messages.push(message.clone());
+        }
+        self.parcels.entry(host).or_insert_with(|| stream.next_parcel()).messages.push(self.messages.len() as u32 - 1);
+    }
+}
+
 /// Events go in by `send` and `handle_*`. Call [`poll`](Self::poll) only once the coordinator has no more actions, so that its
 /// messages share their batches.
 #[derive(Clone, Debug, Default)]
 pub struct Dispatcher {
     grouping: Grouping,
-    seed: u64,
+    seed: LeaderId,
+    is_wide: bool,
     clock: AwakeClock,
     now: Time,
     last_session: SessionId,
@@ -151,12 +173,9 @@ impl Dispatcher {
 
     fn add_to_batch(&mut self, host: HostId, message: &Encoded) -> Option<()> {
         let session = self.routes.get_mut(&host)?.session.as_mut().filter(|session| session.stage == Stage::Open)?;
-        let group = self.groups.get_mut(&session.delegate)?;
-        if !group.messages.last().is_some_and(|last| Encoded::ptr_eq(last, message)) {
-            group.messages.push(message.clone());
+        for carrier in session.relays.in_use().iter().chain([&session.delegate]) {
+            self.groups.entry(*carrier).and_modify(|group| group.add(host, &session.stream, message));
         }
-        let parcel = group.parcels.entry(host).or_insert_with(|| session.stream.next_parcel());
-        parcel.messages.push(group.messages.len() as u32 - 1);
         session.stream.keep(self.now, message.clone());
         self.has_batches = true;
         Some(())
@@ -195,7 +214,10 @@ impl Dispatcher {
                 self.accept(host, parcel);
                 self.routes.entry(host).or_default().session = None;
             }
-            Up::Batch(parcels) => parcels.into_iter().for_each(|(host, parcel)| self.accept(host, parcel)),
+            Up::Batch(parcels) => {
+                session.relays.heard_directly = self.now;
+                parcels.into_iter().for_each(|(host, parcel)| self.accept(host, parcel));
+            }
             Up::Close(_) | Up::KeepAlive => {}
         }
     }
@@ -240,14 +262,19 @@ impl Dispatcher {
     /// To be called before each tick of the coordinator, with the job if it leads that, and with its slack for overload.
     pub fn handle_tick(&mut self, now: Time, job: Option<&JobState>, slack: Duration) {
         self.now = self.clock.advance(now);
-        let from_hosts = self.grouping.from_hosts;
-        let least_hosts = if self.groups.is_empty() { from_hosts } else { from_hosts - from_hosts / 4 };
-        match job.filter(|job| job.can_step() && !job.finished && job.membership.hosts.len() >= least_hosts) {
-            Some(job) => {
-                self.close_failed(&job.membership, slack);
-                self.fill_groups(&job.membership);
-            }
-            None => Vec::from_iter(self.groups.keys().copied()).into_iter().for_each(|delegate| self.close(delegate)),
+        let Grouping { from_hosts, relays_from, .. } = self.grouping;
+        let from_hosts = if self.is_wide { from_hosts - from_hosts / 4 } else { from_hosts };
+        let running = job.filter(|job| job.can_step() && !job.finished).map(|job| &job.membership);
+        let running = running.filter(|membership| membership.hosts.len() >= from_hosts.min(relays_from));
+        let is_wide = running.is_some_and(|membership| membership.hosts.len() >= from_hosts);
+        if std::mem::replace(&mut self.is_wide, is_wide) != is_wide || running.is_none() {
+            Vec::from_iter(self.groups.keys().copied()).into_iter().for_each(|delegate| self.close(delegate));
+        }
+        let Some(membership) = running else { return };
+        self.close_failed(membership, slack);
+        self.fill_groups(membership);
+        if !is_wide {
+            self.tend_relays(membership);
         }
     }
 
@@ -257,9 +284,8 @@ impl Dispatcher {
         for (host, route) in &mut self.routes {
             let due = match &route.session {
                 Some(Session { stage: Stage::Dialling, heard, .. }) => *heard + DIAL,
-                Some(Session { stage: Stage::Open, heard, stream, .. }) => {
-                    stream.unacknowledged_since().map_or(*heard, |sent| sent.min(*heard)) + limit
-                }
+                Some(session @ Session { stage: Stage::Open, .. }) if self.is_wide => session.quiet_since() + limit,
+                Some(Session { stage: Stage::Open, relays, .. }) => relays.given_up_at().unwrap_or(self.now),
                 Some(Session { stage: Stage::Closing, .. }) | None => continue,
             };
             if self.now > due || membership.host(*host).is_none() {
@@ -276,15 +302,15 @@ impl Dispatcher {
             |route: &Route| route.session.is_none() && route.failure.is_none_or(|(at, wait)| self.now >= at + wait);
         let due = self.routes.iter().filter(|(_, route)| is_due(route));
         for host in Vec::from_iter(due.filter_map(|(host, _)| Some(&membership.host(*host)?.host))) {
-            let has_room =
-                |group: &&Group| group.hosts.len() < self.grouping.group_size && group.delegate.zone == host.zone;
+            let has_room = |group: &&Group| {
+                self.is_wide && group.hosts.len() < self.grouping.group_size && group.delegate.zone == host.zone
+            };
             match self.groups.values().find(has_room).map(|group| group.delegate.id) {
                 // A delegate must know of its group before any other host dials it.
                 Some(delegate) if self.delegate_of(delegate).is_none() => {}
                 Some(delegate) => self.assign(host.id, delegate),
                 None => {
-                    let id = self.seed.wrapping_add(self.last_session);
-                    self.groups.insert(host.id, Group { id, delegate: host.clone(), ..Group::default() });
+                    self.groups.insert(host.id, Group { delegate: host.clone(), ..Group::default() });
                     self.assign(host.id, host.id);
                 }
             }
@@ -295,10 +321,15 @@ impl Dispatcher {
         let (Some(route), Some(group)) = (self.routes.get_mut(&host), self.groups.get_mut(&delegate)) else { return };
         self.last_session += 1;
         let session = self.last_session;
-        route.session =
-            Some(Session { delegate, stage: Stage::Dialling, stream: Stream::new(session), heard: self.now });
+        route.session = Some(Session {
+            delegate,
+            stage: Stage::Dialling,
+            stream: Stream::new(session),
+            heard: self.now,
+            relays: Default::default(),
+        });
         group.hosts.insert(host);
-        self.out.push_back(direct(host, Down::Assign { session, group: group.id, delegate: group.delegate.clone() }));
+        self.out.push_back(direct(host, Down::Assign { session, leader: self.seed, delegate: group.delegate.clone() }));
     }
 }
 
