@@ -20,6 +20,7 @@ mod kept_slices;
 mod launcher;
 mod limits;
 mod locals;
+mod memory;
 mod message;
 mod notices;
 mod restarts;
@@ -70,6 +71,9 @@ pub struct Options {
     pub notices: Option<Notices>,
     /// The operator says that the program no longer changes the state after this step.
     pub mended_after: Option<instep_protocol::Step>,
+    /// `--memory` and `--disk`, in bytes.
+    pub memory: Option<u64>,
+    pub disk: Option<u64>,
 }
 
 /// Where workers come from.

@@ -25,7 +25,7 @@ use bucket::Bucket;
 use bytes::Bytes;
 use directory::Directory;
 use instep_protocol::commit::store_name;
-use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey, PieceKind};
 use instep_protocol::transfer::{FailureKind, Kind};
 use progress::Meter;
 pub use records::NewestRecord;
@@ -38,6 +38,8 @@ use crate::{Error, Result, unblock};
 
 /// Hashing more than this on a thread of the runtime would delay its other tasks by over 0.1 ms.
 const INLINE_HASH: usize = 1 << 20;
+/// The put of a slice of this size is not sent twice.
+const UNHEDGED_SLICE: usize = 256 << 10;
 /// Each object is held in memory while it is checked. The leader's verification of the store asks for this many.
 const PARALLEL_WHOLE_READS: usize = 32;
 
@@ -107,9 +109,12 @@ impl Store {
     /// Returns once the object is durable. After an error it is there whole or not at all, and the call may be repeated.
     pub async fn put(&self, object: ObjectName, pieces: Vec<(PieceKey, Bytes)>) -> Result<()> {
         let len = pieces.iter().map(|(_, body)| body.len()).sum();
+        // A second copy would take bandwidth from the other slices. The leader moves those of a host that straggles.
+        let is_unhedged = len >= UNHEDGED_SLICE && pieces.iter().all(|(key, _)| key.kind == PieceKind::Slice);
+        let kind = if is_unhedged { Kind::LargePut } else { Kind::put(len as u64) };
         let parts = compute(len, move || object::assemble(pieces)).await?;
         let path = object_path(&object);
-        let put = self.send(Kind::put(len as u64), || self.0.backend.put(&path, parts.clone()));
+        let put = self.send(kind, || self.0.backend.put(&path, parts.clone()));
         self.0.requests.throttled(put).await.map_err(|failure| self.unavailable(failure.into()))
     }
 
