@@ -14,12 +14,18 @@ use crate::collective::peers::IDLE;
 use crate::event_sender::{Event, EventSender};
 use crate::message::Purpose;
 
+struct Dialled {
+    host: HostInfo,
+    outbox: Outbox,
+    task: Task,
+}
+
 pub struct DelegateConnections {
     me: HostId,
     security: Security,
     event_sender: EventSender,
     /// To this host's delegate or relays for each coordinator.
-    delegates: BTreeMap<Link, Vec<(Outbox, Task)>>,
+    delegates: BTreeMap<Link, Vec<Dialled>>,
     /// From the hosts that this one is the delegate of.
     members: BTreeMap<HostId, Outbox>,
     kept_alive: Instant,
@@ -41,7 +47,8 @@ impl DelegateConnections {
         self.delegates.insert(link, delegates.into_iter().map(|delegate| self.dial(delegate)).collect());
     }
 
-    fn dial(&self, delegate: HostInfo) -> (Outbox, Task) {
+    fn dial(&self, delegate: HostInfo) -> Dialled {
+        let host = delegate.clone();
         let (outbox, queue) = Outbox::channel();
         outbox.push(Frame::of(&Purpose::Delegate { from: self.me }));
         let (security, event_sender) = (self.security.clone(), self.event_sender.clone());
@@ -50,14 +57,20 @@ impl DelegateConnections {
                 converse(delegate.id, reader, writer, queue, &event_sender).await;
             }
         });
-        (outbox, Task(task))
+        Dialled { host, outbox, task: Task(task) }
     }
 
-    /// A relay's connection is idle until it is needed, and one that carries nothing is taken for dead.
+    /// A relay's connection is idle until it is needed, and one that carries nothing is taken for dead. Nobody else
+    /// would notice that it has ended, so it is dialled again here.
     pub fn keep_alive(&mut self) {
         if self.kept_alive.elapsed() >= IDLE / 4 {
             self.kept_alive = Instant::now();
-            let outboxes = self.delegates.values().flatten().map(|(outbox, _)| outbox).chain(self.members.values());
+            let mut delegates = std::mem::take(&mut self.delegates);
+            for ended in delegates.values_mut().flatten().filter(|dialled| dialled.task.0.is_finished()) {
+                *ended = self.dial(ended.host.clone());
+            }
+            self.delegates = delegates;
+            let outboxes = self.delegates.values().flatten().map(|dialled| &dialled.outbox).chain(self.members.values());
             outboxes.for_each(|outbox| outbox.push(Frame::of(&None::<PeerMessage>)));
         }
     }
@@ -68,7 +81,7 @@ impl DelegateConnections {
     }
 
     pub fn send_to_delegate(&self, link: Link, message: &PeerMessage) {
-        for (outbox, _) in self.delegates.get(&link).into_iter().flatten() {
+        for Dialled { outbox, .. } in self.delegates.get(&link).into_iter().flatten() {
             outbox.push(Frame::of(&Some(message)));
         }
     }

@@ -13,8 +13,9 @@
 //!
 //! Only the leader's [`Dispatcher`] decides. It closes a session well before the host could be removed for its silence.
 //!
-//! In a narrower job each host is its own delegate, and has dialled two others as *relays*. If its direct link stalls, both ends
-//! send everything through those too. So a healthy host is asked before it is removed, and its control thread must answer.
+//! In a narrower job each host is its own delegate. Every delegate has dialled two others as *relays*. If its direct link stalls,
+//! both ends send everything through those too. So any host is asked in a second way before it is removed, and only its own
+//! control thread can answer for it. See journal/failure-detector.md.
 
 mod dispatcher;
 mod message;

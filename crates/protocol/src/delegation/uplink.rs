@@ -118,14 +118,14 @@ impl Uplink {
 
     fn send_parcel(&mut self, link: Link, parcel: Parcel, hold: Hold) {
         let session = &self.sessions[&link];
-        let message = PeerMessage::ForLeader(session.leader, parcel, hold);
+        let message = |parcel, hold| PeerMessage::ForLeader(session.leader, parcel, hold);
         if session.collected.is_none() {
-            return self.out.push_back(UplinkAction::ToDelegate(link, message));
+            return self.out.push_back(UplinkAction::ToDelegate(link, message(parcel, hold)));
         }
         if self.last_tick < session.relayed_until {
-            self.out.push_back(UplinkAction::ToDelegate(link, message.clone()));
+            self.out.push_back(UplinkAction::ToDelegate(link, message(parcel.clone(), Hold::Never)));
         }
-        self.handle_peer(self.me, message);
+        self.handle_peer(self.me, message(parcel, hold));
     }
 
     /// Takes a `ToHost::Delegation`.
@@ -147,6 +147,7 @@ impl Uplink {
                 self.out.push_back(send(link, Up::Switch));
                 self.deliver(link, early);
             }
+            (Down::Relays(hosts), Some(_)) => self.out.push_back(UplinkAction::Connect(link, hosts)),
             (Down::Close(parcel), Some(session)) => {
                 let missed = session.stream.accept(parcel).unwrap_or_default();
                 self.out.push_back(send(link, Up::Close(session.stream.kept())));
@@ -169,7 +170,7 @@ impl Uplink {
                     }
                 }
             }
-            (Down::Switch | Down::Close(_) | Down::Batch { .. }, _) => {}
+            (Down::Switch | Down::Relays(_) | Down::Close(_) | Down::Batch { .. }, _) => {}
         }
     }
 

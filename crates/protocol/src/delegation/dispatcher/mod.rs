@@ -4,9 +4,10 @@
 //! | --- | --- |
 //! | a wide job that is taking steps | its members' hosts are put in groups, each within one zone |
 //! | a host that is silent, or leaves a message unacknowledged, for a little longer than a heartbeat | its session is closed |
-//! | the same of a delegate, or the end of its link | the sessions of its whole group are closed |
+//! | the same of a delegate | its [`relays`] are used, while the rest of its group fall silent and are closed |
+//! | the end of a delegate's session or link | the sessions of its whole group are closed |
 //! | a host that is no member, or a job that stands still | the same |
-//! | a narrower job | its hosts get [`relays`] in place of delegates |
+//! | a narrower job | every host is its own delegate |
 //!
 //! A host whose session has failed gets another only after a wait, which doubles with each failure in a row.
 
@@ -42,7 +43,7 @@ pub struct Grouping {
 
 impl Default for Grouping {
     fn default() -> Self {
-        Self { from_hosts: 192, group_size: 32, relays_from: 8 }
+        Self { from_hosts: 192, group_size: 32, relays_from: 2 }
     }
 }
 
@@ -273,9 +274,7 @@ impl Dispatcher {
         let Some(membership) = running else { return };
         self.close_failed(membership, slack);
         self.fill_groups(membership);
-        if !is_wide {
-            self.tend_relays(membership);
-        }
+        self.tend_relays(membership, slack);
     }
 
     fn close_failed(&mut self, membership: &Membership, slack: Duration) {
@@ -284,8 +283,10 @@ impl Dispatcher {
         for (host, route) in &mut self.routes {
             let due = match &route.session {
                 Some(Session { stage: Stage::Dialling, heard, .. }) => *heard + DIAL,
-                Some(session @ Session { stage: Stage::Open, .. }) if self.is_wide => session.quiet_since() + limit,
-                Some(Session { stage: Stage::Open, relays, .. }) => relays.given_up_at().unwrap_or(self.now),
+                Some(Session { stage: Stage::Open, delegate, relays, .. }) if delegate == host => {
+                    relays.given_up_at().unwrap_or(self.now)
+                }
+                Some(session @ Session { stage: Stage::Open, .. }) => session.quiet_since() + limit,
                 Some(Session { stage: Stage::Closing, .. }) | None => continue,
             };
             if self.now > due || membership.host(*host).is_none() {
@@ -303,7 +304,10 @@ impl Dispatcher {
         let due = self.routes.iter().filter(|(_, route)| is_due(route));
         for host in Vec::from_iter(due.filter_map(|(host, _)| Some(&membership.host(*host)?.host))) {
             let has_room = |group: &&Group| {
-                self.is_wide && group.hosts.len() < self.grouping.group_size && group.delegate.zone == host.zone
+                self.is_wide
+                    && group.hosts.len() < self.grouping.group_size
+                    && group.delegate.zone == host.zone
+                    && !self.is_relayed(group.delegate.id)
             };
             match self.groups.values().find(has_room).map(|group| group.delegate.id) {
                 // A delegate must know of its group before any other host dials it.

@@ -40,11 +40,18 @@ impl Relays {
 }
 
 impl Dispatcher {
-    pub(super) fn tend_relays(&mut self, membership: &Membership) {
-        let limit = Cadence::of(membership.hosts.len()).heartbeat + GRACE;
+    pub(super) fn is_relayed(&self, host: HostId) -> bool {
+        let session = self.routes.get(&host).and_then(|route| route.session.as_ref());
+        session.is_some_and(|session| session.relays.used_since.is_some())
+    }
+
+    /// Relaying triples a host's messages, so an overloaded fleet gets half of its `slack` first.
+    pub(super) fn tend_relays(&mut self, membership: &Membership, slack: Duration) {
+        let limit = Cadence::of(membership.hosts.len()).heartbeat + GRACE + slack / 2;
         let open = Vec::from_iter(self.groups.iter().filter(|(_, group)| group.open > 0).map(|(host, _)| *host));
         // Otherwise the first few would be everybody's relays.
-        let are_most_open = open.len() > RELAYS.max(self.groups.len() / 2);
+        let are_most_open = open.len() > self.groups.len() / 2;
+        let wanted = RELAYS.min(open.len().saturating_sub(1));
         for (index, host) in open.iter().enumerate() {
             let Some(Route { session: Some(session), .. }) = self.routes.get_mut(host) else { continue };
             let is_quiet = self.now > session.quiet_since() + limit;
@@ -63,9 +70,9 @@ impl Dispatcher {
                 }
                 self.has_batches = true;
             } else if are_most_open
-                && (relays.hosts.is_empty() || relays.hosts.iter().any(|relay| open.binary_search(relay).is_err()))
+                && (relays.hosts.len() < wanted || relays.hosts.iter().any(|relay| open.binary_search(relay).is_err()))
             {
-                relays.hosts = open.iter().cycle().skip(index + 1).take(RELAYS).copied().collect();
+                relays.hosts = open.iter().cycle().skip(index + 1).take(wanted).copied().collect();
                 let hosts = relays.hosts.iter().map(|relay| self.groups[relay].delegate.clone());
                 self.out.push_back(direct(*host, Down::Relays(hosts.collect())));
             }
