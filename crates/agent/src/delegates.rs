@@ -70,7 +70,8 @@ impl DelegateConnections {
                 *ended = self.dial(ended.host.clone());
             }
             self.delegates = delegates;
-            let outboxes = self.delegates.values().flatten().map(|dialled| &dialled.outbox).chain(self.members.values());
+            let outboxes =
+                self.delegates.values().flatten().map(|dialled| &dialled.outbox).chain(self.members.values());
             outboxes.for_each(|outbox| outbox.push(Frame::of(&None::<PeerMessage>)));
         }
     }

@@ -276,7 +276,7 @@ impl Coordinator {
 
     /// Messages that arrived within this time may not have been handed in yet. It is to be called before a tick.
     pub fn handle_backlog(&mut self, backlog: Duration) {
-        self.cx.fleet.overload.handle_backlog(backlog);
+        self.cx.fleet.overload.handle_backlog(self.cx.now, backlog);
     }
 
     pub fn handle_tick(&mut self, now: Time) {

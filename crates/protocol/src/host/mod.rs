@@ -766,7 +766,11 @@ impl Host {
         }
         self.tend_workers();
         self.advance_reserve();
-        if self.cx.since(self.last_heartbeat) + self.tick_every() / 2 >= self.cx.cadence().heartbeat {
+        let has_fallen_silent =
+            |worker: &Worker| worker.silence(self.cx.now).is_some() && worker.silence(self.last_heartbeat).is_none();
+        if self.cx.since(self.last_heartbeat) + self.tick_every() / 2 >= self.cx.cadence().heartbeat
+            || self.workers.values().any(has_fallen_silent)
+        {
             self.send_heartbeat();
         }
         if self.cx.since(self.last_chores) >= CHORES_EVERY {

@@ -33,7 +33,7 @@ pub struct Setup {
     pub late_hosts: usize,
     /// Hosts are dealt out to so many zones in turn.
     pub zones: usize,
-    /// When hosts get delegates.
+    /// When hosts get delegates and relays. There are no relays unless a script asks, since a hold can't pick a message out of a batch.
     pub grouping: Grouping,
     /// How many workers each host runs.
     pub workers_per_host: u32,
@@ -95,7 +95,7 @@ impl Default for Setup {
             spares: 0,
             late_hosts: 0,
             zones: 1,
-            grouping: Grouping::default(),
+            grouping: Grouping { relays_from: usize::MAX, ..Grouping::default() },
             workers_per_host: 1,
             min_workers: 1,
             coordinators: 1,

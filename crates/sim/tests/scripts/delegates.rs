@@ -10,7 +10,8 @@ const HOSTS: usize = 24;
 
 fn fleet(hosts: usize) -> Setup {
     let (finish, compute) = (Finish::Advance, ms(300));
-    Setup { hosts, coordinators: 3, store: true, finish, compute, steady: true, timings: 2, ..Setup::default() }
+    let fleet = Setup { hosts, coordinators: 3, store: true, finish, compute, ..Setup::default() };
+    Setup { grouping: Grouping::default(), steady: true, timings: 2, ..fleet }
 }
 
 fn small_groups() -> Setup {
@@ -115,6 +116,35 @@ fn hosts_of_a_narrow_job_that_are_cut_off_from_the_leader_for_a_moment_hardly_de
             job.run_for(ms(500));
         }
         assert!(job.ledger().epoch() == epoch && !job.has_logged("runs again"));
+    });
+}
+
+#[test]
+fn a_cut_from_the_leader_removes_nobody_in_a_job_of_two_hosts_or_from_a_delegate() {
+    for (setup, hosts) in [(fleet(2), 2), (fleet(3), 3), (small_groups(), HOSTS)] {
+        setup.play(|job| {
+            run_until_grouped(job, 0..hosts);
+            job.run_steps(2);
+            let (epoch, delegate) = (job.ledger().epoch(), job.delegate_of(1).unwrap());
+            let cut = job.cut(&[Node::Host(delegate)], &[0, 1, 2].map(Node::Coordinator));
+            job.run_for(ms(1_600));
+            job.end(cut);
+            go_on(job, 5, hosts);
+            assert_eq!(job.ledger().epoch(), epoch);
+        });
+    }
+}
+
+#[test]
+fn while_machines_vanish_a_silent_host_or_worker_is_removed_within_a_fifth_of_a_second() {
+    fleet(12).play(|job| {
+        job.power_off_host(11);
+        go_on(job, 3, 11);
+        job.power_off_host(10);
+        job.expect_within(ms(200), "the host is removed", |job| members(job) == 10);
+        go_on(job, 3, 10);
+        job.pause_worker(9, 0);
+        job.expect_within(ms(220), "the worker is removed", |job| members(job) == 9);
     });
 }
 

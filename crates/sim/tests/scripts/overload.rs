@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use instep_protocol::delegation::Grouping;
 use instep_protocol::local::Finish;
 use instep_protocol::message::DecisionKind;
 use instep_sim::script::{Costs, Node, Script, Setup, ms, secs};
@@ -12,7 +13,8 @@ const WIDE: usize = 64;
 
 fn fleet(hosts: usize) -> Setup {
     let (finish, compute) = (Finish::Advance, ms(300));
-    Setup { hosts, coordinators: 3, store: true, finish, compute, steady: true, timings: 2, ..Setup::default() }
+    let fleet = Setup { hosts, coordinators: 3, store: true, finish, compute, ..Setup::default() };
+    Setup { grouping: Grouping::default(), steady: true, timings: 2, ..fleet }
 }
 
 fn nodes(hosts: impl Iterator<Item = usize>) -> Vec<Node> {

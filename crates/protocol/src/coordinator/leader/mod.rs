@@ -142,14 +142,14 @@ impl Leader {
     }
 
     pub fn handle_message(&mut self, cx: &mut Context, host: HostId, silence: Duration, message: ToLeader) {
-        self.detector.handle_heard(cx.now, host, silence);
+        self.detector.handle_heard(cx, host, silence);
         let Some(peer) = cx.fleet.get_mut(host) else { return };
         match message {
             ToLeader::Heartbeat(mut beat) => {
                 if let Some(digests) = beat.archive_digests.take() {
                     self.archive_copies.handle_digests(host, digests);
                 }
-                self.detector.handle_beat(cx.now, host, &peer.beat, &beat);
+                self.detector.handle_beat(cx.now, &cx.job.membership, host, &peer.beat, &beat);
                 peer.take_heartbeat(cx.now, *beat, cx.committed.step);
                 self.durability.discard_abandoned(cx, host, &self.snapshots);
             }

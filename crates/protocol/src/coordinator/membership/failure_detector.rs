@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::failure_timeout::{FailureTimeout, PATIENCE};
+use super::failure_timeout::{FailureTimeout, PATIENCE, Subject};
 use super::first_step::{Activity, FirstStep, OVERDUE, Stall};
 use super::stragglers::{LEAST_LAG, Runner, Stragglers};
 use crate::audit::{Duty, time_to_hash};
@@ -16,7 +16,7 @@ use crate::coordinator::shared::lateness::wait_at_end;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::members::Census;
 use crate::cursor::Samples;
-use crate::membership::{HostMembers, Proposal};
+use crate::membership::{HostMembers, Membership, Proposal};
 use crate::message::{Heartbeat, Rest, Roster};
 use crate::removal::RemovalCause;
 use crate::{HostId, Step, Time, WorkerId, notice};
@@ -117,6 +117,8 @@ pub struct FailureDetector {
     gathering: Option<(Time, Time, usize)>,
     last_loss: Option<Time>,
     last_heard: Option<Time>,
+    /// When silences were last judged.
+    last_look: Time,
 }
 
 impl FailureDetector {
@@ -124,9 +126,11 @@ impl FailureDetector {
         Self { took_office, opened: now, step_began: (Step(0), now), ..Self::default() }
     }
 
-    pub fn handle_heard(&mut self, now: Time, host: HostId, silence: Duration) {
-        self.last_heard = Some(now);
-        self.patience.handle_heard(now, whole(host), silence);
+    pub fn handle_heard(&mut self, cx: &Context, host: HostId, silence: Duration) {
+        self.last_heard = Some(cx.now);
+        // The rest may have been spent in this leader's queue, which is emptied before each look.
+        let seen = cx.job.membership.host(host).map(|_| silence.saturating_sub(cx.since(self.last_look)));
+        self.patience.handle_heard(cx.now, whole(host), silence, seen.unwrap_or_default());
         if (PATIENCE..HICCUP).contains(&silence)
             && let Some(reputation) = self.reputations.get_mut(&whole(host))
         {
@@ -135,10 +139,12 @@ impl FailureDetector {
     }
 
     /// Takes the silent workers of a host's last heartbeat, and of its new one.
-    pub fn handle_beat(&mut self, now: Time, host: HostId, before: &Heartbeat, beat: &Heartbeat) {
+    pub fn handle_beat(&mut self, now: Time, members: &Membership, host: HostId, before: &Heartbeat, beat: &Heartbeat) {
         for &(serial, silence) in &before.silent {
             if beat.silent.iter().all(|(still, _)| *still != serial) {
-                self.patience.handle_heard(now, WorkerId { host, serial }, silence);
+                let worker = WorkerId { host, serial };
+                let as_member = if members.contains(worker) { silence } else { Duration::ZERO };
+                self.patience.handle_heard(now, worker, silence, as_member);
             }
         }
     }
@@ -147,7 +153,7 @@ impl FailureDetector {
     pub fn handle_roster(&mut self, now: Time, host: HostId, beat: &mut Heartbeat, roster: &Roster) {
         let is_candidate = |serial| roster.candidates.iter().any(|member| member.serial == serial);
         for (serial, silence) in beat.silent.extract_if(.., |(serial, _)| is_candidate(*serial)) {
-            self.patience.handle_heard(now, WorkerId { host, serial }, silence);
+            self.patience.handle_heard(now, WorkerId { host, serial }, silence, Duration::ZERO);
         }
     }
 
@@ -322,9 +328,13 @@ impl FailureDetector {
         proposal: &mut Proposal,
         blamed: &mut Vec<WorkerId>,
     ) -> bool {
+        self.last_look = cx.now;
+        let needed = census.waiting > 0 || census.resting > 0 || census.is_broken || census.relief;
         let usual = self.patience.usual(cx);
-        let fast = self.patience.fast(cx).filter(|fast| *fast < usual);
-        let usual = fast.unwrap_or(usual) + cx.fleet.slack();
+        let [(usual, judges_hosts), (for_workers, judges_workers)] = [Subject::Host, Subject::Worker].map(|subject| {
+            let fast = self.patience.fast(cx, subject).filter(|fast| *fast < usual);
+            (fast.unwrap_or(usual) + cx.fleet.slack(), needed || fast.is_some())
+        });
         let crews = &cx.job.membership.hosts;
         let peers = || crews.iter().filter_map(|crew| Some((crew, cx.fleet.get(crew.host.id)?)));
         let quiet = peers().filter(|(_, peer)| cx.since(peer.heard) > usual * 2 / 3).count();
@@ -335,8 +345,7 @@ impl FailureDetector {
             () => self.most_silent_since.or(Some(cx.now)),
         };
         let doubting = self.most_silent_since.is_some_and(|since| cx.since(since) < SELF_DOUBT);
-        let needed = census.waiting > 0 || census.resting > 0 || census.is_broken || census.relief;
-        if doubting || (!needed && fast.is_none()) {
+        if doubting {
             return false;
         }
 
@@ -344,17 +353,17 @@ impl FailureDetector {
         for (crew, peer) in peers() {
             let earned = self.reputations.get(&whole(crew.host.id)).map(|reputation| reputation.patience);
             let (patience, silence) = (usual.max(earned.unwrap_or_default()), cx.since(peer.heard));
-            if silence > patience {
+            if judges_hosts && silence > patience {
                 proposal.remove_all(crew.workers(), RemovalCause::Silent);
                 proposal.because(format!("{} was silent for {} ms", crew.host.name, silence.as_millis()));
                 blamed.push(whole(crew.host.id));
                 continue;
             }
-            is_any_suspected |= silence > usual * 2 / 3 && silence <= usual;
-            for &(serial, silence) in &peer.beat.silent {
+            is_any_suspected |= judges_hosts && silence > usual * 2 / 3 && silence <= usual;
+            for &(serial, silence) in peer.beat.silent.iter().filter(|_| judges_workers) {
                 let worker = WorkerId { host: crew.host.id, serial };
-                is_any_suspected |= silence <= usual;
-                if silence > usual
+                is_any_suspected |= silence <= for_workers;
+                if silence > for_workers
                     && crew.workers().any(|member| member == worker)
                     && proposal.remove(worker, RemovalCause::Silent)
                 {
@@ -617,7 +626,7 @@ mod tests {
     use crate::coordinator::leader::Leader;
     use crate::coordinator::shared::start::Start;
     use crate::coordinator::{Config, Coordinator};
-    use crate::membership::{HostInfo, Member, Membership};
+    use crate::membership::{HostInfo, Member};
     use crate::message::{Hello, ToLeader};
 
     #[test]

@@ -19,30 +19,39 @@ pub const MOST_PATIENCE: Duration = ms(2_000);
 const NOISE: (Duration, usize) = (ms(10_000), 4);
 /// After a confirmed host loss, the fast timeout is used for this long. A silence that ended counts for as long.
 const MEMORY: Duration = ms(60_000);
-/// Even the fast timeout lasts this many heartbeats, and this many times the longest silence that ended.
+/// Even the fast timeout lasts this many heartbeats, and lets one be this many times as late as the latest has been.
 const FAST: (u32, u32) = (3, 2);
+
+/// A host's silence is measured across the network, and a worker's by its agent. So neither says anything of the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    Host,
+    Worker,
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct FailureTimeout {
     /// The last long silence of each host that turned out alive, and when it ended.
     false_suspicions: BTreeMap<HostId, (Time, Duration)>,
-    /// Silences that ended, and when. Each is shorter and newer than the one before.
-    hiccups: Vec<(Time, Duration)>,
+    /// Members' silences that ended, and when. Each is shorter and newer than the one before.
+    hiccups: BTreeMap<Subject, Vec<(Time, Duration)>>,
     /// When each worker, or under serial 0 each host, was removed for a silence that has not proved short.
     vanished: BTreeMap<WorkerId, Time>,
 }
 
 impl FailureTimeout {
-    pub fn handle_heard(&mut self, now: Time, who: WorkerId, silence: Duration) {
+    /// `as_member` is how much of the silence could have had a member removed.
+    pub fn handle_heard(&mut self, now: Time, who: WorkerId, silence: Duration, as_member: Duration) {
         if silence >= MOST_PATIENCE {
             return;
         }
         if silence >= PATIENCE && who.serial == 0 {
             self.false_suspicions.insert(who.host, (now, silence));
         }
-        self.vanished.remove(&who);
-        while self.hiccups.pop_if(|(_, earlier)| *earlier <= silence).is_some() {}
-        self.hiccups.push((now, silence));
+        let silence = if self.vanished.remove(&who).is_some() { silence } else { as_member };
+        let hiccups = self.hiccups.entry(if who.serial == 0 { Subject::Host } else { Subject::Worker }).or_default();
+        while hiccups.pop_if(|(_, earlier)| *earlier <= silence).is_some() {}
+        hiccups.push((now, silence));
     }
 
     pub fn handle_removed(&mut self, now: Time, who: WorkerId) {
@@ -62,15 +71,16 @@ impl FailureTimeout {
 
     /// For one that is silent while others are vanishing, even if nobody waits yet: the sooner it goes, the more of the
     /// repeated exchange hides behind compute. `None` if they are not, or if the user has chosen a patience.
-    pub fn fast(&mut self, cx: &Context) -> Option<Duration> {
-        let fast = self.by_evidence(cx.now).filter(|_| cx.config.patience.is_none() && cx.job.can_step());
-        fast.map(|fast| fast.max(heartbeat(cx) * FAST.0))
+    pub fn fast(&mut self, cx: &Context, subject: Subject) -> Option<Duration> {
+        let fast = self.by_evidence(cx.now, subject).filter(|_| cx.config.patience.is_none() && cx.job.can_step());
+        fast.map(|fast| fast.saturating_sub(heartbeat(cx) * (FAST.1 - 1)).max(heartbeat(cx) * FAST.0))
     }
 
-    fn by_evidence(&mut self, now: Time) -> Option<Duration> {
+    fn by_evidence(&mut self, now: Time, subject: Subject) -> Option<Duration> {
         self.vanished.retain(|_, at| now < *at + MEMORY);
-        self.hiccups.drain(..self.hiccups.partition_point(|(at, _)| now >= *at + MEMORY));
-        let longest = self.hiccups.first().map_or(Duration::ZERO, |(_, silence)| *silence);
+        let hiccups = self.hiccups.entry(subject).or_default();
+        hiccups.drain(..hiccups.partition_point(|(at, _)| now >= *at + MEMORY));
+        let longest = hiccups.first().map_or(Duration::ZERO, |(_, silence)| *silence);
         (!self.vanished.is_empty()).then_some(longest * FAST.1)
     }
 }
@@ -90,25 +100,37 @@ mod tests {
     #[test]
     fn only_a_recent_loss_that_stays_one_shortens_the_timeout() {
         let mut patience = FailureTimeout::default();
-        patience.handle_heard(ms(0), host(1), ms(60));
-        assert_eq!(patience.by_evidence(ms(0)), None);
+        patience.handle_heard(ms(0), host(1), ms(60), ms(60));
+        assert_eq!(patience.by_evidence(ms(0), Subject::Host), None);
         patience.handle_removed(ms(1_000), host(2));
-        patience.handle_heard(ms(1_200), host(2), ms(500));
-        assert_eq!(patience.by_evidence(ms(2_000)), None);
+        patience.handle_heard(ms(1_200), host(2), ms(500), ms(500));
+        assert_eq!(patience.by_evidence(ms(2_000), Subject::Host), None);
         patience.handle_removed(ms(3_000), host(3));
-        patience.handle_heard(ms(33_000), host(3), ms(30_000));
-        assert!(patience.by_evidence(ms(62_000)).is_some());
-        assert_eq!(patience.by_evidence(ms(63_000)), None);
+        patience.handle_heard(ms(33_000), host(3), ms(30_000), ms(30_000));
+        assert!(patience.by_evidence(ms(62_000), Subject::Host).is_some());
+        assert_eq!(patience.by_evidence(ms(63_000), Subject::Host), None);
     }
 
     #[test]
     fn the_longest_silence_that_ended_in_the_last_minute_holds_it_back() {
         let mut patience = FailureTimeout::default();
         for (at, silence) in [(0, 60), (1_000, 140), (2_000, 90), (3_000, 55)] {
-            patience.handle_heard(ms(at), host(1), ms(silence));
+            patience.handle_heard(ms(at), host(1), ms(silence), ms(silence));
         }
         patience.handle_removed(ms(30_000), host(2));
-        let limits = [60_000, 61_000, 62_000].map(|now| patience.by_evidence(ms(now)));
+        let limits = [60_000, 61_000, 62_000].map(|now| patience.by_evidence(ms(now), Subject::Host));
         assert_eq!(limits, [280, 180, 110].map(|limit| Some(ms(limit))));
+    }
+
+    #[test]
+    fn only_a_members_silence_counts_or_one_that_had_it_removed_and_only_for_its_own_kind() {
+        let (mut patience, worker) = (FailureTimeout::default(), WorkerId { serial: 1, ..host(1) });
+        patience.handle_removed(ms(0), host(2));
+        patience.handle_removed(ms(0), worker);
+        patience.handle_heard(ms(10), host(3), ms(900), Duration::ZERO);
+        patience.handle_heard(ms(10), host(4), ms(120), ms(70));
+        patience.handle_heard(ms(10), worker, ms(400), Duration::ZERO);
+        let limits = [Subject::Host, Subject::Worker].map(|subject| patience.by_evidence(ms(20), subject));
+        assert_eq!(limits, [Some(ms(140)), Some(ms(800))]);
     }
 }

@@ -52,19 +52,23 @@ impl PeakDelay {
 pub struct Overload {
     late_hosts: BTreeMap<HostId, PeakDelay>,
     backlog: Duration,
+    /// Whatever held this coordinator up may have held up hosts too, so its backlog counts for twice as long as it was.
+    backlog_until: Time,
     slack: Duration,
 }
 
 impl Overload {
     /// A host's message has come this much later than it was due.
     pub fn handle_delay(&mut self, now: Time, host: HostId, delay: Duration) {
-        if delay > USUAL_DELAY && delay < self.slack + LONGEST_SUDDEN_DELAY {
+        if delay > USUAL_DELAY && delay < self.slack() + LONGEST_SUDDEN_DELAY {
             self.late_hosts.entry(host).or_default().add(now, delay - USUAL_DELAY);
         }
     }
 
-    pub fn handle_backlog(&mut self, backlog: Duration) {
-        self.backlog = backlog;
+    pub fn handle_backlog(&mut self, now: Time, backlog: Duration) {
+        if backlog >= self.backlog || now >= self.backlog_until {
+            (self.backlog, self.backlog_until) = (backlog, now + 2 * backlog);
+        }
     }
 
     pub fn handle_tick(&mut self, now: Time, hosts: usize) {
@@ -74,11 +78,11 @@ impl Overload {
         let common = delays.len().checked_sub(many).map(|index| *delays.select_nth_unstable(index).1);
         let worst = delays.into_iter().max().min(common.map(|common| common * WORST_TO_COMMON));
         let discount = if hosts <= NARROW_FLEET { NARROW_FLEETS_DISCOUNT } else { Duration::ZERO };
-        self.slack = (worst.unwrap_or_default() * MARGIN).saturating_sub(discount).min(MOST_SLACK) + self.backlog;
+        self.slack = (worst.unwrap_or_default() * MARGIN).saturating_sub(discount).min(MOST_SLACK);
     }
 
     pub fn slack(&self) -> Duration {
-        self.slack
+        self.slack + self.backlog
     }
 }
 

@@ -147,7 +147,7 @@ impl Dispatcher {
 
     /// The host through which this one's messages go now, which may be itself.
     pub fn delegate_of(&self, host: HostId) -> Option<HostId> {
-        self.routes.get(&host)?.session.as_ref().filter(|it| it.stage == Stage::Open).map(|it| it.delegate)
+        self.session(host).filter(|it| it.stage == Stage::Open).map(|it| it.delegate)
     }
 
     /// Fills in what the coordinator doesn't know.
@@ -217,10 +217,23 @@ impl Dispatcher {
             }
             Up::Batch(parcels) => {
                 session.relays.heard_directly = self.now;
-                parcels.into_iter().for_each(|(host, parcel)| self.accept(host, parcel));
+                // A host that has not had its `Close` hears nothing, and must not seem well. It will send these again.
+                for (host, parcel) in parcels {
+                    if !self.is_closing(host) {
+                        self.accept(host, parcel);
+                    }
+                }
             }
             Up::Close(_) | Up::KeepAlive => {}
         }
+    }
+
+    fn session(&self, host: HostId) -> Option<&Session> {
+        self.routes.get(&host)?.session.as_ref()
+    }
+
+    fn is_closing(&self, host: HostId) -> bool {
+        self.session(host).is_some_and(|session| session.stage == Stage::Closing)
     }
 
     fn accept(&mut self, host: HostId, parcel: Parcel) {

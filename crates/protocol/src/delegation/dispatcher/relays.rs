@@ -3,6 +3,7 @@
 //! | the leader sees | what follows |
 //! | --- | --- |
 //! | a host that is silent, or leaves a message unacknowledged, for [`GRACE`] beyond a heartbeat | all that it may lack, and all that follows, goes through its relays too |
+//! | the same of more than a quarter of the hosts | nothing: the leader is cut off or the fleet overloaded, and more messages would not help |
 //! | that its direct link works, after [`SHORTEST_USE`] | that ends |
 //! | that it still doesn't, after [`LONGEST_USE`] | the session is closed, and the host is as silent as it would have been |
 
@@ -41,8 +42,7 @@ impl Relays {
 
 impl Dispatcher {
     pub(super) fn is_relayed(&self, host: HostId) -> bool {
-        let session = self.routes.get(&host).and_then(|route| route.session.as_ref());
-        session.is_some_and(|session| session.relays.used_since.is_some())
+        self.session(host).is_some_and(|session| session.relays.used_since.is_some())
     }
 
     /// Relaying triples a host's messages, so an overloaded fleet gets half of its `slack` first.
@@ -52,6 +52,8 @@ impl Dispatcher {
         // Otherwise the first few would be everybody's relays.
         let are_most_open = open.len() > self.groups.len() / 2;
         let wanted = RELAYS.min(open.len().saturating_sub(1));
+        let quiet = open.iter().filter_map(|host| self.session(*host)).filter(|it| self.now > it.quiet_since() + limit);
+        let are_few_quiet = quiet.count() <= RELAYS.max(open.len() / 4);
         for (index, host) in open.iter().enumerate() {
             let Some(Route { session: Some(session), .. }) = self.routes.get_mut(host) else { continue };
             let is_quiet = self.now > session.quiet_since() + limit;
@@ -60,7 +62,7 @@ impl Dispatcher {
                 relays
                     .used_since
                     .take_if(|_| self.now > since + SHORTEST_USE && self.now < relays.heard_directly + limit);
-            } else if is_quiet {
+            } else if is_quiet && are_few_quiet {
                 relays.used_since = Some(self.now);
                 let kept = session.stream.kept();
                 for relay in &relays.hosts {
@@ -70,6 +72,7 @@ impl Dispatcher {
                 }
                 self.has_batches = true;
             } else if are_most_open
+                && !is_quiet
                 && (relays.hosts.len() < wanted || relays.hosts.iter().any(|relay| open.binary_search(relay).is_err()))
             {
                 relays.hosts = open.iter().cycle().skip(index + 1).take(wanted).copied().collect();
