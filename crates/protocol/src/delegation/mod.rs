@@ -27,3 +27,6 @@ mod uplink;
 pub use self::dispatcher::{Dispatch, Dispatcher, Grouping};
 pub use self::message::{Down, PeerMessage, Up};
 pub use self::uplink::{Uplink, UplinkAction};
+
+/// How often the leader asks a host through its relays, for as long as it wants them used.
+const ASK_EVERY: std::time::Duration = crate::clock::ms(100);

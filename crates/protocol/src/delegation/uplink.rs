@@ -12,8 +12,8 @@ use crate::message::{ToHost, ToLeader};
 use crate::{HostId, Time};
 
 const KEEP_ALIVE_EVERY: Duration = ms(10_000);
-/// The leader sends something twice a second, so it has stopped using the relays after this long.
-const RELAYED_FOR: Duration = ms(1_200);
+/// The leader has stopped using the relays if it has not asked for this long.
+const RELAYED_FOR: Duration = super::ASK_EVERY.saturating_mul(2);
 /// More than a step has.
 const BARRIERS: usize = 16;
 

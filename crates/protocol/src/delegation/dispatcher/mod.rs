@@ -320,7 +320,7 @@ impl Dispatcher {
                 self.is_wide
                     && group.hosts.len() < self.grouping.group_size
                     && group.delegate.zone == host.zone
-                    && !self.is_relayed(group.delegate.id)
+                    && !self.has_stalled(group.delegate.id)
             };
             match self.groups.values().find(has_room).map(|group| group.delegate.id) {
                 // A delegate must know of its group before any other host dials it.

@@ -2,15 +2,18 @@
 //!
 //! | the leader sees | what follows |
 //! | --- | --- |
-//! | a host that is silent, or leaves a message unacknowledged, for [`GRACE`] beyond a heartbeat | all that it may lack, and all that follows, goes through its relays too |
-//! | the same of more than a quarter of the hosts | nothing: the leader is cut off or the fleet overloaded, and more messages would not help |
-//! | that its direct link works, after [`SHORTEST_USE`] | that ends |
+//! | a direct link that is silent, or leaves a message unacknowledged, for [`GRACE`] beyond a heartbeat | the host is asked through its relays |
+//! | the same of more than a quarter of the links | nothing: the leader is cut off or the fleet overloaded, and more messages would not help |
+//! | that the link works again | the asking ends, since the host was only slow |
+//! | an answer, while the link is still stalled | all that the host may lack, and all that follows, goes through the relays too |
+//! | that the link works, after [`SHORTEST_USE`] | that ends |
 //! | that it still doesn't, after [`LONGEST_USE`] | the session is closed, and the host is as silent as it would have been |
 
 use std::time::Duration;
 
-use super::{Dispatcher, Route, direct};
+use super::{Dispatcher, Route, Session, direct};
 use crate::clock::ms;
+use crate::delegation::ASK_EVERY;
 use crate::delegation::message::{Down, Parcel};
 use crate::membership::Membership;
 use crate::message::Cadence;
@@ -26,53 +29,54 @@ const LONGEST_USE: Duration = ms(4_000);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Relays {
     hosts: Vec<HostId>,
-    used_since: Option<Time>,
+    stall: Option<Stall>,
     pub heard_directly: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Stall {
+    since: Time,
+    next_ask: Time,
+    is_relayed: bool,
 }
 
 impl Relays {
     pub fn in_use(&self) -> &[HostId] {
-        if self.used_since.is_some() { &self.hosts } else { &[] }
+        if self.stall.is_some_and(|stall| stall.is_relayed) { &self.hosts } else { &[] }
     }
 
     pub fn given_up_at(&self) -> Option<Time> {
-        self.used_since.map(|since| since + LONGEST_USE)
+        self.stall.map(|stall| stall.since + LONGEST_USE)
     }
 }
 
 impl Dispatcher {
-    pub(super) fn is_relayed(&self, host: HostId) -> bool {
-        self.session(host).is_some_and(|session| session.relays.used_since.is_some())
+    pub(super) fn has_stalled(&self, host: HostId) -> bool {
+        self.session(host).is_some_and(|session| session.relays.stall.is_some())
     }
 
-    /// Relaying triples a host's messages, so an overloaded fleet gets half of its `slack` first.
+    /// Asking adds to the messages of an overloaded fleet, so that gets half of its `slack` first.
     pub(super) fn tend_relays(&mut self, membership: &Membership, slack: Duration) {
-        let limit = Cadence::of(membership.hosts.len()).heartbeat + GRACE + slack / 2;
+        let (now, limit) = (self.now, Cadence::of(membership.hosts.len()).heartbeat + GRACE + slack / 2);
+        let is_stalled = |session: &Session| now > session.quiet_since().min(session.relays.heard_directly) + limit;
         let open = Vec::from_iter(self.groups.iter().filter(|(_, group)| group.open > 0).map(|(host, _)| *host));
+        let stalled = open.iter().filter_map(|host| self.session(*host)).filter(|session| is_stalled(session));
+        let may_ask = stalled.count() <= RELAYS.max(open.len() / 4);
         // Otherwise the first few would be everybody's relays.
         let are_most_open = open.len() > self.groups.len() / 2;
         let wanted = RELAYS.min(open.len().saturating_sub(1));
-        let quiet = open.iter().filter_map(|host| self.session(*host)).filter(|it| self.now > it.quiet_since() + limit);
-        let are_few_quiet = quiet.count() <= RELAYS.max(open.len() / 4);
         for (index, host) in open.iter().enumerate() {
             let Some(Route { session: Some(session), .. }) = self.routes.get_mut(host) else { continue };
-            let is_quiet = self.now > session.quiet_since() + limit;
+            let is_stalled = is_stalled(session);
             let relays = &mut session.relays;
-            if let Some(since) = relays.used_since {
-                relays
-                    .used_since
-                    .take_if(|_| self.now > since + SHORTEST_USE && self.now < relays.heard_directly + limit);
-            } else if is_quiet && are_few_quiet {
-                relays.used_since = Some(self.now);
-                let kept = session.stream.kept();
-                for relay in &relays.hosts {
-                    let Some(group) = self.groups.get_mut(relay) else { continue };
-                    group.parcels.insert(*host, Parcel { first: kept.first, ..session.stream.next_parcel() });
-                    kept.messages.iter().for_each(|message| group.add(*host, &session.stream, message));
-                }
-                self.has_batches = true;
+            if !is_stalled {
+                relays.stall.take_if(|stall| !stall.is_relayed || now > stall.since + SHORTEST_USE);
+            } else if may_ask {
+                relays.stall.get_or_insert(Stall { since: now, next_ask: now, is_relayed: false });
+            }
+            if relays.stall.is_some() {
+                self.bridge_stall(*host);
             } else if are_most_open
-                && !is_quiet
                 && (relays.hosts.len() < wanted || relays.hosts.iter().any(|relay| open.binary_search(relay).is_err()))
             {
                 relays.hosts = open.iter().cycle().skip(index + 1).take(wanted).copied().collect();
@@ -80,5 +84,25 @@ impl Dispatcher {
                 self.out.push_back(direct(*host, Down::Relays(hosts.collect())));
             }
         }
+    }
+
+    /// An empty parcel asks the host to answer through its relays for a while.
+    fn bridge_stall(&mut self, host: HostId) -> Option<()> {
+        let Session { stream, heard, relays, .. } = self.routes.get_mut(&host)?.session.as_mut()?;
+        let stall = relays.stall.as_mut()?;
+        let parcel = if !stall.is_relayed && *heard > stall.since {
+            stall.is_relayed = true;
+            stream.kept()
+        } else {
+            (self.now >= stall.next_ask).then(|| stream.next_parcel())?
+        };
+        stall.next_ask = self.now + ASK_EVERY;
+        for relay in &relays.hosts {
+            let Some(group) = self.groups.get_mut(relay) else { continue };
+            group.parcels.insert(host, Parcel { first: parcel.first, ..stream.next_parcel() });
+            parcel.messages.iter().for_each(|message| group.add(host, stream, message));
+        }
+        self.has_batches = true;
+        Some(())
     }
 }
