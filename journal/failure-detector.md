@@ -1,0 +1,37 @@
+# Asking before removing
+
+## The problem
+Two faults of the failure detector pulled in opposite directions.
+- Nearly every cut of 0.8 s between a host and the leader removed that healthy host. grey.toml had 352 healthy workers removed, and goodput 0.80.
+- On the main job, a trace showed survivors waiting 94 to 244 ms (median 170) between their last submission and the removal of a vanished host. [The fast timeout](patience.md)
+  was meant to be 150 ms, but was nearly always at its cap of 300.
+
+## A second way to every host
+| option | |
+| --- | --- |
+| A longer timeout | Every real loss pays for it, and the job would stand still for the whole cut. |
+| Peers vouch for a host that they hear in the all-reduce | Not built. Those bytes come from the data thread, so a hung control thread would be vouched for. And the job would still stand still, since the host's vote can't arrive. |
+| A probe through peers on demand, as in SWIM | Not built. It needs a handshake at the worst moment, and also leaves the vote stuck. |
+| **Relays that are dialled beforehand, and carry the host's own messages** | Chosen. It reuses the numbered sessions of [delegates](delegates.md): in a narrow job each host is its own delegate, and every delegate has dialled two others. |
+
+The failure detector knows nothing of this. It hears a host's heartbeats or it doesn't, and only the host's control thread makes them. The rules are in `delegation/dispatcher/relays.rs`.
+
+What failed:
+- **Relaying everything for a second, as soon as a host was quiet.** In the simulator's starved fleet a host that was merely slow then got each message three times, its relays got its heartbeats, and a healthy host was removed.
+  A leader that was behind found every host quiet, tripled its own load, and was deposed. Now the leader first asks with an empty parcel, relays only if the answer comes while the direct link is still stalled, and asks nobody if
+  more than a quarter are quiet.
+- **Accepting relayed messages after the session was closed.** A host that stayed cut off then seemed well for another second, while it heard nothing.
+
+A cut of more than 4 s still removes the host. The simulator's scripts have relays only where they ask for them, since a script's hold picks one message off a link and can't see into a batch. Its random runs have them.
+
+## A shorter timeout
+The fast timeout applies within a minute of a loss that stayed one. It was twice the longest silence that had ended in that minute, and much counted that could never have had a member removed.
+
+| counted before | now |
+| --- | --- |
+| The silences of hosts and workers that were starting or catching up | Only those of members, and any that had a member removed |
+| A worker's silence, which is never under 180 ms, against hosts; and a host's against workers | Each against its own kind. A worker's is measured by its agent, which asks the kernel |
+| The time that a message had waited in the leader's own queue | The silence as it was when the detector last looked. The leader's backlog is added to the limit as before, and now for twice as long as it lasted |
+| The heartbeat's period, doubled with the rest | Only the lateness is doubled |
+
+A host also sends a heartbeat as soon as one of its workers falls silent. The floor is still 150 ms, and a job that has lost nobody still waits 300 ms.
