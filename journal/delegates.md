@@ -1,13 +1,12 @@
 # Delegates
 
 ## The problem
-[At 1,000 hosts](thousand-hosts.md) the leader handled 13 messages for each host in each step, on one thread, and used a whole core. Most of
-that was system calls, TLS records and wake-ups, and not the protocol's own work.
+[At 1,000 hosts](thousand-hosts.md) the leader handled 13 messages for each host in each step, on one thread, and used a whole core.
 
 ## The options
 | option | |
 | --- | --- |
-| Hosts speak less often | 759261fb did that, with heartbeats up to 400 ms apart. It delays every detection, and votes and hashes can't be thinned. |
+| Hosts speak less often | 759261fb did that, with heartbeats up to 250 ms apart. It delays every detection, and votes and hashes can't be thinned. |
 | Delegates merge reports, votes and hashes into sets of hosts | Not built. Each kind of message needs a rule for merging, one for a difference, and one for a delegate that dies with half a set. |
 | **Delegates carry the messages whole, in batches** | Chosen. It is a transport below the machines (`protocol/delegation`), so no rule of the protocol knows of it, and a mismatch names its ranks as before. The leader still decodes every message. |
 

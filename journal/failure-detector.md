@@ -4,7 +4,7 @@
 Two faults of the failure detector pulled in opposite directions.
 - Nearly every cut of 0.8 s between a host and the leader removed that healthy host. grey.toml had 352 healthy workers removed, and goodput 0.80.
 - On the main job, a trace showed survivors waiting 94 to 244 ms (median 170) between their last submission and the removal of a vanished host. [The fast timeout](patience.md)
-  was meant to be 150 ms, but was nearly always at its cap of 300.
+  was meant to be 150 ms. Those waits fit a timeout near its cap of 300.
 
 ## A second way to every host
 | option | |
