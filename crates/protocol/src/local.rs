@@ -105,6 +105,8 @@ pub enum ToAgent {
     Evaluate(Option<EvaluationRequest>),
     /// It is getting on with work that may take this much longer.
     Excuse(Duration),
+    /// It has submitted all of its tensors, and will take a while to hash its state for `Close`.
+    Submitted,
 }
 
 /// How a worker ends a step.
@@ -136,6 +138,8 @@ pub struct AttemptStart {
     /// Some members took part in the last step, and have hashed its result. One that has replayed it
     /// after a dispute doesn't count.
     pub has_veterans: bool,
+    /// See [`crate::job_state::JobState::defers_audit`].
+    pub defers_audit: bool,
     /// If nothing changes, each later step deals this many samples before the worker's, to it, and after.
     pub seat: [u64; 3],
     /// The same for a last step that has fewer samples.

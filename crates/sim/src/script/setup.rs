@@ -33,6 +33,8 @@ pub struct Setup {
     pub late_hosts: usize,
     /// Hosts are dealt out to so many zones in turn.
     pub zones: usize,
+    /// How many lanes the all-reduce has.
+    pub lanes: u16,
     /// When hosts get delegates and relays. There are no relays unless a script asks, since a hold can't pick a message out of a batch.
     pub grouping: Grouping,
     /// How many workers each host runs.
@@ -96,6 +98,7 @@ impl Default for Setup {
             late_hosts: 0,
             zones: 1,
             grouping: Grouping { relays_from: usize::MAX, ..Grouping::default() },
+            lanes: 1,
             workers_per_host: 1,
             min_workers: 1,
             coordinators: 1,
@@ -211,6 +214,7 @@ impl Setup {
             compute: self.compute.mul_f64(perturbation.compute),
             latency: perturbation.latency,
             zones: self.zones,
+            lanes: self.lanes,
             grouping: self.grouping,
             tuning: instep_reduce::Tuning { direct_up_to: 48, radix: 6, intake: 4096, links: 1, window: 2 },
             tensors: 2,

@@ -72,6 +72,8 @@ pub struct Worker {
     /// dispute. A dispute that begins then may be about this state, whether or not its hash was reported.
     outlived_members: Option<AttemptId>,
     doubt: Option<Doubt>,
+    /// It has been told to replay this attempt, and to report the hash of the result.
+    must_report: Option<AttemptId>,
     /// What `JobState::repeats_of` said when it was last given a step.
     repeats: usize,
     checks: StateChecks,
@@ -319,6 +321,7 @@ impl Host {
                 }
                 return;
             }
+            ToAgent::Submitted => return attempt.iter_mut().for_each(|attempt| attempt.report(cx)),
             ToAgent::Close { attempt: id, hashes, last, ends_loop, finish } => {
                 self.result_hashes.report(cx);
                 if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
@@ -346,6 +349,8 @@ impl Host {
                 }
             }
             ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed } => {
+                // The leader must first know whether this worker could have missed a change.
+                self.result_hashes.report(cx);
                 self.result_hashes.handle_answer(cx, serial, snapshot, (!may_be_borrowed).then_some(hashes));
                 if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
                     saving.handle_hashed(cx, serial, Some(hashes), may_be_borrowed);
