@@ -20,7 +20,6 @@ What failed:
 - **Relaying everything for a second, as soon as a host was quiet.** In the simulator's starved fleet a host that was merely slow then got each message three times, its relays got its heartbeats, and a healthy host was removed.
   A leader that was behind found every host quiet, tripled its own load, and was deposed. Now the leader first asks with an empty parcel, relays only if the answer comes while the direct link is still stalled, and asks nobody if
   more than a quarter are quiet.
-- **Counting only a host's own messages as signs of life.** A starved relay was removed as silent while the leader was reading the parcels that it passed on. Now a batch counts for its sender, and so does an empty answer.
 - **Accepting relayed messages after the session was closed.** A host that stayed cut off then seemed well for another second, while it heard nothing.
 
 A cut of more than 4 s still removes the host. The simulator's scripts have relays only where they ask for them, since a script's hold picks one message off a link and can't see into a batch. Its random runs have them.

@@ -217,23 +217,12 @@ impl Dispatcher {
             }
             Up::Batch(parcels) => {
                 session.relays.heard_directly = self.now;
-                // Only a control thread passes parcels on or answers an ask, and a busy one may do so before its heartbeat.
-                let mut alive = BTreeSet::from([host]);
                 // A host that has not had its `Close` hears nothing, and must not seem well. It will send these again.
                 for (host, parcel) in parcels {
-                    if self.is_closing(host) {
-                        continue;
+                    if !self.is_closing(host) {
+                        self.accept(host, parcel);
                     }
-                    if parcel.messages.is_empty() && self.has_stalled(host) {
-                        alive.insert(host);
-                    }
-                    self.accept(host, parcel);
                 }
-                let is_delivered =
-                    |host: &HostId| matches!(self.out.back(), Some(Dispatch::Deliver(from, _)) if from == host);
-                alive.retain(|host| !is_delivered(host));
-                let sign_of_life = |host| Dispatch::Deliver(host, ToLeader::Delegation(Up::KeepAlive));
-                self.out.extend(alive.into_iter().map(sign_of_life));
             }
             Up::Close(_) | Up::KeepAlive => {}
         }
