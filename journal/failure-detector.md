@@ -20,6 +20,9 @@ What failed:
 - **Relaying everything for a second, as soon as a host was quiet.** In the simulator's starved fleet a host that was merely slow then got each message three times, its relays got its heartbeats, and a healthy host was removed.
   A leader that was behind found every host quiet, tripled its own load, and was deposed. Now the leader first asks with an empty parcel, relays only if the answer comes while the direct link is still stalled, and asks nobody if
   more than a quarter are quiet.
+- **Taking any message after the ask for its answer.** A host with a long queue acknowledges late, so it looked stalled and answering at once, and was relayed for good. Now the answer must come through a relay
+  and overtake the direct link, and a host that proves only slow has its limit doubled.
+- **Counting the parcels that a relay passes on as its signs of life.** That hid the delays by which the leader knows an overload, and starved hosts were removed as late.
 - **Accepting relayed messages after the session was closed.** A host that stayed cut off then seemed well for another second, while it heard nothing.
 
 A cut of more than 4 s still removes the host. The simulator's scripts have relays only where they ask for them, since a script's hold picks one message off a link and can't see into a batch. Its random runs have them.

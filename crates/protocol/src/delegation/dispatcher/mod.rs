@@ -218,9 +218,13 @@ impl Dispatcher {
             Up::Batch(parcels) => {
                 session.relays.heard_directly = self.now;
                 // A host that has not had its `Close` hears nothing, and must not seem well. It will send these again.
-                for (host, parcel) in parcels {
-                    if !self.is_closing(host) {
-                        self.accept(host, parcel);
+                for (sender, parcel) in parcels {
+                    if self.is_closing(sender) {
+                        continue;
+                    }
+                    self.accept(sender, parcel);
+                    if sender != host {
+                        self.handle_relayed(sender);
                     }
                 }
             }

@@ -4,8 +4,8 @@
 //! | --- | --- |
 //! | a direct link that is silent, or leaves a message unacknowledged, for [`GRACE`] beyond a heartbeat | the host is asked through its relays |
 //! | the same of more than a quarter of the links | nothing: the leader is cut off or the fleet overloaded, and more messages would not help |
-//! | that the link works again | the asking ends, since the host was only slow |
-//! | an answer, while the link is still stalled | all that the host may lack, and all that follows, goes through the relays too |
+//! | that the link has worked before the answer comes | the asking ends. The host is only slow, so its limit doubles for a while |
+//! | an answer that has overtaken the link, in either direction | all that the host may lack, and all that follows, goes through the relays too |
 //! | that the link works, after [`SHORTEST_USE`] | that ends |
 //! | that it still doesn't, after [`LONGEST_USE`] | the session is closed, and the host is as silent as it would have been |
 
@@ -25,12 +25,16 @@ const GRACE: Duration = ms(40);
 const SHORTEST_USE: Duration = ms(1_000);
 /// After a longer stall, a new connection is quicker than TCP's backoff.
 const LONGEST_USE: Duration = ms(4_000);
+/// How long a slow host's limit stays doubled, and how often it can be doubled.
+const SLOWNESS: (Duration, u32) = (ms(5_000), 6);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Relays {
     hosts: Vec<HostId>,
     stall: Option<Stall>,
     pub heard_directly: Time,
+    /// Until when its limit is doubled, and how many times.
+    slowness: (Time, u32),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,8 +49,19 @@ impl Relays {
         if self.stall.is_some_and(|stall| stall.is_relayed) { &self.hosts } else { &[] }
     }
 
+    fn doublings(&self, now: Time) -> u32 {
+        if now < self.slowness.0 { self.slowness.1 } else { 0 }
+    }
+
     pub fn given_up_at(&self) -> Option<Time> {
         self.stall.map(|stall| stall.since + LONGEST_USE)
+    }
+}
+
+impl Session {
+    /// Up to when the direct link is known to have worked. While the relays carry messages too, that holds only for the way up.
+    fn worked_until(&self) -> Time {
+        self.quiet_since().min(self.relays.heard_directly)
     }
 }
 
@@ -58,7 +73,8 @@ impl Dispatcher {
     /// Asking adds to the messages of an overloaded fleet, so that gets half of its `slack` first.
     pub(super) fn tend_relays(&mut self, membership: &Membership, slack: Duration) {
         let (now, limit) = (self.now, Cadence::of(membership.hosts.len()).heartbeat + GRACE + slack / 2);
-        let is_stalled = |session: &Session| now > session.quiet_since().min(session.relays.heard_directly) + limit;
+        let is_stalled =
+            |session: &Session| now > session.worked_until() + limit * (1 << session.relays.doublings(now));
         let open = Vec::from_iter(self.groups.iter().filter(|(_, group)| group.open > 0).map(|(host, _)| *host));
         let stalled = open.iter().filter_map(|host| self.session(*host)).filter(|session| is_stalled(session));
         let may_ask = stalled.count() <= RELAYS.max(open.len() / 4);
@@ -67,15 +83,26 @@ impl Dispatcher {
         let wanted = RELAYS.min(open.len().saturating_sub(1));
         for (index, host) in open.iter().enumerate() {
             let Some(Route { session: Some(session), .. }) = self.routes.get_mut(host) else { continue };
-            let is_stalled = is_stalled(session);
+            let (is_stalled, worked_until) = (is_stalled(session), session.worked_until());
             let relays = &mut session.relays;
-            if !is_stalled {
-                relays.stall.take_if(|stall| !stall.is_relayed || now > stall.since + SHORTEST_USE);
-            } else if may_ask {
-                relays.stall.get_or_insert(Stall { since: now, next_ask: now, is_relayed: false });
+            match relays.stall {
+                None if is_stalled && may_ask => {
+                    relays.stall = Some(Stall { since: now, next_ask: now, is_relayed: false })
+                }
+                Some(Stall { since, is_relayed: false, .. }) if worked_until >= since => {
+                    relays.stall = None;
+                    relays.slowness = (now + SLOWNESS.0, SLOWNESS.1.min(relays.doublings(now) + 1));
+                }
+                Some(Stall { since, is_relayed: true, .. }) if !is_stalled && now > since + SHORTEST_USE => {
+                    relays.stall = None;
+                }
+                _ => {}
             }
-            if relays.stall.is_some() {
-                self.bridge_stall(*host);
+            if let Some(stall) = relays.stall {
+                if now >= stall.next_ask {
+                    let empty = session.stream.next_parcel();
+                    self.send_through_relays(*host, empty);
+                }
             } else if are_most_open
                 && (relays.hosts.len() < wanted || relays.hosts.iter().any(|relay| open.binary_search(relay).is_err()))
             {
@@ -86,23 +113,28 @@ impl Dispatcher {
         }
     }
 
-    /// An empty parcel asks the host to answer through its relays for a while.
-    fn bridge_stall(&mut self, host: HostId) -> Option<()> {
-        let Session { stream, heard, relays, .. } = self.routes.get_mut(&host)?.session.as_mut()?;
-        let stall = relays.stall.as_mut()?;
-        let parcel = if !stall.is_relayed && *heard > stall.since {
+    /// A parcel of this host has come through another, and has been accepted.
+    pub(super) fn handle_relayed(&mut self, host: HostId) {
+        let Some(Route { session: Some(session), .. }) = self.routes.get_mut(&host) else { return };
+        let worked_until = session.worked_until();
+        if let Some(stall) = session.relays.stall.as_mut().filter(|it| !it.is_relayed && worked_until < it.since) {
             stall.is_relayed = true;
-            stream.kept()
-        } else {
-            (self.now >= stall.next_ask).then(|| stream.next_parcel())?
+            let kept = session.stream.kept();
+            self.send_through_relays(host, kept);
+        }
+    }
+
+    /// Any parcel, even an empty one, asks the host to answer through its relays for a while.
+    fn send_through_relays(&mut self, host: HostId, parcel: Parcel) {
+        let Some(Route { session: Some(Session { stream, relays, .. }), .. }) = self.routes.get_mut(&host) else {
+            return;
         };
-        stall.next_ask = self.now + ASK_EVERY;
+        relays.stall.iter_mut().for_each(|stall| stall.next_ask = self.now + ASK_EVERY);
         for relay in &relays.hosts {
             let Some(group) = self.groups.get_mut(relay) else { continue };
             group.parcels.insert(host, Parcel { first: parcel.first, ..stream.next_parcel() });
             parcel.messages.iter().for_each(|message| group.add(host, stream, message));
         }
         self.has_batches = true;
-        Some(())
     }
 }
