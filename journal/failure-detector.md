@@ -37,4 +37,7 @@ The fast timeout applies within a minute of a loss that stayed one. It was twice
 | The time that a message had waited in the leader's own queue | The silence as it was when the detector last looked. The leader's backlog is added to the limit as before, and now for twice as long as it lasted |
 | The heartbeat's period, doubled with the rest | Only the lateness is doubled |
 
+In the other direction, a member's host that was silent for 175 ms or more gets twice that as its own limit, for 30 s and up to 800 ms. Before, it had to be removed once to earn that. The simulator's starved
+fleet showed the gap: one host fell behind before enough others had for the fleet to get its slack, was silent for 258 ms, and was removed at 381 ms half a second later.
+
 A host also sends a heartbeat as soon as one of its workers falls silent. The floor is still 150 ms, and a job that has lost nobody still waits 300 ms.

@@ -24,6 +24,8 @@ use crate::{HostId, Step, Time, WorkerId, notice};
 /// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
 /// out anything longer costs more than removing it again.
 const HICCUP: Duration = ms(800);
+/// A member's host that is heard again after this long gets more patience too, since it has come halfway to its removal.
+const LONG_SILENCE: Duration = ms(175);
 /// How long a new leader waits for members to connect.
 const ARRIVAL: Duration = ms(500);
 /// The extra wait of a leader that finds most of the fleet silent.
@@ -131,10 +133,14 @@ impl FailureDetector {
         // The rest may have been spent in this leader's queue, which is emptied before each look.
         let seen = cx.job.membership.host(host).map(|_| silence.saturating_sub(cx.since(self.last_look)));
         self.patience.handle_heard(cx.now, whole(host), silence, seen.unwrap_or_default());
-        if (PATIENCE..HICCUP).contains(&silence)
-            && let Some(reputation) = self.reputations.get_mut(&whole(host))
-        {
+        let is_long = seen.is_some_and(|seen| seen >= LONG_SILENCE)
+            || (silence >= PATIENCE && self.reputations.contains_key(&whole(host)));
+        if is_long && silence < HICCUP {
+            let reputation = self.reputations.entry(whole(host)).or_default();
             reputation.patience = reputation.patience.max(2 * silence).min(HICCUP);
+            if reputation.strikes == 0 {
+                reputation.last = cx.now;
+            }
         }
     }
 
