@@ -39,6 +39,8 @@ pub enum ToHost {
         record: Box<JobState>,
         /// The URL of the job's store, with its options.
         store: Option<String>,
+        /// The host asks for relays before it downloads the snapshot.
+        is_in_herd: bool,
     },
     Entry(Entry),
     /// For the host's [`Uplink`](crate::delegation::Uplink).
@@ -133,6 +135,7 @@ pub enum ToHost {
     /// Offer no candidates until this peer answers or is no longer a member.
     MustReach(HostInfo),
     Directory(Vec<HostInfo>),
+    Join(super::JoinMessage),
     Inquiry(Inquiry),
     /// Answered with `ToLeader::Pieces`.
     ListPieces,
