@@ -358,7 +358,8 @@ impl FailureDetector {
         let mut is_any_suspected = false;
         for (crew, peer) in peers() {
             let earned = self.reputations.get(&whole(crew.host.id)).map(|reputation| reputation.patience);
-            let (patience, silence) = (usual.max(earned.unwrap_or_default()), cx.since(peer.heard));
+            let patience = usual.max(earned.unwrap_or_default() + cx.fleet.slack());
+            let silence = cx.since(peer.heard);
             if judges_hosts && silence > patience {
                 proposal.remove_all(crew.workers(), RemovalCause::Silent);
                 proposal.because(format!("{} was silent for {} ms", crew.host.name, silence.as_millis()));
