@@ -37,6 +37,19 @@ The fast timeout applies within a minute of a loss that stayed one. It was twice
 | The time that a message had waited in the leader's own queue | The silence as it was when the detector last looked. The leader's backlog is added to the limit as before, and now for twice as long as it lasted |
 | The heartbeat's period, doubled with the rest | Only the lateness is doubled |
 
+**That alone gained little.** On a quiet 32-core machine the main job's healthy hosts were still silent for 100 to 168 ms in every four seconds, so the limit stayed at 267 to 307 ms, and the median stall for a
+vanished host was 217 ms (one run of 130 s; a paused worker was removed after 181 and 196 ms). A fixed 150 ms would have removed healthy hosts. The cause was the scheduler: 512 workers wake together, and the control thread
+waits its turn among them. Four agents got each of these settings, in one job on a machine with a load of 200:
+
+| the control thread | wait for a core at each wake-up, ms |
+| --- | --- |
+| as it was | 6.1 |
+| a time slice of 0.1 ms, which needs no privilege | 4.9 |
+| **niceness -10** | 0.8 |
+| both | 0.7 |
+
+So the agent's control thread and the coordinator's loop lower their niceness by 10 where they may.
+
 In the other direction, a member's host that was silent for 175 ms or more gets twice that as its own limit, for 30 s and up to 800 ms. Before, it had to be removed once to earn that. The simulator's starved
 fleet showed the gap: one host fell behind before enough others had for the fleet to get its slack, was silent for 258 ms, and was removed at 381 ms half a second later.
 

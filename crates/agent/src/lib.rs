@@ -23,6 +23,7 @@ mod locals;
 mod memory;
 mod message;
 mod notices;
+mod priority;
 mod restarts;
 mod result_buffers;
 mod saver;
@@ -50,6 +51,7 @@ use self::launcher::JobStage;
 pub use self::launcher::Outcome;
 pub use self::message::{Purpose, ToPeer};
 pub use self::notices::Notices;
+pub use self::priority::raise_thread_priority;
 pub use self::restarts::RestartPolicy;
 
 /// The longest that the exit waits for the disk, and for the agent's threads to let go of shared memory.
@@ -135,7 +137,10 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     let thread = std::thread::Builder::new().name("instep-control".into());
     let control_runtime = single_threaded()?;
     let control_thread = thread
-        .spawn(move || control_runtime.block_on(control.run(door, coordinators, security)))
+        .spawn(move || {
+            raise_thread_priority();
+            control_runtime.block_on(control.run(door, coordinators, security))
+        })
         .map_err(failed_to("start threads"))?;
 
     // Children die with the thread that started them, so that is this one, which lasts.

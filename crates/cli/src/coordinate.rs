@@ -162,6 +162,7 @@ impl JobArgs {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let etcd_thread = Builder::new_multi_thread().worker_threads(1).thread_name("instep-etcd").enable_all().build()?;
+    instep_agent::raise_thread_priority();
     let outcome = crate::block_on(async {
         let security = args.security.load()?;
         let listen = match args.listen.rsplit_once(':') {
@@ -227,6 +228,7 @@ pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -
     let published = crate::local_job::publish(dir, &address).ok();
     std::thread::Builder::new().name("instep-leader".into()).spawn(move || {
         let _published = published;
+        instep_agent::raise_thread_priority();
         crate::log_queue::print_fatal(runtime.block_on(shell.run(listener)));
         std::process::exit(1);
     })?;
