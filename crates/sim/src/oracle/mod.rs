@@ -9,6 +9,7 @@
 mod blame;
 mod copies;
 mod forks;
+mod kept_steps;
 mod notices;
 mod receipts;
 mod records;
@@ -83,6 +84,8 @@ struct Seen {
 
 #[derive(Default)]
 pub struct Oracle {
+    /// The newest record, and the ids of the snapshots that it keeps if the job has no store.
+    kept_on_disks: (instep_protocol::commit::RecordId, Vec<u64>),
     pace: Pace,
     attempts: FxHashMap<AttemptId, Seen>,
     /// The first attempt that was seen in each epoch.

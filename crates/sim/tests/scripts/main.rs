@@ -16,6 +16,7 @@ mod frozen_states;
 mod full_store;
 mod handover;
 mod herds;
+mod kept_steps;
 mod lanes;
 mod large_spares;
 mod last_copies;
