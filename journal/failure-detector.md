@@ -34,7 +34,7 @@ The fast timeout applies within a minute of a loss that stayed one. It was twice
 | --- | --- |
 | The silences of hosts and workers that were starting or catching up | Only those of members, and any that had a member removed |
 | A worker's silence, which is never under 180 ms, against hosts; and a host's against workers | Each against its own kind. A worker's is measured by its agent, which asks the kernel |
-| The time that a message had waited in the leader's own queue | The silence as it was when the detector last looked. The leader's backlog is added to the limit as before, and now for twice as long as it lasted |
+| The time that a message had waited in the leader's own queue | The silence as it was when the detector last looked. The leader's backlog is added to the limit as before, and now for twice as long as it lasted, up to 200 ms. Without that cap, a leader that woke from a pause was a slow standby, and a takeover took 2 s |
 | The heartbeat's period, doubled with the rest | Only the lateness is doubled |
 
 **That alone gained little.** On a quiet 32-core machine the main job's healthy hosts were still silent for 100 to 168 ms in every four seconds, so the limit stayed at 267 to 307 ms, and the median stall for a

@@ -24,6 +24,8 @@ const LONGEST_SUDDEN_DELAY: Duration = ms(2_000);
 /// waiting for a lost host does. They go without the first part of the slack: it begins where delays near the failure timeout.
 const NARROW_FLEET: usize = 48;
 const NARROW_FLEETS_DISCOUNT: Duration = ms(500);
+/// Whatever held this coordinator up may have held up hosts too. So a backlog counts for twice as long as it was, up to this.
+const BACKLOG_LINGERS: Duration = ms(200);
 const MOST_SLACK: Duration = ms(10_000);
 
 /// The longest recent delay of one source. A longer one is remembered for longer.
@@ -52,7 +54,6 @@ impl PeakDelay {
 pub struct Overload {
     late_hosts: BTreeMap<HostId, PeakDelay>,
     backlog: Duration,
-    /// Whatever held this coordinator up may have held up hosts too, so its backlog counts for twice as long as it was.
     backlog_until: Time,
     slack: Duration,
 }
@@ -67,7 +68,7 @@ impl Overload {
 
     pub fn handle_backlog(&mut self, now: Time, backlog: Duration) {
         if backlog >= self.backlog || now >= self.backlog_until {
-            (self.backlog, self.backlog_until) = (backlog, now + 2 * backlog);
+            (self.backlog, self.backlog_until) = (backlog, now + BACKLOG_LINGERS.min(2 * backlog));
         }
     }
 
