@@ -47,6 +47,7 @@ pub enum Event {
     Overflow(AttemptId, Arc<Signature>),
     NonFinite(AttemptId, Vec<NonFinitePart>),
     PeerReached(HostId),
+    Echoed(Option<instep_protocol::message::LineRate>),
     Written(WriteId, Sink, Result<(), Failure>),
     WriteDropped(WriteId),
     RecordSaved(RecordId, bool),

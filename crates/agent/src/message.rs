@@ -14,6 +14,8 @@ pub enum Purpose {
     Fetch,
     /// Answered with the host's id.
     Probe,
+    /// Each frame that follows is sent back.
+    Echo,
     /// `PeerMessage`s follow both ways, between a host and its delegate.
     Delegate { from: HostId },
 }

@@ -147,7 +147,7 @@ fn concern(host: &HostStatus) -> u8 {
     let any = |state| host.workers.iter().any(|(_, theirs)| *theirs == state);
     match () {
         () if host.disk_failing || host.silent_ms >= SILENT_MS || any(WorkerState::Silent) => 0,
-        () if any(WorkerState::Stalled) || !host.cannot_reach.is_empty() => 0,
+        () if any(WorkerState::Stalled) || !host.cannot_reach.is_empty() || host.thin_line.is_some() => 0,
         () if any(WorkerState::Learning) || any(WorkerState::Resting) => 1,
         () if any(WorkerState::Computing) => 2,
         () => 3,
@@ -171,6 +171,7 @@ fn activity(host: &HostStatus) -> String {
         .chain(silence)
         .chain(disk)
         .chain(unreached)
+        .chain(host.thin_line.map(|line| line.to_string()))
         .collect::<Vec<_>>()
         .join(", ")
 }

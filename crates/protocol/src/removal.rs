@@ -21,6 +21,7 @@ pub enum RemovalCause {
     Late,
     Straggler,
     BrokenLink,
+    ThinLine,
     Evicted,
     /// The job had more members than it can use.
     Surplus,
@@ -35,7 +36,7 @@ pub enum RemovalCause {
 }
 
 impl RemovalCause {
-    pub const NAMES: [(Self, &str); 15] = [
+    pub const NAMES: [(Self, &str); 16] = [
         (Self::Left, "left"),
         (Self::Aside, "aside"),
         (Self::Exited, "exited"),
@@ -44,6 +45,7 @@ impl RemovalCause {
         (Self::Late, "late"),
         (Self::Straggler, "straggler"),
         (Self::BrokenLink, "broken_link"),
+        (Self::ThinLine, "thin_line"),
         (Self::Evicted, "evicted"),
         (Self::Surplus, "surplus"),
         (Self::Drift, "drift"),

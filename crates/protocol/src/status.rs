@@ -139,6 +139,8 @@ pub struct HostStatus {
     pub has_notice: bool,
     /// The names of the hosts that it can't reach, if that keeps its workers out of the job.
     pub cannot_reach: Vec<String>,
+    /// Its network is too slow, which keeps its workers out of the job.
+    pub thin_line: Option<crate::message::ThinLine>,
     pub workers: Vec<(String, WorkerState)>,
     pub catching_up: Option<CatchingUp>,
     pub network: NetworkCounts,

@@ -32,18 +32,55 @@ pub struct Breaks {
     silent: u32,
 }
 
+/// What all of a machine's links to other hosts share.
+#[derive(Clone, Copy, Default)]
+struct HostLine {
+    thin_until: Time,
+    bytes_per_second: u64,
+    /// When it will have carried all that it has been given.
+    free_at: Time,
+}
+
+/// The rate of a line that is not thin.
+const FULL_RATE: u64 = 1 << 30;
+
 /// Nodes are the machines, then the seats, then the ledger.
 pub struct Net {
     machines: usize,
     nodes: usize,
     paths: Vec<Path>,
+    /// By machine.
+    lines: Vec<HostLine>,
     pub connections: Vec<Connection>,
 }
 
 impl Net {
     pub fn new(machines: usize, seats: usize) -> Self {
         let nodes = machines + seats + 1;
-        Self { machines, nodes, paths: vec![Path::default(); nodes * nodes], connections: Vec::new() }
+        let (paths, lines) = (vec![Path::default(); nodes * nodes], vec![HostLine::default(); machines]);
+        Self { machines, nodes, paths, lines, connections: Vec::new() }
+    }
+
+    pub fn throttle(&mut self, machine: usize, bytes_per_second: u64, until: Time) {
+        self.lines[machine] = HostLine { thin_until: until, bytes_per_second, ..self.lines[machine] };
+    }
+
+    /// The bytes a second that pass between two machines.
+    pub fn rate(&self, now: Time, ends: [usize; 2]) -> u64 {
+        let lines = ends.into_iter().map(|end| self.lines[end]);
+        lines.filter(|line| now < line.thin_until).map(|line| line.bytes_per_second).fold(FULL_RATE, u64::min)
+    }
+
+    /// Holds up the next packet between two machines until their lines have carried so many bytes.
+    pub fn carry(&mut self, now: Time, from: usize, to: usize, bytes: usize) {
+        for end in [from, to] {
+            let line = &mut self.lines[end];
+            if now < line.thin_until && bytes > 0 {
+                line.free_at = line.free_at.max(now) + Time::from_secs_f64(bytes as f64 / line.bytes_per_second as f64);
+                let path = &mut self.paths[from * self.nodes + to];
+                path.last_arrival = path.last_arrival.max(line.free_at);
+            }
+        }
     }
 
     pub fn seat(&self, seat: usize) -> usize {
@@ -66,7 +103,8 @@ impl Net {
 
     /// The times at which the cuts end, and at which what they hold up arrives.
     pub fn deadlines(&mut self) -> impl Iterator<Item = &mut Time> {
-        self.paths.iter_mut().flat_map(|path| [&mut path.cut_until, &mut path.last_arrival])
+        let cuts = self.paths.iter_mut().flat_map(|path| [&mut path.cut_until, &mut path.last_arrival]);
+        cuts.chain(self.lines.iter_mut().map(|line| &mut line.thin_until))
     }
 
     pub fn breaks(&self, from: usize, to: usize) -> Breaks {

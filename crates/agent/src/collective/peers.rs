@@ -39,6 +39,7 @@ impl Server {
                     Ok(Ok((Purpose::Delegate { from }, _))) => {
                         crate::delegates::serve(from, reader, writer, &server.event_sender).await
                     }
+                    Ok(Ok((Purpose::Echo, _))) => super::echo::serve(reader, writer).await,
                     Ok(Ok((Purpose::Probe, _))) => answer_probe(server.me, writer).await,
                     _ => {}
                 }

@@ -16,6 +16,7 @@ fn fleet(hosts: usize, each: usize) -> Status {
         disk_failing: false,
         has_notice: false,
         cannot_reach: Vec::new(),
+        thin_line: None,
         network: Default::default(),
         workers: (1..=each).map(|serial| (format!("{host:016x}.{serial}"), WorkerState::Waiting)).collect(),
     };

@@ -15,6 +15,7 @@ pub mod hang;
 mod held_messages;
 mod integrity;
 mod learning;
+mod line_tests;
 mod persist;
 mod workers;
 
@@ -124,6 +125,7 @@ pub struct Host {
     /// The inquiry that was last given a promise, until that promise is written.
     inquiry: Option<(Link, Inquiry)>,
     must_reach: Vec<HostInfo>,
+    line_tests: line_tests::LineTests,
     expected_peers: expected_peers::ExpectedPeers,
     /// Since when some workers have been ready to join while others were still catching up.
     gathering: Option<Time>,
@@ -188,6 +190,7 @@ impl Host {
             traces: Traces::default(),
             inquiry: None,
             must_reach: Vec::new(),
+            line_tests: Default::default(),
             expected_peers: Default::default(),
             gathering: None,
             finished_by: None,
@@ -421,6 +424,8 @@ impl Host {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
                 self.must_reach.push(peer);
             }
+            ToHost::TestLine(test) => self.line_tests.handle_request(&mut self.cx, test),
+            ToHost::LineTooThin(rate, test) => self.line_tests.handle_too_thin(&self.cx, rate, test),
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
             ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) | ToHost::Delegation(_) => {}
@@ -657,6 +662,16 @@ impl Host {
         }
     }
 
+    /// The answer to [`Action::TimeEcho`]. `None` if the peer could not be dialled.
+    pub fn handle_echo(&mut self, rate: Option<crate::message::LineRate>) {
+        self.line_tests.handle_echo(&mut self.cx, rate);
+    }
+
+    /// Whether it was removed for its links or its line, and they are no better yet.
+    fn keeps_out(&self) -> bool {
+        !self.must_reach.is_empty() || self.line_tests.thin_line().is_some()
+    }
+
     pub fn handle_peer_reached(&mut self, peer: HostId) {
         self.must_reach.retain(|other| other.id != peer);
         self.copying.handle_peer_reached(&self.cx, peer);
@@ -779,6 +794,7 @@ impl Host {
         self.save_reserve_if_cut_off();
         self.must_reach.retain(|peer| self.cx.job.membership.host(peer.id).is_some());
         self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
+        self.line_tests.do_chores(&mut self.cx);
         self.copying.do_chores(&mut self.cx);
         // Only a leader that goes on from our record shows that the older pieces can go, as in `needed_from`.
         if self.exported.take_if(|(_, at)| self.cx.since(*at) >= EXPORT_LASTS).is_some() && self.has_live_leader() {
@@ -828,6 +844,7 @@ impl Host {
             budget: self.cx.budget,
             unreached: self.copying.unreached(&self.cx),
             must_reach: self.must_reach.iter().map(|peer| peer.id).collect(),
+            thin_line: self.line_tests.thin_line(),
             misses_leader: self.cx.since(self.last_heard) >= copying::MISSES_LEADER_AFTER,
             moved: self.cx.activity.moved(),
             saving: self.cx.saving_progress(),

@@ -125,6 +125,10 @@ pub enum ToHost {
     Evict(Vec<Serial>),
     /// Offer no candidates until this peer answers or is no longer a member.
     MustReach(HostInfo),
+    /// Answered with `ToLeader::LineTested`, unless no peer can be dialled.
+    TestLine(super::LineTest),
+    /// The host's line has this rate. Offer no candidates until it passes this test.
+    LineTooThin(super::LineRate, super::LineTest),
     Directory(Vec<HostInfo>),
     Inquiry(Inquiry),
     /// Answered with `ToLeader::Pieces`.

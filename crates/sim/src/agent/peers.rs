@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use instep_protocol::message::LineRate;
 use instep_protocol::{HostId, Time};
 use instep_reduce::{ConnectionEvent, ConnectionId, Inflow, LinkAction, LinkMessage, Links};
 
@@ -141,6 +142,15 @@ impl Agent {
         }
     }
 
+    /// The echo shares no line with the all-reduce, so it finds the highest rate that a real one could.
+    pub(super) fn time_echo(&self, world: &mut World, peer: HostId, bytes: u64) {
+        world.count("echoes between hosts");
+        let machine = world.machine_of(peer).filter(|machine| world.answers(self.machine, *machine));
+        let rate = machine.map(|machine| world.net.rate(world.now, [self.machine, machine]));
+        let took = rate.map_or(DIAL, |rate| ms((1 + 1_000 * bytes / rate).min(1_000)));
+        world.after(took, Event::Agent(self.pid, Input::Echoed(rate.map(LineRate))));
+    }
+
     pub(super) fn tick_links(&mut self, world: &mut World, period: Duration) {
         for lane in 0..self.peers.len() {
             let peers = &mut self.peers[lane];
@@ -245,6 +255,7 @@ impl Agent {
             world.count("chunks in further lanes");
         }
         let wire = connection.wire;
+        world.net.carry(world.now, self.machine, world.homes[peer.boot as Pid], payload.len());
         self.send_packet(world, peer, PeerPacket::Message { wire, breaks, message, payload });
     }
 

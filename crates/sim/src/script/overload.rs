@@ -33,6 +33,13 @@ impl Script {
         })
     }
 
+    /// A host's links to the others carry only so many bytes of chunks a second, all together.
+    pub fn throttle_host(&mut self, host: usize, bytes_per_second: u64) -> Ongoing {
+        self.begin(&format!("m{host} gets {bytes_per_second} bytes a second"), Reach::Shared, |cluster, until| {
+            cluster.world.net.throttle(host, bytes_per_second, until);
+        })
+    }
+
     /// Resets one host's connection to another. What is on its way is lost.
     pub fn reset_connection(&mut self, from: usize, to: usize) {
         self.note(&format!("the connection from m{from} to m{to} is reset"), Reach::Machine(to));

@@ -60,6 +60,7 @@ mod stragglers;
 mod stuck_disk;
 mod sweep_findings;
 mod takeovers;
+mod thin_lines;
 mod tied_members;
 mod transfers;
 mod unconfirmed_results;

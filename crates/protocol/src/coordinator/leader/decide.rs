@@ -195,6 +195,7 @@ impl Leader {
         self.detector.add_dead(cx, &mut proposal);
         if !ending {
             self.detector.add_stragglers(cx, &mut proposal);
+            self.thin_lines.add_thin(cx, &mut self.detector, &mut proposal);
         }
         let proposal = self.admission.at_commit(cx, &self.detector, proposal, ending);
         Some(Body::Agree {

@@ -33,6 +33,9 @@ impl Leader {
                     self.planner.learn(cx, &mut self.catalogue, negotiation.take_observation());
                 }
                 self.timing.handle_agreed(cx, step, self.negotiation.as_mut());
+                if let Some(times) = self.timing.steps.back().filter(|times| times.step == step.step) {
+                    self.thin_lines.handle_step(cx, times, step.bytes());
+                }
                 self.culprits.handle_commit();
                 // Those who leave are still listed only if all do.
                 let do_all_leave = self.negotiation.as_ref().is_some_and(|it| !it.leaving.is_empty());

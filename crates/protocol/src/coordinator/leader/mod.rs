@@ -19,6 +19,7 @@ use super::integrity::replays::Replays;
 use super::integrity::result_hash::ResultHashes;
 use super::membership::admission::Admission;
 use super::membership::failure_detector::FailureDetector;
+use super::membership::thin_lines::ThinLines;
 use super::operator::view::LeaderView;
 use super::shared::lateness::lateness;
 use super::shared::members;
@@ -58,6 +59,7 @@ pub struct Leader {
     must_replay: bool,
     pub replays: Replays,
     pub detector: FailureDetector,
+    thin_lines: ThinLines,
     pub retry_policy: RetryPolicy,
     pub admission: Admission,
     pub snapshots: Snapshots,
@@ -86,6 +88,7 @@ impl Leader {
             blocked_since: None,
             mismatch_check: MismatchCheck::default(),
             detector: FailureDetector::new(began, cx.now),
+            thin_lines: ThinLines::default(),
             result_hashes: ResultHashes::new(cx),
             changed_state: ChangedState::default(),
             must_replay: cx.job.must_replay(),
@@ -169,6 +172,7 @@ impl Leader {
             ToLeader::Evaluate(serial, request) => {
                 self.evaluations.handle_request(cx, crate::WorkerId { host, serial }, request)
             }
+            ToLeader::LineTested(rate) => self.thin_lines.handle_tested(host, rate),
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),
             ToLeader::Report(attempt, report) if attempt == cx.job.attempt => self.handle_report(cx, host, report),

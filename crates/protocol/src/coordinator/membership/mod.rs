@@ -9,3 +9,4 @@ mod gathering;
 pub mod link_reports;
 pub mod removal_log;
 pub mod stragglers;
+pub mod thin_lines;

@@ -17,7 +17,7 @@ pub const LEAST_LAG: Duration = ms(100);
 /// may be a hiccup. Once is enough for a known one.
 const HABIT: (u32, Duration) = (2, ms(900));
 /// The job must then be this many times as quick without the stragglers.
-const GAIN: f64 = 1.2;
+pub const GAIN: f64 = 1.2;
 
 /// One member in one step.
 #[derive(Clone, Copy, Debug)]
@@ -37,10 +37,25 @@ pub struct Stragglers {
 
 /// For how many steps running a member has lagged, by how much in all, and by how much at worst.
 #[derive(Clone, Copy, Debug, Default)]
-struct Habit {
+pub struct Habit {
     steps: u32,
     cost: Duration,
     worst: Duration,
+}
+
+impl Habit {
+    pub fn with(self, lag: Duration) -> Self {
+        Self { steps: self.steps + 1, cost: self.cost + lag, worst: self.worst.max(lag) }
+    }
+
+    pub fn is_costly(self) -> bool {
+        self.cost - self.worst >= HABIT.1
+    }
+}
+
+/// Whether one who is done at `until` lags behind those who were done at `most`.
+pub fn lags(until: Duration, most: Duration) -> bool {
+    until >= (most * LAG_TENTHS / 10).max(most + LEAST_LAG)
 }
 
 impl Stragglers {
@@ -56,17 +71,14 @@ impl Stragglers {
     /// for how long they must stay out for that to cost as much as one more step with them.
     pub fn judge(&mut self, members: &[Runner], most: Duration) -> Option<(Vec<WorkerId>, Duration)> {
         let (at_work, habits) = (std::mem::take(&mut self.at_work), std::mem::take(&mut self.habits));
-        let lagging = at_work.iter().filter(|(_, until)| **until >= (most * LAG_TENTHS / 10).max(most + LEAST_LAG));
-        for (worker, until) in lagging {
-            let (Habit { steps, cost, worst }, lag) = (habits.get(worker).copied().unwrap_or_default(), *until - most);
-            self.habits.insert(*worker, Habit { steps: steps + 1, cost: cost + lag, worst: worst.max(lag) });
+        for (worker, until) in at_work.iter().filter(|(_, until)| lags(**until, most)) {
+            self.habits.insert(*worker, habits.get(worker).copied().unwrap_or_default().with(*until - most));
         }
         let has_habit = |runner: &&Runner| {
             self.habits.get(&runner.worker).is_some_and(|habit| runner.known || habit.steps >= HABIT.0)
         };
         let (slow, rest): (Vec<&Runner>, Vec<&Runner>) = members.iter().partition(has_habit);
-        let is_costly = |habit: Habit| habit.cost - habit.worst >= HABIT.1;
-        let is_dear = slow.iter().any(|runner| runner.known || is_costly(self.habits[&runner.worker]));
+        let is_dear = slow.iter().any(|runner| runner.known || self.habits[&runner.worker].is_costly());
         // Programs give rank 0 extra work, which would pass to the next rank 0.
         let is_a_role = matches!(slow[..], [only] if only.worker == members[0].worker);
         if !is_dear || is_a_role || members.len() < LEAST_MEMBERS || slow.len() > members.len() / 4 {

@@ -306,6 +306,9 @@ pub fn tell_unreachable_hosts(cx: &mut Context, leader: &LeaderView) {
                 cx.fleet.name(host)
             );
             cx.send(host, ToHost::Holdup(Awaited::Network.said_as(reason)));
+        } else if let Some(line) = cx.fleet.get(host).and_then(|peer| peer.beat.thin_line) {
+            let reason = format!("the network: {} is kept out, since {line}", cx.fleet.name(host));
+            cx.send(host, ToHost::Holdup(Awaited::Network.said_as(reason)));
         }
     }
 }
@@ -356,6 +359,7 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             has_notice: roster.has_notice,
             catching_up: peer.beat.catching_up.filter(|_| cx.fleet.is_heard(cx.now, info.id)),
             cannot_reach: cannot_reach(cx, leader, info.id),
+            thin_line: peer.beat.thin_line,
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],
                 handshakes: peer.activity.moved()[Flow::Handshakes],

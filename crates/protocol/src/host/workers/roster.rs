@@ -95,7 +95,7 @@ impl Host {
         self.gathering = (!candidates.is_empty()).then(|| self.gathering.unwrap_or(cx.now));
         let gathering = coming > 0 && self.gathering.is_some_and(|since| cx.since(since) < GATHERING);
         let is_held = self.changed_state_at.is_some_and(|at| cx.since(at) < CHANGED_STATE_HOLD);
-        if gathering || is_held || !self.must_reach.is_empty() {
+        if gathering || is_held || self.keeps_out() {
             candidates.clear();
         }
         let is_near = |worker: &Worker| {
@@ -157,7 +157,7 @@ impl Host {
             pace,
             has_returning_member: self.workers.values().any(is_returning),
             coming,
-            listening: crew.is_empty() && self.must_reach.is_empty() && learners().any(|(_, worker)| is_near(worker)),
+            listening: crew.is_empty() && !self.keeps_out() && learners().any(|(_, worker)| is_near(worker)),
             founder: founder.map(|(serial, worker)| (*serial, worker.introduction.state_bytes)),
             stalled,
         }

@@ -1,0 +1,156 @@
+//! Hosts whose network is so slow that the job is quicker without them. See journal/thin-lines.md.
+//!
+//! In an all-reduce every host waits for every other, so the waits don't say whose fault they are. When they have become
+//! costly, every host is asked to time its own line. A host is then removed at a step boundary if all of these hold:
+//!
+//! | condition | what it rules out |
+//! | --- | --- |
+//! | Its line needs a quarter or more of the all-reduce's time for a step's bytes | Something else is slow |
+//! | The median line is [`RATIO`] times as quick | All lines are thin, or the tests are noisy |
+//! | At most a quarter of the hosts are like it, and `--min-workers` can spare them | The job can't do without them |
+//! | The others would get through more samples in a second | Its work is worth the wait |
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::failure_detector::{FailureDetector, whole};
+use super::stragglers::{GAIN, Habit, lags};
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::membership::{HostMembers, Proposal};
+use crate::message::{LineRate, LineTest, ToHost};
+use crate::removal::RemovalCause;
+use crate::status::StepTimes;
+use crate::{HostId, Time};
+
+const RATIO: u64 = 8;
+/// A test has the bytes of a step, within these bounds.
+const TEST_BYTES: (u64, u64) = (256 << 10, 32 << 20);
+/// A host that has not answered by then counts for nothing.
+const LONGEST_SURVEY: Duration = ms(15_000);
+/// A job may be bound by its network for good. So each survey that removes nobody doubles the pause before the next,
+/// unless the all-reduce has come to take twice as long.
+const PAUSE: (Duration, Duration) = (ms(10_000), ms(320_000));
+
+#[derive(Clone, Debug, Default)]
+pub struct ThinLines {
+    habit: Habit,
+    step: StepCost,
+    survey: Option<Survey>,
+    fruitless: Option<Fruitless>,
+}
+
+/// Of the last step.
+#[derive(Clone, Copy, Debug, Default)]
+struct StepCost {
+    /// Until the last host had all its workers' tensors.
+    work: Duration,
+    /// From then until the last had the results.
+    all_reduce: Duration,
+    bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Survey {
+    began: Time,
+    rates: BTreeMap<HostId, LineRate>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Fruitless {
+    ended: Time,
+    pause: Duration,
+    all_reduce: Duration,
+}
+
+impl StepCost {
+    /// A host sends and receives a step's bytes about twice.
+    fn rate_for(self, time: Duration) -> LineRate {
+        LineRate((2.0 * self.bytes as f64 / time.as_secs_f64()) as u64)
+    }
+
+    fn time_at(self, rate: LineRate) -> Duration {
+        Duration::from_secs(self.bytes.saturating_mul(2)).div_f64(rate.0.max(1) as f64)
+    }
+
+    fn test(self, enough: LineRate) -> LineTest {
+        LineTest { bytes: self.bytes.clamp(TEST_BYTES.0, TEST_BYTES.1), enough }
+    }
+
+    /// A slower line would explain the all-reduce's time.
+    fn suspect_rate(self) -> LineRate {
+        self.rate_for(self.all_reduce / 4)
+    }
+}
+
+impl ThinLines {
+    /// A step with so many bytes of results has been agreed.
+    pub fn handle_step(&mut self, cx: &mut Context, times: &StepTimes, bytes: u64) {
+        let [work, all_reduce] = [times.compute_ms + times.straggle_ms, times.exchange_ms].map(|it| ms(it as u64));
+        self.step = StepCost { work, all_reduce, bytes };
+        if !lags(work + all_reduce, work) {
+            (self.habit, self.survey) = Default::default();
+            return;
+        }
+        self.habit = self.habit.with(all_reduce);
+        let is_due = self.fruitless.is_none_or(|it| cx.since(it.ended) >= it.pause || all_reduce >= 2 * it.all_reduce);
+        let hosts = &cx.job.membership.hosts;
+        // Hosts that share a machine have no lines of their own.
+        let can_tell = hosts.len() >= 4 && !hosts.iter().all(|it| it.host.is_loopback());
+        if self.habit.is_costly() && self.survey.is_none() && is_due && can_tell {
+            self.survey = Some(Survey { began: cx.now, rates: BTreeMap::new() });
+            let enough = LineRate(self.step.suspect_rate().0.saturating_mul(RATIO));
+            cx.send_to_members(ToHost::TestLine(self.step.test(enough)));
+        }
+    }
+
+    pub fn handle_tested(&mut self, host: HostId, rate: LineRate) {
+        self.survey.iter_mut().for_each(|survey| _ = survey.rates.insert(host, rate));
+    }
+
+    /// Adds the hosts that are to leave when the open step is agreed.
+    pub fn add_thin(&mut self, cx: &mut Context, detector: &mut FailureDetector, proposal: &mut Proposal) {
+        let (membership, step) = (cx.job.membership.clone(), self.step);
+        let is_complete = |survey: &Survey| membership.hosts.iter().all(|it| survey.rates.contains_key(&it.host.id));
+        let Some(Survey { rates, .. }) =
+            self.survey.take_if(|survey| is_complete(survey) || cx.since(survey.began) >= LONGEST_SURVEY)
+        else {
+            return;
+        };
+        let pause = self.fruitless.map_or(PAUSE.0, |last| (2 * last.pause).min(PAUSE.1));
+        self.fruitless = Some(Fruitless { ended: cx.now, pause, all_reduce: step.all_reduce });
+        self.habit = Habit::default();
+
+        let mut tested: Vec<(LineRate, &HostMembers)> =
+            membership.hosts.iter().filter_map(|it| Some((*rates.get(&it.host.id)?, it))).collect();
+        tested.sort_by_key(|(rate, _)| *rate);
+        let Some(&(median, _)) = tested.get(tested.len() / 2) else { return };
+        let limit = step.suspect_rate().min(LineRate(median.0 / RATIO));
+        let thin = &tested[..tested.partition_point(|(rate, _)| *rate <= limit)];
+        let Some((thinnest, first)) = thin.first() else { return };
+        let name = match thin.len() {
+            1 => first.host.name.clone(),
+            count => format!("{} and {} more", first.host.name, count - 1),
+        };
+        let finding = format!("the network of {name} carries only {thinnest}, and most hosts' {median}");
+
+        let leaving: usize = thin.iter().map(|(_, it)| it.members.len()).sum();
+        let staying = membership.len().saturating_sub(proposal.leave.len() + leaving);
+        let quick_step = step.work + step.time_at(median);
+        let pays = staying as f64 / quick_step.as_secs_f64()
+            > GAIN * (staying + leaving) as f64 / (step.work + step.all_reduce).as_secs_f64();
+        let can_spare = thin.len() <= tested.len() / 4 && staying >= cx.job.min_members();
+        if !pays || !can_spare || cx.config.patience.is_some() {
+            return cx.note(format!("warning: steps wait for the network, since {finding}"));
+        }
+        self.fruitless = None;
+        proposal.because(finding);
+        let test = step.test(LineRate(median.0 / 2).min(step.rate_for(quick_step.mul_f64(GAIN - 1.0))));
+        for (rate, members) in thin {
+            proposal.remove_all(members.workers(), RemovalCause::ThinLine);
+            cx.send(members.host.id, ToHost::LineTooThin(*rate, test));
+            // An idle line may pass a short test on credit that a step soon uses up.
+            detector.keep_out(cx.now, whole(members.host.id));
+        }
+    }
+}

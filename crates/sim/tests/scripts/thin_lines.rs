@@ -1,0 +1,69 @@
+//! Hosts whose network has become slow.
+
+use instep_protocol::local::Finish;
+use instep_sim::script::{Script, Setup, ms, secs};
+
+/// A step's bytes take a second or two at this rate.
+const THIN: u64 = 1 << 20;
+
+fn fleet(hosts: usize) -> Setup {
+    let (finish, compute) = (Finish::Advance, ms(300));
+    Setup { hosts, store: true, large_steps: true, finish, compute, steady: true, timings: 2, ..Setup::default() }
+}
+
+fn members(job: &Script) -> usize {
+    job.ledger().membership.len()
+}
+
+fn is_kept_out(job: &Script, host: usize) -> bool {
+    let is_member = job.ledger().membership.hosts.iter().any(|it| it.host.id.disk == job.disk_id(host));
+    !is_member && job.status().hosts.iter().any(|it| it.thin_line.is_some())
+}
+
+#[test]
+fn a_host_with_a_thin_line_is_named_and_stays_out_until_the_line_has_healed() {
+    fleet(6).play(|job| {
+        job.run_steps(5);
+        assert_eq!(job.count("echoes between hosts"), 0);
+        let fault = job.throttle_host(2, THIN);
+        job.expect_within(secs(15), "the host is out", |job| is_kept_out(job, 2));
+        assert!(job.has_logged("carries only 8.4 Mbit/s"));
+        let before = job.committed();
+        job.expect_throughout(secs(20), "only it is out", |job| members(job) == 5);
+        assert!(job.committed() >= before + 50, "{} steps", job.committed() - before);
+        job.end(fault);
+        job.expect_within(secs(10), "it is back", |job| members(job) == 6);
+    });
+}
+
+#[test]
+fn it_stays_out_under_a_new_leader_but_comes_back_when_the_job_needs_it() {
+    Setup { coordinators: 2, min_workers: 4, ..fleet(5) }.play(|job| {
+        job.throttle_host(2, THIN);
+        job.run_until("the host is out", |job| is_kept_out(job, 2));
+        job.kill_coordinator(job.leader().unwrap());
+        job.expect_throughout(secs(10), "it stays out", |job| members(job) == 4);
+        job.kill_host(0);
+        job.run_steps(10);
+        assert_eq!(members(job), 4);
+    });
+}
+
+#[test]
+fn a_host_that_the_job_cannot_spare_is_only_named() {
+    Setup { min_workers: 4, ..fleet(4) }.play(|job| {
+        job.throttle_host(1, THIN);
+        job.expect_throughout(secs(20), "all are members", |job| members(job) == 4);
+        assert!(job.has_logged("steps wait for the network"));
+    });
+}
+
+#[test]
+fn nobody_is_removed_when_all_lines_are_thin_and_the_tests_become_rare() {
+    fleet(4).play(|job| {
+        (0..4).for_each(|host| _ = job.throttle_host(host, 2 * THIN));
+        job.expect_throughout(secs(100), "all are members", |job| members(job) == 4);
+        // Four surveys, in each of which four hosts try three peers.
+        assert!((12..=48).contains(&job.count("echoes between hosts")), "{}", job.count("echoes between hosts"));
+    });
+}
