@@ -22,6 +22,11 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::process::Resource;
 
 const LARGEST_PAGE: usize = 64 << 10;
+const HUGE_PAGE: u64 = 2 << 20;
+/// Smaller steps stay in the caches, and gain nothing from huge pages.
+pub const LARGE_STEP_BYTES: u64 = 8 << 20;
+/// From Linux 6.1 on. The C library's headers may be older.
+const MADV_COLLAPSE: libc::c_int = 25;
 pub const HEAP_BYTES: u64 = 1 << 40;
 /// After the header come the queue of submissions, their tensors, and slices of the state on their way to disk.
 const QUEUE: Range<u64> = 4096..ARENA_TENSORS.start;
@@ -40,7 +45,7 @@ fn first_gap(in_use: &BTreeMap<usize, usize>, len: usize) -> usize {
         if start.saturating_sub(candidate) >= len {
             break;
         }
-        candidate = end.next_multiple_of(LARGEST_PAGE);
+        candidate = end.next_multiple_of(HUGE_PAGE as usize);
     }
     candidate
 }
@@ -52,6 +57,8 @@ pub struct Mapping {
     len: u64,
     /// The user may have pointers into the bytes before this, for as long as the process lives.
     lent: AtomicU64,
+    /// Huge pages have been asked for up to here.
+    huge_until: AtomicU64,
 }
 
 // SAFETY: the mapping belongs to no thread, and every write to it goes through an atomic or an `unsafe` method.
@@ -93,6 +100,7 @@ impl Mapping {
             base: NonNull::new(base.cast()).ok_or(io::ErrorKind::OutOfMemory)?,
             len,
             lent: AtomicU64::new(0),
+            huge_until: AtomicU64::new(0),
         })
     }
 
@@ -132,6 +140,34 @@ impl Mapping {
         );
         // SAFETY: in bounds as just checked, and exclusive by the caller's promise.
         unsafe { std::slice::from_raw_parts_mut(self.base.as_ptr().add(offset as usize), len as usize) }
+    }
+
+    /// The whole huge pages of `used` that no earlier call has returned. Its start must always be the same.
+    pub fn newly_used(&self, used: Range<u64>) -> Option<Range<u64>> {
+        let end = used.end.min(self.len) / HUGE_PAGE * HUGE_PAGE;
+        let start = self.huge_until.fetch_max(end, Ordering::Relaxed).max(used.start.next_multiple_of(HUGE_PAGE));
+        (start < end).then_some(start..end)
+    }
+
+    /// Moves a range from [`Self::newly_used`] to huge pages, in every process, if the kernel can. They are read and written
+    /// half as fast again. The bytes may be in use meanwhile. This may have to compact memory, so no step should wait for it.
+    pub fn move_to_huge_pages(&self, range: Range<u64>) {
+        const BATCH: u64 = 16 * HUGE_PAGE;
+        for start in range.clone().step_by(BATCH as usize) {
+            let Some(bytes) = self.get(start, BATCH.min(range.end - start)) else { return };
+            // SAFETY: the reads are of valid bytes, and the advice changes no contents.
+            let collapse = || unsafe {
+                // The kernel passes over a huge page of which no part exists yet.
+                bytes.iter().step_by(HUGE_PAGE as usize).for_each(|byte| _ = std::ptr::read_volatile(byte));
+                let is_done = libc::madvise(bytes.as_ptr().cast_mut().cast(), bytes.len(), MADV_COLLAPSE) == 0;
+                (!is_done).then(|| io::Error::last_os_error().kind())
+            };
+            // A page that is being faulted in is busy for a moment.
+            let is_busy = |error| error == io::ErrorKind::WouldBlock;
+            if (0..3).map(|_| collapse()).find(|error| !error.is_some_and(is_busy)).flatten().is_some() {
+                return;
+            }
+        }
     }
 
     /// Gives the memory behind some bytes back to the system. They read as zeros afterwards.
@@ -274,20 +310,27 @@ impl Arena {
 /// bandwidth is what a host full of workers runs out of.
 pub(crate) fn copy_past_cache(to: &mut [u8], from: &[u8]) {
     #[cfg(target_arch = "x86_64")]
-    if from.len() >= 4096 && to.len() == from.len() && to.as_ptr().addr().is_multiple_of(16) {
-        use std::arch::x86_64::{_mm_loadu_si128, _mm_sfence, _mm_stream_si128};
-        let ((to, to_rest), (from, from_rest)) = (to.as_chunks_mut::<16>(), from.as_chunks::<16>());
-        // SAFETY: every x86-64 has SSE2, each pointer is to 16 bytes, and `to` is aligned as checked. The fence comes
-        // before anything else touches those bytes.
-        unsafe {
-            to.iter_mut()
-                .zip(from)
-                .for_each(|(to, from)| _mm_stream_si128(to.as_mut_ptr().cast(), _mm_loadu_si128(from.as_ptr().cast())));
-            _mm_sfence();
-        }
-        return to_rest.copy_from_slice(from_rest);
+    if from.len() >= 4096 && to.len() == from.len() && is_x86_feature_detected!("avx") {
+        // SAFETY: the processor has AVX, as just checked.
+        return unsafe { stream(to, from) };
     }
     to.copy_from_slice(from);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx")]
+fn stream(to: &mut [u8], from: &[u8]) {
+    use std::arch::x86_64::{_mm_sfence, _mm256_loadu_si256, _mm256_stream_si256};
+    let head = to.as_ptr().addr().wrapping_neg() % 64;
+    let ((to_head, to), (from_head, from)) = (to.split_at_mut(head), from.split_at(head));
+    let ((to, to_rest), (from, from_rest)) = (to.as_chunks_mut::<32>(), from.as_chunks::<32>());
+    to_head.copy_from_slice(from_head);
+    to_rest.copy_from_slice(from_rest);
+    for (to, from) in to.iter_mut().zip(from) {
+        // SAFETY: each pointer is to 32 bytes, and `to` is aligned. The fence comes before anything else touches them.
+        unsafe { _mm256_stream_si256(to.as_mut_ptr().cast(), _mm256_loadu_si256(from.as_ptr().cast())) };
+    }
+    _mm_sfence();
 }
 
 /// The first submission in bytes from [`Arena::read_queue`]: its place, its encoded signature, and the rest.
@@ -301,6 +344,36 @@ pub fn split_submission(queue: &[u8]) -> Option<(u64, &[u8], &[u8])> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_past_the_cache_is_exact_at_every_alignment() {
+        let from = Vec::from_iter((0..5_000u32).map(|it| (it % 251) as u8 + 1));
+        for (start, len) in (0..70).map(|start| (start, 4_096 + 3 * start)) {
+            let mut to = vec![0; 5_000];
+            copy_past_cache(&mut to[start..][..len], &from[1..][..len]);
+            assert!(to == [&vec![0; start], &from[1..][..len], &vec![0; 5_000 - start - len]].concat());
+        }
+    }
+
+    #[test]
+    fn no_write_is_lost_while_memory_moves_to_huge_pages() {
+        let ours = Mapping::create("test", 1 << 30).unwrap();
+        let theirs = Mapping::open(ours.file().try_clone_to_owned().unwrap(), true).unwrap();
+        let (used, pages) = (100..(17 << 20), 17 << 8);
+        let range = ours.newly_used(used.clone()).unwrap();
+        assert_eq!((range.clone(), ours.newly_used(used)), ((2 << 20)..(16 << 20), None));
+        let passes = std::thread::scope(|scope| {
+            let (moving, mut passes) = (scope.spawn(|| ours.move_to_huge_pages(range)), 0u8);
+            while passes == 0 || !moving.is_finished() {
+                // SAFETY: the other thread uses none of the values that it reads.
+                let bytes = (0..pages).map(|page| unsafe { &mut theirs.get_mut(page * 4096 + 1, 1)[0] });
+                bytes.for_each(|byte| *byte = byte.wrapping_add(1));
+                passes = passes.wrapping_add(1);
+            }
+            passes
+        });
+        assert!((0..pages).all(|page| ours.get(page * 4096, 2) == Some(&[0, passes])));
+    }
 
     #[test]
     fn a_process_can_take_part_in_a_thousand_jobs_one_after_another() {
