@@ -155,7 +155,7 @@ impl<R: Rule> Input<R> for Partials {
 struct Unaligned<T>(T);
 
 /// Everything that this calls is inlined, so that it is all compiled anew for each target.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
 fn fold<R: Rule, I: Input<R>>(
     sources: &[Source],
     len: usize,
