@@ -8,12 +8,12 @@ use instep_protocol::delegation::PeerMessage;
 use instep_protocol::host::{Link, NonFinitePart, Wanted, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
-use instep_protocol::message::{CopyId, LinkReport, Sink, ToHost, ToLeader};
-use instep_protocol::piece::ObjectName;
+use instep_protocol::message::{CopyId, LinkReport, Sink, Ticket, ToHost, ToLeader};
+use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::tensor::Signature;
 use instep_protocol::transfer::{Failure, FetchFailure};
 use instep_protocol::{AttemptId, HostId, Serial};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::coordinators::IndirectTraffic;
 use crate::locals::Local;
@@ -57,6 +57,8 @@ pub enum Event {
     DiskProbed(bool),
     Budget(instep_protocol::budget::Budget),
     Fetched(tokio::task::Id, Wanted, Result<(), FetchFailure>),
+    /// A follower asks for a piece. The answer is whether it should wait for it.
+    Follower(Ticket, PieceKey, oneshot::Sender<bool>),
     CopyFetched(CopyId, Result<Vec<Piece>, String>),
     Starting(u32),
     FirstSlot(u32),

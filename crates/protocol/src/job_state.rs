@@ -329,6 +329,10 @@ pub struct JobState {
     /// reading everything, and would commit steps on top of them meanwhile.
     #[serde(default)]
     pub damaged: BTreeSet<ObjectName>,
+    /// An earlier term's attempt at the next step, which absent workers may have applied. A host that has voted for it makes
+    /// the leader start again, until another worker has the job's state. See `coordinator/recovery/released.rs`.
+    #[serde(default)]
+    pub undecided_attempt: Option<AttemptId>,
 }
 
 impl JobState {
@@ -370,6 +374,12 @@ impl JobState {
     /// How many members took part in the last agreed step.
     pub fn veteran_count(&self) -> usize {
         self.membership.len().saturating_sub(self.newcomers.len())
+    }
+
+    /// Whether joiners may copy the last agreed step's result from the members' memory. A lone member's drift shows only in a
+    /// replay, so its state is copied only if there is no log. A snapshot would then be a copy of it as well.
+    pub fn may_copy_from_members(&self) -> bool {
+        self.veteran_count() >= if self.commit.is_unlogged { 1 } else { 2 }
     }
 
     /// Whether a worker that has computed the last agreed step must load the state again. Its result is disputed, and
@@ -575,6 +585,7 @@ impl JobState {
         (self.dispute, self.contest) = (Dispute::None, None);
         self.dropped_replays.clear();
         self.newcomers.clear();
+        self.undecided_attempt = None;
         self.assignment.by_rank.clear();
         (self.finished, self.closed, self.deserted) = (false, false, false);
         self.forecast.take_if(|forecast| !forecast.loss.is_nothing());
@@ -699,6 +710,7 @@ impl JobState {
         self.limits = proposal.limits.unwrap_or(self.limits);
         self.stopped |= proposal.stop;
         self.finished &= proposal.join.is_empty();
+        self.undecided_attempt.take_if(|_| !proposal.join.is_empty());
         self.closed &= self.finished;
 
         let (step, reason) = (self.agreed.next(), proposal.reason.clone());

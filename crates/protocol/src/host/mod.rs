@@ -33,6 +33,7 @@ use self::context::Context;
 use self::departure::{Departure, LINGER_ALONE};
 use self::integrity::result_hashes::ResultHashes;
 use self::integrity::{archive, failed_replays};
+use self::learning::donor::Donor;
 pub use self::learning::listener::Listener;
 use self::learning::supply::Supply;
 use self::learning::trial_read::TrialRead;
@@ -103,6 +104,7 @@ pub struct Host {
     first_try: workers::first_try::FirstTry,
     leaving: bool,
     supply: Supply,
+    donor: Donor,
     trial_read: TrialRead,
     result_hashes: ResultHashes,
     saving: Option<Saving>,
@@ -174,6 +176,7 @@ impl Host {
             first_try: Default::default(),
             leaving: false,
             supply: Supply::default(),
+            donor: Donor::default(),
             trial_read: TrialRead::default(),
             result_hashes: ResultHashes::default(),
             saving: None,
@@ -259,7 +262,10 @@ impl Host {
             self.hold_short_timeouts();
         }
         match message {
-            ToHost::Welcome { record, store } => self.handle_welcome(link, *record, store),
+            ToHost::Welcome { record, store, is_in_herd } => {
+                self.supply.handle_welcome(is_in_herd);
+                self.handle_welcome(link, *record, store);
+            }
             ToHost::Inquiry(inquiry) => self.handle_inquiry(link, inquiry),
             ToHost::ListPieces => self.cx.out.push_back(Action::ListPieces(link)),
             // A stray coordinator's troubles are not the job's.
@@ -267,6 +273,7 @@ impl Host {
                 self.last_holdup = self.cx.now;
                 self.pass_on_holdup(holdup);
             }
+            ToHost::ForgetTies if leads || !self.has_live_leader() => self.forget_ties(),
             ToHost::SaveReserve(id) => self.begin_reserve(id),
             ToHost::Copy(order) if !leads => self.copy_reserve(link, order),
             ToHost::Needed { why, is_moving } => self.departure.handle_needed(self.cx.now, why, is_moving),
@@ -387,6 +394,7 @@ impl Host {
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
             ToHost::Tied { serial, step, hash } => self.handle_tied(serial, step, hash),
+            ToHost::Replay { serial, attempt } => self.handle_replay_order(serial, attempt),
             ToHost::FailedFirstTry(serials) => self.refuse_first_state(serials),
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);
@@ -426,9 +434,14 @@ impl Host {
             }
             ToHost::TestLine(test) => self.line_tests.handle_request(&mut self.cx, test),
             ToHost::LineTooThin(rate, test) => self.line_tests.handle_too_thin(&self.cx, rate, test),
+            ToHost::Join(message) => self.handle_join_message(message),
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
-            ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) | ToHost::Delegation(_) => {}
+            ToHost::Ping { .. }
+            | ToHost::Holdup(_)
+            | ToHost::ForgetTies
+            | ToHost::Committed(_)
+            | ToHost::Delegation(_) => {}
         }
     }
 
@@ -463,7 +476,8 @@ impl Host {
         let job = &self.cx.job;
         // A contest opens no attempt, so a restored ledger may have this one and still lack it.
         let is_same = job.attempt == inquiry.attempt && job.contest.is_none();
-        let is_known = is_same || job.attempt.index < inquiry.attempt.index;
+        let is_sought = inquiry.undecided_attempt == Some(job.last_agreed);
+        let is_known = !is_sought && (is_same || job.attempt.index < inquiry.attempt.index);
         let inventory = Inventory {
             has_followed: job.job.is_some(),
             state: (job.job.is_some() && !is_known).then(|| Box::new(job.clone())),
@@ -488,23 +502,29 @@ impl Host {
         Some(self.attempt.as_ref()?.results()?.attempt)
     }
 
+    /// Whether this host's answer would settle the record's [undecided attempt](JobState::undecided_attempt). Following that
+    /// term would make its workers drop a step, or hear that it is refused although it may yet be adopted.
+    fn can_decide_attempt(&self, record: &JobState) -> bool {
+        let Some(attempt) = record.undecided_attempt else { return false };
+        let has_state = self.workers.values().any(|worker| worker.applied() >= Some(record.commit.step));
+        has_state && (self.cx.job.last_agreed == attempt || self.voted_attempt() == Some(attempt))
+    }
+
     fn handle_welcome(&mut self, link: Link, record: JobState, store: Option<String>) {
         if let Err(why) = self.witness.check_pieces_belong_to(record.commit.job) {
             return self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why)));
         }
-        if !self.witness.accepts(&record.commit) {
+        if !self.witness.accepts(&record.commit) || self.can_decide_attempt(&record) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
         let is_new_leader = record.commit.ballot() != self.cx.job.commit.ballot();
         self.replace_record(record);
-        if is_new_leader {
-            self.forget_ties();
-        }
         (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
         self.cx.has_answered_inquiry = false;
         self.cx.starting_leader = None;
         self.cx.reported_finish = None;
         self.result_hashes.handle_new_link();
+        self.release_frozen_states();
         self.cx.out.push_back(Action::UseStore(store));
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.job.epoch());
@@ -749,14 +769,6 @@ impl Host {
         self.cx.now = self.clock.advance(now);
         self.supply.handle_fetched(&mut self.cx, what, outcome);
         self.tend_workers();
-    }
-
-    /// A member has passed on a shard of so many bytes, which is now in its buffer.
-    pub fn handle_passed(&mut self, now: Time, attempt: AttemptId, bytes: u64) {
-        self.cx.now = self.clock.advance(now);
-        if self.supply.handle_passed(self.cx.now, attempt, bytes) {
-            self.tend_workers();
-        }
     }
 
     /// Whether the pieces of this copy are still awaited. A second fetch of them may end after the first has succeeded.

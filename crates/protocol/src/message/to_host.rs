@@ -39,6 +39,8 @@ pub enum ToHost {
         record: Box<JobState>,
         /// The URL of the job's store, with its options.
         store: Option<String>,
+        /// The host asks for relays before it downloads the snapshot.
+        is_in_herd: bool,
     },
     Entry(Entry),
     /// For the host's [`Uplink`](crate::delegation::Uplink).
@@ -119,6 +121,13 @@ pub enum ToHost {
     },
     /// Read all that a worker would need to rebuild this attempt's result.
     TrialRead(AttemptId),
+    /// An operator has chosen this host's side of a tie.
+    ForgetTies,
+    /// This worker is to load the state again, replay up to the attempt, and report its hash of the result.
+    Replay {
+        serial: Serial,
+        attempt: AttemptId,
+    },
     /// Have the workers that computed this attempt, and were then removed, hash all of its result.
     HashResult(AttemptId),
     /// These workers must go for good.
@@ -130,6 +139,7 @@ pub enum ToHost {
     /// The host's line has this rate. Offer no candidates until it passes this test.
     LineTooThin(super::LineRate, super::LineTest),
     Directory(Vec<HostInfo>),
+    Join(super::JoinMessage),
     Inquiry(Inquiry),
     /// Answered with `ToLeader::Pieces`.
     ListPieces,

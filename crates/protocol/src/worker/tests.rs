@@ -213,6 +213,7 @@ fn start(attempt: u64, step: u64) -> AttemptStart {
         after: Cursor::default(),
         duty: SHARE,
         has_veterans: false,
+        defers_audit: false,
         seat: [0, 2, 2],
         short_seat: [0, 2, 2],
     }
@@ -247,6 +248,7 @@ fn committed(step: u64) -> ToWorker<Key> {
 
 fn chore(step: u64) -> ToWorker<Key> {
     ToWorker::SnapshotTask(SnapshotTask {
+        is_frozen: false,
         snapshot: 0,
         step: Step(step),
         count: 1,

@@ -72,7 +72,7 @@ impl Worker {
         let took_part = self.opened.take() == Some(attempt);
         let saved = cx.job.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
         let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
-        let reports = !took_part && !is_member && is_hash_wanted(cx, step);
+        let reports = !took_part && (self.must_report == Some(attempt) || (!is_member && is_hash_wanted(cx, step)));
         let hash_now = if took_part {
             self.checks.handle_took_part();
             false
@@ -144,7 +144,12 @@ impl Host {
             // sent is given up, it must reload all the same.
             let is_busy =
                 worker.sent.is_some() && (worker.waits_for_commit() || worker.presence == Presence::RemovedInStep);
-            match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away && !is_busy) {
+            let next = if member {
+                supply.next_for(cx, worker.sent, may_skip)
+            } else {
+                supply.next_for_learner(cx, worker.sent, may_skip)
+            };
+            match next.filter(|_| has_room && !away && !is_busy) {
                 Some(Feed::Apply(commit)) if commit.step > worker.last_to_replay(cx, serial) => break,
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {
@@ -161,6 +166,7 @@ impl Host {
                     worker.last_sent = Some(AppliedStep { step, attempt, cursor, hash: Some(state_hash) });
                     worker.is_unjudged = true;
                     worker.checks.handle_loaded();
+                    supply.handle_load(&manifest);
                     worker.catch_up.handle_load(cx.now, &manifest);
                 }
                 None => break,
