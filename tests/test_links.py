@@ -159,6 +159,15 @@ def test_a_host_that_cannot_be_dialled_is_tried_ever_more_rarely_and_is_told_why
         assert "can't reach host-" in cluster.attempt("status").stdout.partition("address")[2].partition("epoch")[0]
 
 
+def test_a_host_that_can_only_dial_out_takes_part(cluster):
+    cluster.coordinator(patience=600, store=cluster.store())
+    for _ in range(2):
+        cluster.host(train)
+    goes_on(cluster, 2)
+    host_that_cannot_be_dialled(cluster)
+    assert not removals(goes_on(cluster, 3, steps=20))
+
+
 def test_a_job_that_needs_a_host_which_is_kept_out_says_so(cluster):
     cluster.coordinator(patience=600, store=cluster.store(), min_workers=2)
     for _ in range(2):

@@ -73,6 +73,11 @@ impl Reader {
         self.received
     }
 
+    /// How many bytes have been read from the network, counting those of a TLS record that is not whole yet.
+    pub fn wire_bytes(&self) -> u64 {
+        self.socket.as_ref().map_or(self.received, Socket::bytes_read)
+    }
+
     /// How much has arrived of the payload that an interrupted [`Self::recv`] was reading.
     pub fn payload_so_far(&self) -> usize {
         self.payload.as_ref().map_or(0, Vec::len)

@@ -21,17 +21,23 @@ struct Inner {
     tcp: Option<TcpStream>,
     buffer: Vec<u8>,
     unread: std::ops::Range<usize>,
+    /// The bytes that have been handed to readers.
+    read: u64,
 }
 
 impl Socket {
     pub fn new(tcp: TcpStream) -> Self {
-        Self(Arc::new(Mutex::new(Inner { tcp: Some(tcp), buffer: Vec::new(), unread: 0..0 })))
+        Self(Arc::new(Mutex::new(Inner { tcp: Some(tcp), buffer: Vec::new(), unread: 0..0, read: 0 })))
     }
 
     pub fn move_to_this_runtime(&self) -> io::Result<()> {
         let mut inner = self.lock();
         inner.tcp = inner.tcp.take().map(|tcp| TcpStream::from_std(tcp.into_std()?)).transpose()?;
         Ok(())
+    }
+
+    pub fn bytes_read(&self) -> u64 {
+        self.lock().read
     }
 
     fn lock(&self) -> MutexGuard<'_, Inner> {
@@ -45,7 +51,16 @@ fn pinned(tcp: &mut Option<TcpStream>) -> io::Result<Pin<&mut TcpStream>> {
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Inner { tcp, buffer, unread } = &mut *self.lock();
+        let (mut inner, before) = (self.lock(), out.filled().len());
+        let outcome = inner.poll_read(cx, out);
+        inner.read += (out.filled().len() - before) as u64;
+        outcome
+    }
+}
+
+impl Inner {
+    fn poll_read(&mut self, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let Self { tcp, buffer, unread, .. } = self;
         if unread.start == unread.end {
             if out.remaining() >= buffer.len().max(LEAST_BUFFER) {
                 return pinned(tcp)?.poll_read(cx, out);

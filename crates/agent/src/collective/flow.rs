@@ -33,14 +33,14 @@ struct Arrivals {
 impl Flow {
     /// As [`Reader::recv`]. Pings and requests don't count, or they could hide a lost chunk for ever.
     pub async fn recv<T: DeserializeOwned>(&self, reader: &mut Reader) -> Result<(T, Bytes), Error> {
-        let mut woken = false;
         poll_fn(|cx| {
+            let before = reader.wire_bytes();
             // The reader keeps all progress, so each poll may use a new future.
             let outcome = pin!(reader.recv()).poll(cx);
             let moved = match &outcome {
                 Poll::Ready(frame) => frame.as_ref().is_ok_and(|(_, payload)| !payload.is_empty()),
-                // Only bytes wake a reader, and these were not the whole frame.
-                Poll::Pending => std::mem::replace(&mut woken, true),
+                // Being polled proves nothing, since the same task writes to the connection.
+                Poll::Pending => reader.wire_bytes() > before,
             };
             let mut arrivals = lock(&self.0);
             if let Some(last) = arrivals.last.filter(|_| moved && arrivals.is_busy) {
@@ -96,5 +96,20 @@ mod tests {
         let listener = flow.clone();
         tokio::spawn(async move { while listener.recv::<u8>(&mut reader).await.is_ok() {} });
         write.await;
+    }
+
+    #[tokio::test]
+    async fn a_wake_up_without_bytes_does_not_count() {
+        let (near, _far) = tokio::io::duplex(1 << 10);
+        let ((mut reader, _), flow) = (instep_net::framed(near, tokio::io::sink()), Flow::default());
+        let write = async {
+            for _ in 0..3 {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            _ = flow.recv::<u8>(&mut reader) => panic!("nothing was sent"),
+            () = write => assert!(!flow.moved_within(Duration::MAX)),
+        }
     }
 }
