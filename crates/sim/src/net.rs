@@ -21,6 +21,8 @@ pub struct Connection {
 struct Path {
     cut_until: Time,
     last_arrival: Time,
+    /// Until then a payload is trickling in over a thin line.
+    trickles_until: Time,
     breaks: Breaks,
 }
 
@@ -71,6 +73,11 @@ impl Net {
         lines.filter(|line| now < line.thin_until).map(|line| line.bytes_per_second).fold(FULL_RATE, u64::min)
     }
 
+    /// TCP shares a thin line out, so every payload that waits for it is part of the way in.
+    pub fn is_trickling(&self, now: Time, from: usize, to: usize) -> bool {
+        now < self.paths[from * self.nodes + to].trickles_until
+    }
+
     /// Holds up the next packet between two machines until their lines have carried so many bytes.
     pub fn carry(&mut self, now: Time, from: usize, to: usize, bytes: usize) {
         for end in [from, to] {
@@ -79,6 +86,7 @@ impl Net {
                 line.free_at = line.free_at.max(now) + Time::from_secs_f64(bytes as f64 / line.bytes_per_second as f64);
                 let path = &mut self.paths[from * self.nodes + to];
                 path.last_arrival = path.last_arrival.max(line.free_at);
+                path.trickles_until = path.trickles_until.max(line.free_at);
             }
         }
     }

@@ -51,20 +51,21 @@ struct Connection {
     unsent: Vec<(LinkMessage, Bytes)>,
 }
 
-/// When each peer's last payload came. Payloads arrive whole.
+/// When each peer's last payload came. Payloads arrive whole, except over a thin line.
 #[derive(Default)]
 struct Arrivals {
     now: Time,
     last: BTreeMap<HostId, Time>,
+    trickling: Vec<HostId>,
 }
 
 impl Inflow for Arrivals {
     fn is_flowing(&self, from: HostId, within: Duration) -> bool {
-        self.last.get(&from).is_some_and(|at| self.now < *at + within)
+        self.is_in_payload(from) || self.last.get(&from).is_some_and(|at| self.now < *at + within)
     }
 
-    fn is_in_payload(&self, _: HostId) -> bool {
-        false
+    fn is_in_payload(&self, from: HostId) -> bool {
+        self.trickling.contains(&from)
     }
 }
 
@@ -155,6 +156,9 @@ impl Agent {
         for lane in 0..self.peers.len() {
             let peers = &mut self.peers[lane];
             peers.arrivals.now = world.now;
+            let is_trickling =
+                |peer: &HostId| world.net.is_trickling(world.now, world.homes[peer.boot as Pid], self.machine);
+            peers.arrivals.trickling = peers.connections.keys().copied().filter(is_trickling).collect();
             peers.since_tick += period;
             let is_due = peers.since_tick >= Links::TICK;
             if let Some(exchange) = self.exchanging.as_ref().map(|it| &it.lanes[lane].exchange) {

@@ -5,7 +5,7 @@
 //!
 //! | condition | what it rules out |
 //! | --- | --- |
-//! | Its line needs a quarter or more of the all-reduce's time for a step's bytes | Something else is slow |
+//! | Its line needs an eighth or more of the all-reduce's time for a step's bytes | Something else is slow |
 //! | The median line is [`RATIO`] times as quick | All lines are thin, or the tests are noisy |
 //! | At most a quarter of the hosts are like it, and `--min-workers` can spare them | The job can't do without them |
 //! | The others would get through more samples in a second | Its work is worth the wait |
@@ -77,9 +77,9 @@ impl StepCost {
         LineTest { bytes: self.bytes.clamp(TEST_BYTES.0, TEST_BYTES.1), enough }
     }
 
-    /// A slower line would explain the all-reduce's time.
+    /// A slower line would explain the all-reduce's time. Partials may be twice as wide, and a small round has few owners.
     fn suspect_rate(self) -> LineRate {
-        self.rate_for(self.all_reduce / 4)
+        self.rate_for(self.all_reduce / 8)
     }
 }
 
