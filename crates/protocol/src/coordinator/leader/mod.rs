@@ -240,6 +240,8 @@ impl Leader {
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.evaluations.handle_tick(cx);
         self.census = self.take_census(cx);
+        let lacks_results = self.negotiation.as_ref().is_some_and(|it| !it.is_voted());
+        self.thin_lines.handle_tick(cx.now, lacks_results && self.census.waiting == cx.job.membership.len());
         if let Some(negotiation) = &mut self.negotiation {
             negotiation.advance(cx, &self.catalogue);
             let is_blocked = self.census.waiting > 0 && !negotiation.is_sealed();

@@ -35,6 +35,9 @@ const PAUSE: (Duration, Duration) = (ms(10_000), ms(320_000));
 #[derive(Clone, Debug, Default)]
 pub struct ThinLines {
     habit: Habit,
+    /// For how long every member has waited for results in the open attempt.
+    waited: Duration,
+    last_tick: Time,
     step: StepCost,
     survey: Option<Survey>,
     fruitless: Option<Fruitless>,
@@ -43,9 +46,8 @@ pub struct ThinLines {
 /// Of the last step.
 #[derive(Clone, Copy, Debug, Default)]
 struct StepCost {
-    /// Until the last host had all its workers' tensors.
+    /// The time in which some member was at work, and that in which all waited.
     work: Duration,
-    /// From then until the last had the results.
     all_reduce: Duration,
     bytes: u64,
 }
@@ -84,9 +86,22 @@ impl StepCost {
 }
 
 impl ThinLines {
+    pub fn next_attempt(&mut self, now: Time) {
+        (self.waited, self.last_tick) = (Duration::ZERO, now);
+    }
+
+    /// Members may wait for a result in the middle of a step, so the time after the last submission is not enough.
+    pub fn handle_tick(&mut self, now: Time, do_all_wait_for_results: bool) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_tick, now));
+        if do_all_wait_for_results {
+            self.waited += elapsed;
+        }
+    }
+
     /// A step with so many bytes of results has been agreed.
     pub fn handle_step(&mut self, cx: &mut Context, times: &StepTimes, bytes: u64) {
-        let [work, all_reduce] = [times.compute_ms + times.straggle_ms, times.exchange_ms].map(|it| ms(it as u64));
+        let all_reduce = self.waited;
+        let work = ms((times.compute_ms + times.straggle_ms + times.exchange_ms) as u64).saturating_sub(all_reduce);
         self.step = StepCost { work, all_reduce, bytes };
         if !lags(work + all_reduce, work) {
             (self.habit, self.survey) = Default::default();
