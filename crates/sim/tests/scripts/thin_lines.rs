@@ -23,14 +23,16 @@ fn is_kept_out(job: &Script, host: usize) -> bool {
 #[test]
 fn a_host_with_a_thin_line_is_named_and_stays_out_until_the_line_has_healed() {
     fleet(6).play(|job| {
-        job.run_steps(5);
+        let began = job.committed();
+        job.run_for(secs(20));
+        let calm = job.committed() - began;
         assert_eq!(job.count("echoes between hosts"), 0);
         let fault = job.throttle_host(2, THIN);
         job.expect_within(secs(15), "the host is out", |job| is_kept_out(job, 2));
         assert!(job.has_logged("carries only 8.4 Mbit/s"));
         let before = job.committed();
         job.expect_throughout(secs(20), "only it is out", |job| members(job) == 5);
-        assert!(job.committed() >= before + 50, "{} steps", job.committed() - before);
+        assert!(job.committed() - before >= calm * 85 / 100, "{} steps, of {calm}", job.committed() - before);
         job.end(fault);
         job.expect_within(secs(10), "it is back", |job| members(job) == 6);
     });
