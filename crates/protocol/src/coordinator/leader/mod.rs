@@ -20,6 +20,7 @@ use super::integrity::result_hash::ResultHashes;
 use super::membership::admission::Admission;
 use super::membership::failure_detector::FailureDetector;
 use super::membership::joining::Joining;
+use super::membership::thin_lines::ThinLines;
 use super::operator::view::LeaderView;
 use super::shared::lateness::lateness;
 use super::shared::members;
@@ -59,6 +60,7 @@ pub struct Leader {
     must_replay: bool,
     pub replays: Replays,
     pub detector: FailureDetector,
+    thin_lines: ThinLines,
     pub retry_policy: RetryPolicy,
     pub admission: Admission,
     joining: Joining,
@@ -88,6 +90,7 @@ impl Leader {
             blocked_since: None,
             mismatch_check: MismatchCheck::default(),
             detector: FailureDetector::new(began, cx.now),
+            thin_lines: ThinLines::default(),
             result_hashes: ResultHashes::new(cx),
             changed_state: ChangedState::default(),
             must_replay: cx.job.must_replay(),
@@ -175,6 +178,7 @@ impl Leader {
             ToLeader::Evaluate(serial, request) => {
                 self.evaluations.handle_request(cx, crate::WorkerId { host, serial }, request)
             }
+            ToLeader::LineTested(rate) => self.thin_lines.handle_tested(host, rate),
             ToLeader::Frozen(id, copied) => self.joining.handle_frozen(cx, host, id, copied),
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),
@@ -236,6 +240,8 @@ impl Leader {
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.evaluations.handle_tick(cx);
         self.census = self.take_census(cx);
+        let lacks_results = self.negotiation.as_ref().is_some_and(|it| !it.is_voted());
+        self.thin_lines.handle_tick(cx.now, lacks_results && self.census.waiting == cx.job.membership.len());
         if let Some(negotiation) = &mut self.negotiation {
             negotiation.advance(cx, &self.catalogue);
             let is_blocked = self.census.waiting > 0 && !negotiation.is_sealed();

@@ -10,3 +10,4 @@ pub mod joining;
 pub mod link_reports;
 pub mod removal_log;
 pub mod stragglers;
+pub mod thin_lines;
