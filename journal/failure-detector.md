@@ -50,7 +50,8 @@ waits its turn among them. Four agents got each of these settings, in one job on
 
 So the agent's control thread and the coordinator's loop lower their niceness by 10 where they may.
 
-In the other direction, a member's host that was silent for 175 ms or more gets twice that as its own limit, for 30 s and up to 800 ms. Before, it had to be removed once to earn that. The simulator's starved
+In the other direction, a member's host that was silent for 175 ms or more gets three times that as its own limit, for 30 s and up to 800 ms. Before, it had to be removed once to earn that. The simulator's starved
 fleet showed the gap: one host fell behind before enough others had for the fleet to get its slack, was silent for 258 ms, and was removed at 381 ms half a second later.
+Twice was too little: its peers ping a host that is late, and in another timing its silences were 102, 209 and 430 ms in a row.
 
 A host also sends a heartbeat as soon as one of its workers falls silent. The floor is still 150 ms, and a job that has lost nobody still waits 300 ms.

@@ -133,11 +133,14 @@ impl FailureDetector {
         // The rest may have been spent in this leader's queue, which is emptied before each look.
         let seen = cx.job.membership.host(host).map(|_| silence.saturating_sub(cx.since(self.last_look)));
         self.patience.handle_heard(cx.now, whole(host), silence, seen.unwrap_or_default());
-        let is_long = seen.is_some_and(|seen| seen >= LONG_SILENCE)
-            || (silence >= PATIENCE && self.reputations.contains_key(&whole(host)));
-        if is_long && silence < HICCUP {
+        let earned = match seen {
+            _ if silence >= HICCUP => None,
+            Some(seen) if seen >= LONG_SILENCE => Some(3 * seen),
+            _ => (silence >= PATIENCE && self.reputations.contains_key(&whole(host))).then_some(2 * silence),
+        };
+        if let Some(earned) = earned {
             let reputation = self.reputations.entry(whole(host)).or_default();
-            reputation.patience = reputation.patience.max(2 * silence).min(HICCUP);
+            reputation.patience = reputation.patience.max(earned).min(HICCUP);
             if reputation.strikes == 0 {
                 reputation.last = cx.now;
             }
