@@ -16,7 +16,9 @@ pub enum Purpose {
     Fetch,
     /// Answered with the host's id.
     Probe,
-    /// `PeerMessage`s follow both ways, between a host and its delegate.
+    /// Each frame that follows is sent back.
+    Echo,
+    /// `Option<PeerMessage>`s follow both ways, between a host and its delegate.
     Delegate { from: HostId },
 }
 

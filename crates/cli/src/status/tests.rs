@@ -12,10 +12,13 @@ fn fleet(hosts: usize, each: usize) -> Status {
         id: format!("{host:016x}"),
         name: format!("spot-{host}"),
         address: format!("10.0.1.{host}:7100"),
+        zone: None,
+        delegate: None,
         silent_ms: 20,
         disk_failing: false,
         has_notice: false,
         cannot_reach: Vec::new(),
+        thin_line: None,
         network: Default::default(),
         workers: (1..=each).map(|serial| (format!("{host:016x}.{serial}"), WorkerState::Waiting)).collect(),
     };

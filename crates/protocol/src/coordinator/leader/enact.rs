@@ -34,6 +34,9 @@ impl Leader {
                     self.planner.learn(cx, &mut self.catalogue, negotiation.take_observation());
                 }
                 self.timing.handle_agreed(cx, step, self.negotiation.as_mut());
+                if let Some(times) = self.timing.steps.back().filter(|times| times.step == step.step) {
+                    self.thin_lines.handle_step(cx, times, step.bytes());
+                }
                 self.culprits.handle_commit();
                 self.joining.handle_agreed(cx);
                 // Those who leave are still listed only if all do.
@@ -89,6 +92,7 @@ impl Leader {
             self.durability.next_attempt(cx);
             self.catalogue.next_attempt();
             self.detector.next_attempt(cx.now);
+            self.thin_lines.next_attempt(cx.now);
             let is_first_attempt = matches!(entry.body, Body::Agree { .. });
             self.retry_policy.next_attempt(cx, &mut self.detector, is_first_attempt);
             (self.mismatch_check, self.census) = Default::default();
