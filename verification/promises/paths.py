@@ -38,7 +38,7 @@ def taken(judge):
         signs[BY_SNAPSHOT] += ways == ["snapshots"] * 2 and old["committed"] < new["committed"] == new["snapshot"]
         signs[TO_SNAPSHOTS] += ways == ["log", "snapshots"] and "MB/s" in new["saving"]["reason"]
         signs[TO_THE_LOG] += ways == ["snapshots", "log"] and "no quicker" in new["saving"]["reason"]
-        signs[DELEGATES] += any(new["delegate"])
+        signs[DELEGATES] += any(other not in (None, own) for own, other in zip(new["name"], new["delegate"]))
         signs[ZONES] += len(set(new["zone"]) - {None}) > 1
     signs[KEPT] += sum("--step" in event["source"] for event in judge.of["export"])
     sharers = collections.defaultdict(set)
@@ -324,9 +324,9 @@ def only_the_leader_is_cut_off(job):
     for host, second in zip(job.hosts, (None, job.killed, job.paused, None)):
         epoch, other = job.newest("receipt")[-1]["epoch"], job.chance.choice(job.others(host))
         with unless_control(job, job.parted([host], job.coordinators)) as text:
-            time.sleep(5)
+            time.sleep(1.2)  # A cut of over 4 s removes the host in any case.
             since = now()
-            if until(lambda: job.newest("receipt", since, [host]), 3) and job.newest("receipt")[-1]["epoch"] == epoch:
+            if until(lambda: job.newest("receipt", since, [host]), 2) and job.newest("receipt")[-1]["epoch"] == epoch:
                 job.note("path", name=RELAYED)
             with second([other]) if second else contextlib.nullcontext():
                 job.expect("D110 B8", job.steps_come(count=40), f"no steps during {text}")
