@@ -97,7 +97,7 @@ mod tests {
         assert!(advancing_seconds(|second| second % 5).iter().all(|second| *second < 5));
     }
 
-    /// An open bug: journal/bugs/k20-progress-that-is-not-seen.md.
+    /// A limit: journal/bugs/k20-progress-that-is-not-seen.md.
     #[test]
     #[should_panic(expected = "the write is taken for none")]
     fn a_write_that_a_proxy_has_taken_whole_counts_while_the_proxy_passes_it_on() {

@@ -442,7 +442,7 @@ fn lose_every_trace_of_a_move(job: &mut Script) -> StoreId {
     new
 }
 
-/// Known issue: journal/bugs/stale-store-flag-gives-up-the-store.md. It looks like a job that has never moved.
+/// A limit: journal/bugs/stale-store-flag-gives-up-the-store.md. It looks like a job that has never moved.
 #[test]
 #[should_panic(expected = "the steps in the new store are given up")]
 fn nor_if_nothing_is_left_that_knows_of_the_move() {

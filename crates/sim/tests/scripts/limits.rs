@@ -31,7 +31,7 @@ fn expect_no_loss(job: &mut Script) {
     assert_eq!(job.count("losses accepted"), 0);
 }
 
-/// An open bug: journal/bugs/l3-l7-l8-minority-and-another-ledger.md.
+/// A limit: journal/bugs/l3-l7-l8-minority-and-another-ledger.md.
 #[test]
 #[should_panic(expected = "two histories (excused: a ledger rolled back, and a stale quorum)")]
 fn a_dropped_host_and_one_with_an_old_disk_do_not_commit_steps_again() {
@@ -62,7 +62,7 @@ fn a_spot_fleet_loses_nothing_when_a_host_dies_with_the_leader() {
     });
 }
 
-/// An open bug: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
+/// A limit: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
 #[test]
 #[should_panic(expected = "two histories (excused: a ledger rolled back, and a stale quorum)")]
 fn hosts_that_are_restored_with_the_ledger_do_not_commit_the_steps_of_later_hosts_again() {
@@ -102,7 +102,7 @@ fn a_leader_that_slept_through_the_first_hosts_steps_does_not_begin_the_job_agai
     });
 }
 
-/// An open bug: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
+/// A limit: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
 #[test]
 #[should_panic(expected = "a second job was created")]
 fn init_is_refused_after_the_ledger_is_lost_while_the_hosts_are_away() {
@@ -114,7 +114,7 @@ fn init_is_refused_after_the_ledger_is_lost_while_the_hosts_are_away() {
     });
 }
 
-/// An open bug: journal/bugs/l3-l7-l8-minority-and-another-ledger.md.
+/// A limit: journal/bugs/l3-l7-l8-minority-and-another-ledger.md.
 #[test]
 #[should_panic(expected = "and again by")]
 fn a_leader_whose_clock_stood_still_does_not_commit_its_successors_steps_again() {
@@ -137,7 +137,7 @@ fn a_leader_whose_clock_stood_still_does_not_commit_its_successors_steps_again()
     });
 }
 
-/// An open bug: journal/bugs/l3-l7-l8-minority-and-another-ledger.md.
+/// A limit: journal/bugs/l3-l7-l8-minority-and-another-ledger.md.
 #[test]
 #[should_panic(expected = "two histories (excused: two ledgers and a partition)")]
 fn two_ledgers_on_two_sides_of_a_partition_do_not_both_commit_steps() {
@@ -164,7 +164,7 @@ fn a_spot_fleet_loses_nothing_when_most_hosts_are_preempted_at_once() {
     });
 }
 
-/// An open bug: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
+/// A limit: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
 #[test]
 #[should_panic(expected = "two histories (excused: a store rolled back, and no witness there)")]
 fn a_store_that_has_lost_its_newest_records_is_not_believed_once_the_ledger_and_the_hosts_are_gone() {
@@ -181,7 +181,7 @@ fn a_store_that_has_lost_its_newest_records_is_not_believed_once_the_ledger_and_
     });
 }
 
-/// An open bug: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
+/// A limit: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
 #[test]
 #[should_panic(expected = "two histories (excused: a store rolled back, and no witness there)")]
 fn a_leader_that_wakes_to_a_restored_store_does_not_commit_a_rivals_steps_again() {
@@ -212,7 +212,7 @@ fn a_step_is_committed_although_a_host_that_voted_for_it_is_lost() {
     });
 }
 
-/// An open bug: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
+/// A limit: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
 #[test]
 #[should_panic(expected = "two histories (excused: two jobs met in an emptied store)")]
 fn no_job_is_created_in_a_store_that_has_lost_all_that_another_had_there() {
@@ -237,7 +237,7 @@ fn no_job_is_created_in_the_emptied_store_of_another() {
     });
 }
 
-/// An open bug: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
+/// A limit: journal/bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md.
 #[test]
 #[should_panic(expected = "the deletion took objects that the job needs")]
 fn a_deletion_that_outlives_a_rollback_takes_nothing_that_the_job_needs() {

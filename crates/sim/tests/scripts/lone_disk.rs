@@ -184,7 +184,7 @@ fn a_lone_disk_that_has_every_piece_waits_however_long_it_takes() {
     });
 }
 
-/// An open bug: journal/bugs/k23-minority-and-a-restored-ledger.md.
+/// A limit: journal/bugs/k23-minority-and-a-restored-ledger.md.
 #[test]
 #[should_panic(expected = "the job has two histories")]
 fn steps_that_two_hosts_of_five_have_committed_are_not_committed_again_from_a_restored_ledger() {

@@ -112,7 +112,7 @@ fn a_host_remembers_a_refusal_although_it_loses_power_at_once() {
     });
 }
 
-/// An open bug: journal/bugs/l11-refused-step-and-a-lost-fence.md.
+/// A limit: journal/bugs/l11-refused-step-and-a-lost-fence.md.
 #[test]
 #[should_panic(expected = "is committed by an attempt that a member was refused")]
 fn a_step_that_an_absent_host_has_refused_is_given_to_no_worker() {

@@ -682,7 +682,7 @@ fn a_survivor_that_leaves_by_break_or_ends_its_loop_saves_a_result_that_a_spare_
     }
 }
 
-/// An open bug: journal/bugs/healthy-lone-survivor-reloads.md.
+/// A limit: journal/bugs/healthy-lone-survivor-reloads.md.
 #[test]
 #[should_panic(expected = "the replacement has loaded the state 2 times")]
 fn the_sound_replacement_of_a_drifted_survivor_loads_the_state_once() {
@@ -971,7 +971,7 @@ fn a_host_keeps_the_snapshot_too_in_case_its_worker_dies_during_the_replay() {
     });
 }
 
-/// An open bug: journal/bugs/drift-that-nobody-else-has-hashed.md.
+/// A limit: journal/bugs/drift-that-nobody-else-has-hashed.md.
 #[test]
 #[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
 fn a_drift_is_healed_although_part_of_the_log_is_only_on_hosts_that_are_away() {
