@@ -3,7 +3,8 @@
 import os
 import shutil
 import subprocess
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -23,10 +24,10 @@ def kilobytes(file: Path, field: str) -> int:
     return next((int(words[1]) for words in lines if words[0] == f"{field}:"), 0)
 
 
-def memory_used() -> int:
-    """The private memory of every process that this one has started, and each shared-memory file once."""
+def memory_used(pids: Iterable[int]) -> int:
+    """The private memory of these processes, and each of their shared-memory files once."""
     private, shared = 0, {}
-    for pid in descendants(os.getpid()):
+    for pid in pids:
         with suppress(OSError):
             private += kilobytes(Path(f"/proc/{pid}/status"), "RssAnon") << 10
             for descriptor in Path(f"/proc/{pid}/fd").iterdir():
@@ -56,9 +57,18 @@ class Guard:
         self.memory = self.disk = 0
         self.peak_memory = self.peak_disk = 0
         self.loads: list[float] = []
+        #: The pid of each host's agent, which has all of the host's shared memory open.
+        self.hosts: dict[str, int] = {}
+        #: What each host uses of --memory, and the peaks of that and of --disk.
+        self.buffers: dict[str, int] = {}
+        self.peak_buffers: Counter[str] = Counter()
+        self.peak_folders: Counter[str] = Counter()
 
     def look(self) -> None:
-        self.memory, self.disk = memory_used(), disk_used(self.data)
+        self.memory, self.disk = memory_used(descendants(os.getpid())), disk_used(self.data)
+        self.buffers = {name: memory_used([pid]) for name, pid in self.hosts.items()}
+        self.peak_buffers |= Counter(self.buffers)
+        self.peak_folders |= Counter({name: disk_used(self.data / name) for name in self.hosts})
         self.peak_memory, self.peak_disk = max(self.peak_memory, self.memory), max(self.peak_disk, self.disk)
         self.loads.append(os.getloadavg()[0])
         if self.memory > self.most_memory:

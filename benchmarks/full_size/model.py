@@ -6,6 +6,7 @@ with it. It also lets a file system that compresses hold the job's data.
 """
 
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +18,7 @@ PRIME = 1021
 #: Tensors are filled and compared in blocks of this many elements, each a whole number of periods.
 BLOCK = 64 * PRIME
 GLOBAL_BATCH = 8
+CHECKING_THREADS = 4
 #: The state has the weights and two moments of every tensor.
 PARTS = ("w", "m", "v")
 TABLE = np.tile(np.random.default_rng(1).permutation(PRIME) - PRIME // 2, BLOCK // PRIME).astype(np.float32)
@@ -59,8 +61,9 @@ def expected(name: str, step: int) -> dict[str, Array]:
 
 def wrong_elements(array_of: Callable[[str], Array], scale: float, step: int) -> tuple[int, int]:
     """How many elements of a state differ in any bit from the state after `step`, and how many were compared."""
-    wrong = compared = 0
-    for name, size in sizes(scale).items():
+
+    def count(name: str, size: int) -> tuple[int, int]:
+        wrong = compared = 0
         for part, values in expected(name, step).items():
             bits, right = array_of(f"{part}.{name}").view(np.uint32), values.view(np.uint32)
             assert bits.shape == (size,), f"{part}.{name} has the shape {bits.shape}"
@@ -68,4 +71,8 @@ def wrong_elements(array_of: Callable[[str], Array], scale: float, step: int) ->
                 block = bits[start : start + BLOCK]
                 wrong += int(np.count_nonzero(block != right[: len(block)]))
                 compared += len(block)
-    return wrong, compared
+        return wrong, compared
+
+    with ThreadPoolExecutor(CHECKING_THREADS) as threads:
+        counts = list(threads.map(count, sizes(scale), sizes(scale).values()))
+    return sum(wrong for wrong, _ in counts), sum(compared for _, compared in counts)

@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -14,34 +15,48 @@ import instep
 from . import model
 
 #: `apply` works in blocks that fit in the cache, and so needs no memory beside the state.
-BLOCK = 1 << 16
+BLOCK = 1 << 17
+THREADS = 8
 
 
-def main(events: Path, scale: float, until: int) -> None:
+def main(events: Path, host: str, scale: float, compute_s: float, until: int) -> None:
     def record(event: str, **fields: Any) -> None:
+        line = {"time": time.time(), "host": host, "pid": os.getpid(), "event": event, **fields}
         with events.open("a") as file:
-            file.write(json.dumps({"time": time.time(), "pid": os.getpid(), "event": event, **fields}) + "\n")
+            file.write(json.dumps(line) + "\n")
 
-    # Only the very first worker has the initial state. Every other one must get all of it from the job.
+    # Only the workers that may found the job have the initial state. Every other one must get all of it from the job.
     is_founder = os.environ["LOCAL_RANK"] == "0" and '"joined"' not in events.read_text()
     record("started")
-    sizes = model.sizes(scale)
+    sizes, threads = model.sizes(scale), ThreadPoolExecutor(THREADS)
     state = {f"{part}.{name}": np.zeros(size, np.float32) for name, size in sizes.items() for part in model.PARTS}
     if is_founder:
-        for key, array in state.items():
-            model.fill(array, model.pattern(key[2:], 0))
+        list(threads.map(lambda key: model.fill(state[key], model.pattern(key[2:], 0)), state))
 
     def apply(update: instep.Update) -> None:
-        began = time.monotonic()
-        for name, size in sizes.items():
-            arrays = [update[name], *(state[f"{part}.{name}"] for part in model.PARTS)]
-            for start in range(0, size, BLOCK):
+        def apply_tensor(name: str, result: model.Array) -> None:
+            arrays = [result, *(state[f"{part}.{name}"] for part in model.PARTS)]
+            for start in range(0, sizes[name], BLOCK):
                 gradient, w, m, v = (array[start : start + BLOCK] for array in arrays)
                 m *= np.float32(0.9)
                 m += gradient
                 v += gradient * gradient
                 w -= m * np.float32(0.001)
-        record("applied", step=update.step, replayed=update.replayed, seconds=round(time.monotonic() - began, 1))
+
+        began = time.monotonic()
+        list(threads.map(apply_tensor, sizes, [update[name] for name in sizes]))
+        record("applied", step=update.step, replayed=update.replayed, seconds=time.monotonic() - began)
+
+    def compute(step: instep.Step) -> None:
+        """The gradients come evenly over the last two thirds of the time, as in a backward pass."""
+        began, weight, done = time.monotonic(), model.weight(step.samples), 0
+        for name, size in reversed(sizes.items()):
+            time.sleep(max(0, began + compute_s * (1 + 2 * done / sum(sizes.values())) / 3 - time.monotonic()))
+            buffer = step.buffer(name, (size,), op="sum")
+            model.fill(buffer.array, model.pattern(name, step.number) * weight)
+            buffer.submit()
+            done += size
+        record("computed", step=step.number, seconds=time.monotonic() - began)
 
     def on_commit(receipt: instep.Receipt) -> None:
         record("receipt", step=receipt.step, members=len(receipt.members), samples=list(receipt.samples))
@@ -56,17 +71,11 @@ def main(events: Path, scale: float, until: int) -> None:
             record("offered", step=step.number)
             if count == 0:
                 check(step.number - 1)
-            weight = model.weight(step.samples)
-            for name, size in reversed(sizes.items()):
-                buffer = step.buffer(name, (size,), op="sum")
-                model.fill(buffer.array, model.pattern(name, step.number) * weight)
-                buffer.submit()
-            # An array that is kept would make the next step use other shared memory.
-            del buffer
+            compute(step)
             step.advance()
         check(job.applied)
         record("ended", step=job.applied, outcome=job.outcome)
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), float(sys.argv[2]), int(sys.argv[3]))
+    main(Path(sys.argv[1]), sys.argv[2], float(sys.argv[3]), float(sys.argv[4]), int(sys.argv[5]))
