@@ -88,3 +88,25 @@ fn followers_do_without_a_root_that_dies_is_paused_or_is_cut_off() {
         });
     }
 }
+
+#[test]
+fn each_group_of_a_series_of_waves_is_back_within_four_seconds() {
+    Setup { coordinators: 3, store_delay: ms(150), large_steps: true, ..fleet(32, 64) }.play(|job| {
+        let (mut running, mut next) = (0..32, 32);
+        for lost in [8, 24, 32] {
+            job.run_steps(12);
+            running.by_ref().take(lost).for_each(|host| job.power_off_host(host));
+            job.run_for(secs(10));
+            let began = job.now();
+            (next..next + lost).for_each(|host| job.start_host(host));
+            next += lost;
+            running.end = next;
+            let disks = Vec::from_iter(running.clone().map(|host| job.disk_id(host)));
+            job.expect_within(secs(4), "the group is back", |job| {
+                let hosts = &job.ledger().membership.hosts;
+                hosts.len() == 32 && hosts.iter().all(|it| disks.contains(&it.host.id.disk))
+            });
+            println!("{lost} hosts were back in {:.2?}", job.now() - began);
+        }
+    });
+}
