@@ -5,7 +5,7 @@
 //! | the state, once | the slices of a snapshot, or the image that a learner loads |
 //! | a step for each worker | its gradients |
 //! | one more step | the results of the open attempt |
-//! | the rest | the results of the steps that are not committed |
+//! | the rest | the results of the steps that are not committed, or that a learner has yet to apply; and slices for joiners |
 //!
 //! The budget is of the runtime's own buffers. It doesn't cover the workers' models.
 

@@ -43,7 +43,7 @@ use self::persist::saving::Saving;
 use self::persist::witness::Witness;
 use self::persist::{copying, disk_snapshots, kept_slices, own_reserve, segments};
 use self::workers::Worker;
-use crate::budget::Budget;
+use crate::budget::{Budget, Sizes};
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
@@ -732,6 +732,15 @@ impl Host {
     /// What the host may use, to be given before its first message and whenever the machine's memory has been measured.
     pub fn handle_budget(&mut self, budget: Budget) {
         self.cx.budget = budget;
+    }
+
+    /// What `--memory` leaves for the results of all steps, the open attempt's included.
+    pub fn most_result_bytes(&self) -> Option<u64> {
+        let (job, budget) = (&self.cx.job, self.cx.budget);
+        let (state, step) = (job.commit.snapshot.as_ref().map_or(0, |it| it.bytes), job.step_bytes());
+        let sizes = Sizes { state, step, workers: self.workers.len().max(1) as u64, is_initial: false };
+        let room = budget.memory.and(budget.room_for_results(sizes, 0))?;
+        Some(room.saturating_add(step.unwrap_or(0)))
     }
 
     pub fn handle_record_saved(&mut self, id: RecordId, saved: bool) {

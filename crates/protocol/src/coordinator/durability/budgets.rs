@@ -16,6 +16,10 @@ pub struct Budgets {
     step_bytes: Option<u64>,
     /// The least that any member's host has for uncommitted results.
     room_for_results: Option<u64>,
+    /// The same among those with `--memory`. The others leave half of their machines free.
+    strict_room: Option<u64>,
+    /// What each member's host holds for joiners, or is about to.
+    frozen_bytes: u64,
     /// The hosts that have been told to exit.
     refused: BTreeSet<HostId>,
 }
@@ -23,6 +27,21 @@ pub struct Budgets {
 impl Budgets {
     pub fn room_for_results(&self) -> Option<u64> {
         self.room_for_results
+    }
+
+    /// The room for results that frozen states leave.
+    pub fn room_for_window(&self) -> Option<u64> {
+        let beside_frozen = self.strict_room.map(|room| room.saturating_sub(self.frozen_bytes));
+        self.room_for_results.into_iter().chain(beside_frozen).min()
+    }
+
+    /// Shrinks the window by so many bytes. Returns whether they are free. The window always takes one step.
+    pub fn reserve(&mut self, cx: &Context, frozen_bytes: u64) -> bool {
+        self.frozen_bytes = frozen_bytes;
+        self.strict_room.is_none_or(|room| {
+            let Demand { pending, next_step, snapshot } = Demand::of(cx);
+            pending.saturating_add(frozen_bytes) <= room || (pending <= next_step && frozen_bytes <= snapshot)
+        })
     }
 
     /// Whether a member's host has too little, so that no step may be agreed with it.
@@ -46,8 +65,9 @@ impl Budgets {
             (workers > 0).then_some(Sizes { state, step, workers, is_initial: cx.job.agreed == Step(0) })
         };
         let members = cx.job.membership.hosts.iter().filter_map(|members| cx.fleet.get(members.host.id));
-        self.room_for_results =
-            members.filter_map(|peer| peer.beat.budget.room_for_results(sizes(peer)?, demand.pending)).min();
+        let room = |peer: &Peer| peer.beat.budget.room_for_results(sizes(peer)?, demand.pending);
+        self.room_for_results = members.clone().filter_map(room).min();
+        self.strict_room = members.filter(|peer| peer.beat.budget.memory.is_some()).filter_map(room).min();
 
         let shortfall =
             |peer: &Peer| Some((peer.info().id, peer.beat.budget.shortfall(sizes(peer)?, cx.config.store.is_some())?));

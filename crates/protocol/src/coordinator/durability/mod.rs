@@ -140,12 +140,17 @@ impl Durability {
         if is_new && step.finishes.commit {
             self.segments.advance(cx);
         }
-        if !self.window.has_room(cx.now, step, self.by_snapshot.bounds(cx, self.budgets.room_for_results(), step)) {
+        if !self.window.has_room(cx.now, step, self.by_snapshot.bounds(cx, self.budgets.room_for_window(), step)) {
             self.by_snapshot.handle_blocked(step.step);
             return false;
         }
         // Members that wait for the commit lose nothing by this. While the step is not agreed, it can still be aborted.
         !step.finishes.commit || self.segments.has_saved(step.step)
+    }
+
+    /// Each member's host is to hold so many bytes of frozen states. Returns whether its budget has room for them now.
+    pub fn reserve_for_frozen_states(&mut self, cx: &Context, bytes: u64) -> bool {
+        self.budgets.reserve(cx, bytes)
     }
 
     /// The step is in the ledger, and the hosts have been sent it.

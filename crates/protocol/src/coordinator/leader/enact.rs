@@ -34,7 +34,8 @@ impl Leader {
                 }
                 self.timing.handle_agreed(cx, step, self.negotiation.as_mut());
                 self.culprits.handle_commit();
-                self.joining.handle_agreed(cx);
+                let has_room = self.durability.reserve_for_frozen_states(cx, self.joining.bytes_per_donor(cx));
+                self.joining.handle_agreed(cx, has_room);
                 // Those who leave are still listed only if all do.
                 let do_all_leave = self.negotiation.as_ref().is_some_and(|it| !it.leaving.is_empty());
                 if do_all_leave || cx.job.is_over() {

@@ -246,6 +246,7 @@ impl Leader {
             }
         }
         self.joining.handle_tick(cx);
+        self.durability.reserve_for_frozen_states(cx, self.joining.bytes_per_donor(cx));
         self.durability.handle_tick(cx, &mut self.snapshots);
         if self.result_hashes.withdraw_belief(cx) && self.is_saving_newest(cx) {
             self.snapshots.cancel(cx);

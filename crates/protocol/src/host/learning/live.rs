@@ -34,6 +34,8 @@ pub struct LiveSteps {
     /// The bytes that have arrived of each attempt. They may come before the entry that opens it.
     arrived: BTreeMap<AttemptId, u64>,
     steps: BTreeMap<Step, LiveStep>,
+    /// What the host's budget leaves for these steps and the open attempt.
+    pub most_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -109,6 +111,7 @@ impl LiveSteps {
         let for_state = if self.steps.contains_key(&oldest.next()) { state_bytes.saturating_mul(STATES) } else { 0 };
         let step_bytes = self.steps.last_key_value().map_or(0, |(_, live)| live.step.bytes());
         let most = LEAST_STEPS + for_state.max(LEAST_BYTES) / step_bytes.max(LEAST_STEP_BYTES);
+        let most = most.min(self.most_bytes.map_or(most, |bytes| (bytes / step_bytes.max(1)).saturating_sub(1)));
         let last_dropped = oldest.max(Step(cx.job.agreed.0.saturating_sub(most)));
         self.steps = self.steps.split_off(&last_dropped.next());
     }
@@ -163,6 +166,14 @@ mod tests {
         cx.now += ms(100);
         live.handle_passed(cx.now, attempt(3), 4 * MIB);
         assert!(!live.is_arriving(&cx, Step(2)));
+    }
+
+    #[test]
+    fn no_more_steps_are_kept_than_the_budget_has_room_for_beside_the_open_one() {
+        let (cx, mut live) = listener(9);
+        live.most_bytes = Some(4 * 32 * MIB);
+        live.trim(&cx, Step(0));
+        assert_eq!(live.attempts().count(), 3);
     }
 
     #[test]

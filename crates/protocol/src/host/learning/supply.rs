@@ -354,6 +354,10 @@ impl Supply {
         cx.out.push_back(Action::Fetch { what, pieces, peers, relays: self.relaying.list.clone() });
     }
 
+    pub fn limit_results_to(&mut self, bytes: Option<u64>) {
+        self.live.most_bytes = bytes;
+    }
+
     /// Replaces what was pinned before.
     pub fn pin(&mut self, pinned: Option<Pinned>) {
         self.pinned = pinned;

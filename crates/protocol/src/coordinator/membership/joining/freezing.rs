@@ -53,12 +53,22 @@ impl Freezing {
         };
     }
 
-    pub fn handle_agreed(&mut self, cx: &mut Context) {
+    pub fn bytes_per_donor(&self, cx: &Context) -> u64 {
+        let states = self.states.len() + usize::from(self.is_wanted(cx));
+        let donors = cx.job.membership.hosts.len().clamp(1, MOST_PARTS as usize);
+        state_bytes(cx).saturating_mul((states * copies(donors)) as u64) / donors as u64
+    }
+
+    fn is_wanted(&self, cx: &Context) -> bool {
+        let has_donors = || cx.job.can_step() && cx.job.may_copy_from_members();
+        !self.waiting.is_empty() && self.states.len() < MOST_AT_ONCE && has_donors()
+    }
+
+    pub fn handle_agreed(&mut self, cx: &mut Context, has_room: bool) {
         self.holds_loop |= self.states.iter().any(|frozen| frozen.is_refuted(cx));
         self.release(cx, |cx, frozen| frozen.is_refuted(cx));
         self.waiting.retain(|host| cx.fleet.get(*host).is_some());
-        let has_donors = cx.job.can_step() && cx.job.may_copy_from_members();
-        if self.waiting.is_empty() || self.states.len() >= MOST_AT_ONCE || !has_donors {
+        if !self.is_wanted(cx) || !has_room {
             return;
         }
         let listeners = BTreeSet::from_iter(cx.job.listeners.iter().map(|host| host.id));
@@ -106,6 +116,14 @@ impl Freezing {
     }
 }
 
+fn state_bytes(cx: &Context) -> u64 {
+    cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes)
+}
+
+fn copies(donors: usize) -> usize {
+    if donors >= DONORS_FOR_TWO_COPIES { 2 } else { 1 }
+}
+
 /// Hosts that stay, with their veterans. The first is drawn at random, so that a wide fleet shares the work.
 fn choose_donors(cx: &mut Context) -> Vec<(HostId, Vec<Serial>)> {
     let random = cx.random() as usize;
@@ -123,9 +141,9 @@ impl Frozen {
     fn begin(cx: &mut Context, donors: Vec<(HostId, Vec<Serial>)>, readers: BTreeSet<HostId>, hold: bool) -> Self {
         let random = cx.random();
         let (id, step) = (Manifest::new_id(cx.job.commit.id.generation, random), cx.job.agreed);
-        let bytes = cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
+        let bytes = state_bytes(cx);
         let count = slice_count(bytes, (bytes / SLICE_BYTES).max(donors.len() as u64));
-        let copies = if donors.len() >= DONORS_FOR_TWO_COPIES { 2 } else { 1 };
+        let copies = copies(donors.len());
         let holders = |part: usize| (0..copies).map(|copy| donors[(part * copies + copy) % donors.len()].0).collect();
         let replicas = Vec::from_iter((0..donors.len().min(count as usize)).map(holders));
         let manifest = Manifest { replicas, farewell_hashes: Vec::new(), ..Manifest::begin(&cx.job, id, step) };

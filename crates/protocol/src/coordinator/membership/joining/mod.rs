@@ -43,8 +43,14 @@ impl Joining {
     }
 
     /// Called when a step is agreed, before it is announced, so that workers copy their slices while they compute.
-    pub fn handle_agreed(&mut self, cx: &mut Context) {
-        self.freezing.handle_agreed(cx);
+    /// `has_room`: the members' hosts can hold [`Self::bytes_per_donor`].
+    pub fn handle_agreed(&mut self, cx: &mut Context, has_room: bool) {
+        self.freezing.handle_agreed(cx, has_room);
+    }
+
+    /// About how much of the frozen states each donor holds, with the one that hosts are waiting for.
+    pub fn bytes_per_donor(&self, cx: &Context) -> u64 {
+        self.freezing.bytes_per_donor(cx)
     }
 
     pub fn handle_frozen(&mut self, cx: &mut Context, host: HostId, id: u64, copied: Copied) {
