@@ -22,8 +22,8 @@ from .run import Run
 
 #: The least --memory for this model is so many steps, and one more for each worker.
 BUDGET_STEPS = 7
-#: Connections and code, which don't shrink with --scale.
-BUDGET_SLACK_GB = 0.4
+#: For the tensors' names and shapes.
+BUDGET_SLACK_GB = 0.01
 
 
 def main() -> int:

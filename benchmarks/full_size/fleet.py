@@ -100,5 +100,6 @@ def check_budgets(run: Run) -> None:
     ]
     for used, budget, flag in peaks:
         run.say(f"{flag} is {budget:.2f} GB; used: " + ", ".join(f"{name} {it / GB:.2f}" for name, it in used.items()))
+    run.say(f"an agent's private memory: at most {guard.peak_of_an_agent / GB:.2f} GB")
     if any(max(used.values()) > budget * GB for used, budget, _ in peaks):
         raise Stopped("a host has used more than its budget")

@@ -24,18 +24,23 @@ def kilobytes(file: Path, field: str) -> int:
     return next((int(words[1]) for words in lines if words[0] == f"{field}:"), 0)
 
 
-def memory_used(pids: Iterable[int]) -> int:
-    """The private memory of these processes, and each of their shared-memory files once."""
-    private, shared = 0, {}
+def private_memory(pid: int) -> int:
+    with suppress(OSError):
+        return kilobytes(Path(f"/proc/{pid}/status"), "RssAnon") << 10
+    return 0
+
+
+def shared_memory(pids: Iterable[int]) -> int:
+    """Counts each file that these processes have open once."""
+    shared = {}
     for pid in pids:
         with suppress(OSError):
-            private += kilobytes(Path(f"/proc/{pid}/status"), "RssAnon") << 10
             for descriptor in Path(f"/proc/{pid}/fd").iterdir():
                 with suppress(OSError):
                     if "memfd:" in os.readlink(descriptor):
                         file = descriptor.stat()
                         shared[file.st_ino] = file.st_blocks * 512
-    return private + sum(shared.values())
+    return sum(shared.values())
 
 
 def disk_used(folder: Path) -> int:
@@ -63,10 +68,14 @@ class Guard:
         self.buffers: dict[str, int] = {}
         self.peak_buffers: Counter[str] = Counter()
         self.peak_folders: Counter[str] = Counter()
+        #: An agent's private memory, which --memory doesn't cover.
+        self.peak_of_an_agent = 0
 
     def look(self) -> None:
-        self.memory, self.disk = memory_used(descendants(os.getpid())), disk_used(self.data)
-        self.buffers = {name: memory_used([pid]) for name, pid in self.hosts.items()}
+        pids = list(descendants(os.getpid()))
+        self.memory, self.disk = sum(map(private_memory, pids)) + shared_memory(pids), disk_used(self.data)
+        self.buffers = {name: shared_memory([pid]) for name, pid in self.hosts.items()}
+        self.peak_of_an_agent = max([self.peak_of_an_agent, *map(private_memory, self.hosts.values())])
         self.peak_buffers |= Counter(self.buffers)
         self.peak_folders |= Counter({name: disk_used(self.data / name) for name in self.hosts})
         self.peak_memory, self.peak_disk = max(self.peak_memory, self.memory), max(self.peak_disk, self.disk)
