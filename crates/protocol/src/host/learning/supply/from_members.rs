@@ -142,7 +142,12 @@ impl Supply {
             let is_log_longer = log_bytes > manifest.bytes || self.from_members.is_preferred;
             state < manifest.step && !self.has_live_step_after(state) && (is_log_longer || !has_log_after(cx, state))
         };
-        state.is_none_or(is_shorter).then(|| manifest.clone())
+        (self.may_be_proved(cx, manifest) && state.is_none_or(is_shorter)).then(|| manifest.clone())
+    }
+
+    /// It can't be once the step after it is forgotten, as for a worker that starts long after the others have loaded it.
+    fn may_be_proved(&self, cx: &Context, frozen: &Manifest) -> bool {
+        self.is_proved(cx, frozen).unwrap_or(cx.job.agreed <= frozen.step)
     }
 
     /// `None` until the step after it is agreed.
@@ -234,8 +239,7 @@ impl Supply {
                 }
             }
             Stage::Copying(Download { manifest, .. }) => {
-                let may_come =
-                    self.is_job_moving(cx) && self.is_proved(cx, manifest).unwrap_or(cx.job.agreed <= manifest.step);
+                let may_come = self.is_job_moving(cx) && self.may_be_proved(cx, manifest);
                 if is_unused || cx.job.finished || !(may_come || self.may_load(cx, manifest)) {
                     self.from_members.give_up(cx.now);
                 }
