@@ -75,6 +75,8 @@ pub struct Sending {
 /// What one worker has applied and been told.
 #[derive(Default)]
 pub struct WorkerHistory {
+    /// The step of the state that it last loaded.
+    pub loaded: Step,
     /// `None` before the first step.
     pub last: Option<Position>,
     /// It reached that by a replay, though it may have been a member of the step before it last loaded a snapshot.
@@ -399,7 +401,7 @@ impl Oracle {
         let founding_term =
             position.is_none().then(|| self.records.founding_term(state.hash(0..state.0.len() as u64))).flatten();
         let history = self.history(worker);
-        history.founding_term = founding_term;
+        (history.founding_term, history.loaded) = (founding_term, step);
         history.sending = history.take_sent(None);
         history.last = position;
         history.unflushed.extend(position);

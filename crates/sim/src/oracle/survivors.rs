@@ -40,7 +40,9 @@ impl World {
                 && self.now < leader.started + DIALLED_WITHIN
         };
         // A host that gave a worker the step holds it. So does every member's host, and a ledger may say which.
-        let applied = oracle.histories.iter().filter_map(|(worker, history)| {
+        // A frozen state comes without the results of the steps in it.
+        let given = oracle.histories.iter().filter(|(_, history)| history.loaded < step);
+        let applied = given.filter_map(|(worker, history)| {
             let position = oracle.path(history.last).take_while(|it| it.step >= step).last()?;
             let is_early = oracle.agreed[&position.attempt].first_applied < leader.claimed;
             (is_early && !is_unknown(worker.host, position)).then_some((position, worker.host))
