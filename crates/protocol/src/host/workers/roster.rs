@@ -99,7 +99,8 @@ impl Host {
             candidates.clear();
         }
         let is_near = |worker: &Worker| {
-            worker.sent.is_some() && worker.reached.0.saturating_add(2 * supply::depth(&cx.job)) >= cx.committed.step.0
+            let reach = worker.reached.0.saturating_add(2 * supply::depth(&cx.job));
+            (worker.sent.is_some() && reach >= cx.committed.step.0) || self.supply.catches_up_soon(cx)
         };
         let founder = learners().find(|(_, worker)| cx.job.commit.snapshot.is_none() && self.may_found(worker));
         let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));

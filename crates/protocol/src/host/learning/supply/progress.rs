@@ -5,6 +5,9 @@ use crate::Step;
 use crate::host::Context;
 use crate::transfer::{CatchingUp, Flow, RateMeter};
 
+/// Fewer than any learner is kept, so that none of those results is sent in vain.
+const SOON_STEPS: f64 = 2.;
+
 impl Supply {
     /// `oldest` is the state of the worker that is furthest behind, once it has loaded any snapshot.
     pub(super) fn measure(&mut self, cx: &Context, oldest: Option<Step>) {
@@ -19,6 +22,13 @@ impl Supply {
         let counter = cx.activity.moved()[Flow::Fetch].wrapping_add(self.passed_bytes);
         self.meter.observe(cx.now, counter, is_fetching || self.live.is_arriving(cx, oldest.next()));
         self.catching_up = Some(self.way_from(cx, oldest, image_bytes.unwrap_or(0)));
+    }
+
+    /// Whether the learners will have caught up within a few steps. Their host then gets the results as they are made, since
+    /// it is admitted only after a whole step of that.
+    pub fn catches_up_soon(&self, cx: &Context) -> bool {
+        let soon = f64::from(cx.job.typical_ms) / 1_000. * SOON_STEPS;
+        self.catching_up.and_then(|it| it.seconds_left()).is_some_and(|seconds| seconds <= soon)
     }
 
     /// What is left for a worker that has the state after `state`, once it has got `image_bytes` more of a snapshot.
