@@ -18,7 +18,7 @@ pub enum Purpose {
     Probe,
     /// Each frame that follows is sent back.
     Echo,
-    /// `PeerMessage`s follow both ways, between a host and its delegate.
+    /// `Option<PeerMessage>`s follow both ways, between a host and its delegate.
     Delegate { from: HostId },
 }
 
