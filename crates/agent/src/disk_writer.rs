@@ -26,6 +26,8 @@ use crate::traffic::Traffic;
 
 /// The most that one sync covers, so that the first piece of a backlog doesn't wait for the last.
 const BATCH_BYTES: usize = 32 << 20;
+/// After a batch of the log at this rate, a full one would be quick too, and several threads can share it.
+const QUICK_BYTES_PER_S: f64 = 500e6;
 /// A lane that has stalled takes no more writes. Each holds memory, and with a store no step waits for them.
 const MAX_LAG: Duration = STALL;
 /// So many tasks pile up only behind one that hangs.
@@ -279,20 +281,24 @@ struct Lane {
 
 impl Lane {
     fn write_log(&mut self) {
-        while let Some(batch) = self.next_batch() {
+        let mut most_bytes = BATCH_BYTES;
+        while let Some(batch) = self.next_batch(most_bytes) {
+            let (began, bytes) = (Instant::now(), batch.iter().map(QueuedWrite::bytes).sum::<usize>());
             self.write(&batch);
+            let is_quick = bytes as f64 >= QUICK_BYTES_PER_S * began.elapsed().as_secs_f64();
+            most_bytes = if is_quick { Disk::FULL_BATCH_BYTES } else { BATCH_BYTES };
             self.scheduler.log_done(batch.len());
         }
     }
 
     fn write_slices(&mut self) {
-        while let Some(batch) = self.next_batch() {
+        while let Some(batch) = self.next_batch(BATCH_BYTES) {
             self.scheduler.give_way(batch.iter().map(|write| write.bytes() as u64).sum());
             self.write(&batch);
         }
     }
 
-    fn next_batch(&mut self) -> Option<Vec<QueuedWrite>> {
+    fn next_batch(&mut self, most_bytes: usize) -> Option<Vec<QueuedWrite>> {
         loop {
             let task = if self.queue.is_empty() { Some(self.tasks.recv().ok()?) } else { self.tasks.try_recv().ok() };
             match task {
@@ -302,7 +308,7 @@ impl Lane {
             }
         }
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        while bytes < BATCH_BYTES
+        while bytes < most_bytes
             && let Some(write) = self.queue.pop_front()
         {
             bytes += write.bytes();

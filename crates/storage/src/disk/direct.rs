@@ -37,6 +37,10 @@ impl Buffer {
         Self { memory: vec![0; CAPACITY + PAGE as usize], chunk: CAPACITY }
     }
 
+    pub fn is_disk_slow(&self) -> bool {
+        self.chunk < CAPACITY
+    }
+
     /// A writer to `file` from `offset` on. The offset, and the length at each flush, must be whole pages.
     /// `meter` is told of the bytes as the device takes them.
     pub fn writer<'a>(&'a mut self, file: &'a File, offset: u64, meter: &'a dyn Fn(u64)) -> impl Write + 'a {

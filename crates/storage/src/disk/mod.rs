@@ -87,6 +87,9 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// A larger write of the log is no quicker.
+    pub const FULL_BATCH_BYTES: usize = writer::FULL_BATCH as usize;
+
     /// Creates or opens `dir`, and locks it. Every record is verified, and those that are torn or corrupt are left out.
     pub fn open(dir: &Path) -> Result<Self> {
         Self::check_format(dir)?;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 
 use instep_protocol::JobId;
 use instep_protocol::piece::PieceKey;
@@ -33,6 +33,12 @@ const SEGMENTS_PER_ROOM: u64 = 16;
 /// A batch of at most `SMALL_BATCH` that makes its file grow adds this many zeros, for the next ones to overwrite.
 const ZEROS_AHEAD: usize = 512 << 10;
 const SMALL_BATCH: u64 = 64 << 10;
+/// One thread hashes, copies and writes little more than 1 GB/s. So a batch of the log is shared among several if each
+/// gets at least this much. Each has a segment of its own, since a file takes one write at a time.
+const LEAST_SHARE: u64 = 32 << 20;
+const MOST_SHARES: u64 = 4;
+/// A batch of this size is written by as many threads as any.
+pub const FULL_BATCH: u64 = MOST_SHARES * LEAST_SHARE;
 
 pub struct Writer {
     dir: Arc<LockedDir>,
@@ -82,23 +88,68 @@ impl Writer {
     ) -> Result<()> {
         let size = segment::batch_size(pieces);
         let (open, buffer) = &mut *lock(&self.open);
+        if self.lane == Lane::Log && size >= 2 * LEAST_SHARE && !buffer.is_disk_slow() {
+            // Later pieces must be in later segments.
+            *open = None;
+            lock(index).set_writing(self.lane, None);
+            let shares = pieces.chunks(pieces.len().div_ceil((size / LEAST_SHARE).min(MOST_SHARES) as usize));
+            return self.write_shares(job, shares, meter).map(|places| lock(index).add(places));
+        }
         let snapshot = pieces.iter().find_map(|(key, _)| segment::snapshot_of(*key));
         let is_fit = |open: &OpenSegment| (open.name.job, open.snapshot) == (job, snapshot) && open.has_room_for(size);
         let segment = open.take().filter(is_fit);
         let must_close = self.must_close.swap(false, Ordering::Relaxed);
         let segment = segment.filter(|_| !must_close);
-        let written = segment.map_or_else(|| self.start_segment(job, snapshot, size), Ok).and_then(|mut segment| {
-            let grown = self.dir.grow(&segment.file, segment.size, segment.end + size + segment.zeros_after(size));
-            let places = grown
-                .and_then(|()| segment.write(buffer, pieces, size, meter))
-                .inspect_err(|_| segment.abandon(&self.dir));
-            let places = places.doing("write", &self.dir.join(&segment.name.file()))?;
+        let start = || self.start_segment(job, snapshot, size, u64::MAX);
+        let written = segment.map_or_else(start, Ok).and_then(|mut segment| {
+            let places = self.append(&mut segment, buffer, pieces, meter)?;
             *open = Some(segment);
             Ok(places)
         });
         let mut index = lock(index);
         index.set_writing(self.lane, open.as_ref().map(|segment| segment.name));
         written.map(|places| index.add(places))
+    }
+
+    fn append(
+        &self,
+        segment: &mut OpenSegment,
+        buffer: &mut Buffer,
+        pieces: &[(PieceKey, &[u8])],
+        meter: &dyn Fn(u64),
+    ) -> Result<Vec<(PieceKey, Place)>> {
+        let size = segment::batch_size(pieces);
+        let grown = self.dir.grow(&segment.file, segment.size, segment.end + size + segment.zeros_after(size));
+        let places = grown.and_then(|()| segment.write(buffer, pieces, size, meter));
+        places.inspect_err(|_| segment.abandon(&self.dir)).doing("write", &self.dir.join(&segment.name.file()))
+    }
+
+    /// Writes each share to a new segment, side by side. If one fails, none is left.
+    fn write_shares<'a>(
+        &self,
+        job: JobId,
+        shares: impl Iterator<Item = &'a [(PieceKey, &'a [u8])]>,
+        meter: &dyn Fn(u64),
+    ) -> Result<Vec<(PieceKey, Place)>> {
+        let (moved, counts) = mpsc::channel();
+        let outcomes: Vec<Result<Vec<(PieceKey, Place)>>> = std::thread::scope(|scope| {
+            let start = |share| {
+                let (size, moved) = (segment::batch_size(share), moved.clone());
+                let mut segment = self.start_segment(job, None, size, 2 * size)?;
+                let (name, meter) = (segment.name, move |bytes| _ = moved.send(bytes));
+                let write = move || self.append(&mut segment, &mut Buffer::new(), share, &meter);
+                let thread = std::thread::Builder::new().name("instep-log".into()).spawn_scoped(scope, write);
+                thread.inspect_err(|_| self.delete([name])).doing("write", &self.dir.join(&name.file()))
+            };
+            let threads = Vec::from_iter(shares.map(start));
+            drop(moved);
+            counts.iter().for_each(meter);
+            threads.into_iter().map(|thread| thread?.join().expect("a write doesn't panic")).collect()
+        });
+        if outcomes.iter().any(Result::is_err) {
+            self.delete(outcomes.iter().flatten().map(|places| places[0].1.segment));
+        }
+        Ok(outcomes.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// Has the next batch begin a new segment. It doesn't wait for a write.
@@ -120,9 +171,10 @@ impl Writer {
         }
     }
 
-    fn start_segment(&self, job: JobId, snapshot: Option<u64>, batch: u64) -> Result<OpenSegment> {
+    /// The segment will take `batch`, and no more than `most` bytes in all.
+    fn start_segment(&self, job: JobId, snapshot: Option<u64>, batch: u64, most: u64) -> Result<OpenSegment> {
         let room = self.dir.free_bytes().map_or(u64::MAX, |free| free.saturating_add(self.spare_bytes()));
-        let limit = room / SEGMENTS_PER_ROOM;
+        let limit = most.min(room / SEGMENTS_PER_ROOM);
         let mut spare = lock(&self.spares).pop_front();
         let is_too_large = |spare: &Name| self.dir.size_of(&spare.file()) > limit.max(batch);
         self.delete(spare.take_if(|spare| spare.job != job || is_too_large(spare)));
