@@ -105,7 +105,7 @@ pub enum ToAgent {
     Evaluate(Option<EvaluationRequest>),
     /// It is getting on with work that may take this much longer.
     Excuse(Duration),
-    /// It has submitted all of its tensors, and will take a while to hash its state for `Close`.
+    /// Its queue is worth reading now. It has submitted many bytes, or all before a long hash of its state for `Close`.
     Submitted,
 }
 
