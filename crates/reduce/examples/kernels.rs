@@ -10,21 +10,36 @@ use instep_protocol::{AttemptId, Rank};
 use instep_reduce::{Action, Contributor, Exchange, Layout, SHARD_BYTES, Team, Tuning, sum_local};
 
 /// Inputs are taken in turn from this much memory, so that they come from RAM and not from a cache.
-const POOL_BYTES: usize = 1 << 30;
+const POOL_BYTES: usize = 256 << 20;
 const REPEATS: usize = 61;
+const STRIPE_BYTES: u64 = 256 << 10;
 
 fn main() {
-    // Bytes that are ordinary numbers in every type.
-    let pool: Vec<u8> = (0..POOL_BYTES).map(|i| 0x38 + (i % 7) as u8).collect();
     println!("type op          workers tensors    bytes  sum_local ms  GB/s read  finish ms");
     for dtype in DType::ALL {
-        for op in [Op::Mean, Op::SampleMean, Op::Max] {
-            measure(&pool, dtype, op, 16, 1, SHARD_BYTES);
+        let pool = pool(dtype);
+        for op in [Op::Sum, Op::Mean, Op::SampleMean, Op::Min, Op::Max, Op::Broadcast(Rank(0))] {
+            measure(&pool, dtype, op, 6, 1, STRIPE_BYTES);
         }
     }
+    let pool = pool(DType::F32);
     for (workers, tensors, bytes) in [(16, 400, SHARD_BYTES), (16, 400, 400 * 64), (1, 1, SHARD_BYTES)] {
         measure(&pool, DType::F32, Op::Mean, workers, tensors, bytes);
     }
+}
+
+/// Random numbers of both signs, whose sums fit their type.
+fn pool(dtype: DType) -> Vec<u8> {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut element = || match dtype {
+        DType::F16 => u64::from(half::f16::from_f32(random.f32() - 0.5).to_bits()),
+        DType::Bf16 => half::bf16::from_f32(random.f32() - 0.5).to_bits().into(),
+        DType::F32 => (random.f32() - 0.5).to_bits().into(),
+        DType::F64 => (random.f64() - 0.5).to_bits(),
+        DType::I32 | DType::I64 => random.i64(-1 << 20..1 << 20).cast_unsigned(),
+    };
+    let mebibyte = (0..(1 << 20) / dtype.size()).flat_map(|_| element().to_le_bytes().into_iter().take(dtype.size()));
+    Vec::from_iter(mebibyte).repeat(POOL_BYTES >> 20)
 }
 
 fn measure(pool: &[u8], dtype: DType, op: Op, workers: usize, tensors: usize, bytes: u64) {

@@ -199,7 +199,7 @@ impl<I, W> IntMean<I, W> {
 impl<I, W> Rule for IntMean<I, W>
 where
     I: Pod + AsPrimitive<W>,
-    W: Pod + PrimInt + WrappingAdd + WrappingMul + Euclid + AsPrimitive<I>,
+    W: Pod + PrimInt + WrappingAdd + WrappingMul + Euclid + AsPrimitive<I> + AsPrimitive<f64>,
     u64: AsPrimitive<W>,
 {
     type Narrow = I;
@@ -227,7 +227,14 @@ where
 
     #[inline(always)]
     fn finish(sum: W, divisor: W) -> I {
-        sum.div_euclid(&divisor).as_()
+        if size_of::<W>() > size_of::<f64>() {
+            return sum.div_euclid(&divisor).as_();
+        }
+        // No processor divides vectors of integers. An honest sum of i32s is below 2^53, so rounding moves the quotient by
+        // less than 1 / divisor, and never up to the next integer. The addition leaves that integer in the low bits.
+        let [sum, divisor]: [f64; 2] = [sum.as_(), divisor.as_()];
+        let bits = ((sum / divisor).floor() + (3u64 << 51) as f64).to_bits();
+        AsPrimitive::<I>::as_(AsPrimitive::<W>::as_(bits))
     }
 }
 
@@ -288,5 +295,23 @@ impl Rule for BitOr {
     #[inline(always)]
     fn finish(bits: u8, _: u8) -> u8 {
         bits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mean_of_i32s_is_exact_beside_every_kind_of_whole_quotient() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..100_000 {
+            let members = random.i64(1..=1 << 22) >> random.u32(..22) | 1;
+            let mean = random.choice([i32::MIN + 1, -1, 0, i32::MAX, random.clone().i32(i32::MIN + 1..)]).unwrap();
+            for sum in [-1, 0, 1].map(|rest| i64::from(mean) * members + rest % members) {
+                let sum = sum.min(i64::from(i32::MAX) * members);
+                assert_eq!(i64::from(IntMean::<i32, i64>::finish(sum, members)), sum.div_euclid(members));
+            }
+        }
     }
 }
