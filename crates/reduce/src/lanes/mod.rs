@@ -15,7 +15,7 @@ use instep_protocol::tensor::ALIGN;
 pub use self::reports::LaneReports;
 use crate::{Layout, Tuning};
 
-/// One core carries some 2 GB/s, so these are enough for 400 Gbit/s.
+/// One core carries 0.5 to 1 GB/s of results, and up to twice that on the wire. More lanes would only wait for memory.
 pub const MOST_LANES: usize = 32;
 /// Moving a byte between hosts costs about as much as summing it from so many workers.
 const WIRE_COST: u64 = 6;
@@ -27,7 +27,7 @@ const MOST_PEERS: u64 = 48;
 pub struct Striping {
     /// A stripe has a part of at most this size for each host.
     pub part_bytes: u64,
-    /// There is a lane for each so many bytes of work in an attempt.
+    /// There is a lane for each so many bytes of work in an attempt, less one, so that a small step wakes one thread.
     pub lane_work: u64,
     /// But no more than one for each so many bytes of results per peer, since each costs a connection to every peer.
     pub link_bytes: u64,
@@ -84,7 +84,7 @@ impl LanePlan {
     pub fn lanes_for(&self, bytes: u64) -> usize {
         let by_work = bytes.saturating_mul(WIRE_COST + self.workers_a_host) / self.striping.lane_work;
         let by_links = bytes / (self.striping.link_bytes * self.hosts.min(MOST_PEERS));
-        by_work.min(by_links).clamp(1, self.most_lanes as u64) as usize
+        by_work.saturating_sub(1).min(by_links).clamp(1, self.most_lanes as u64) as usize
     }
 
     /// The bytes of all rounds so far.

@@ -1,0 +1,30 @@
+# A host with a thin line
+
+## The problem
+A cloud throttles a machine's network when its burst credit runs out. With one host of twelve at 20 Mbit/s, a job fell from 2.55 to 0.56 steps a second,
+and nobody was named. [Stragglers](patience.md) are judged by when their tensors are ready, and this host's were on time. Its links were not broken either, since bytes kept arriving.
+
+## The options
+| option | what became of it |
+| --- | --- |
+| Blame whoever a host waits for | Not built. A result waits for every partial, so all wait for all. A line that is thin inwards shows at another host than one that is thin outwards. |
+| Time each payload as it arrives | Not built. It costs nothing, but chunks under 16 KiB arrive whole, and a host that is out has no chunks. It would need a test of the line too. |
+| **When waits are costly, every host times an echo** | Built. One mechanism finds the host and decides when it may return. |
+
+The leader counts the time in which every member waits for results. Once that has become a habit by the stragglers' rule, each host has up to three peers echo a step's bytes, for a second
+at most, and reports its best rate. `coordinator/membership/thin_lines.rs` has the table by which a host is removed, at a step boundary. The host itself then keeps its workers out, and tests
+its line every 2 s, so a new leader changes nothing. It comes back at once if the job falls below `--min-workers`. A host that can't be spared, or any under `--patience`, is only named.
+
+## Wrong guesses
+- **The time from the last submission to the last vote is not the wait for the network.** It was 2 ms in steps that took 3 s, in which workers waited for a result before they went on.
+- **A step's bytes at the line's rate explain less than we thought.** A quarter of the wait was too much to ask: partials of integers and of 16-bit floats are twice as wide, and a small round has few owners. It is an eighth.
+- **The simulator's first thin line was a queue of whole packets.** Links behind it looked dead, and were removed as broken. TCP shares a line out, so now every waiting payload trickles.
+
+## Results
+Twelve hosts of two workers in network namespaces, 1 MB a step, on a busy machine, one run: 3.00 steps a second when calm, 3.09 from 15 s after the line was throttled, and all 24 workers back 20 s after it had healed.
+`crates/sim/tests/scripts/thin_lines.rs` has a change of leader, a job that needs the host, and a fleet whose lines are all thin.
+
+## Limits
+- A job needs four hosts, and at most a quarter of them can be removed.
+- An echo uses one connection, so it finds a line only if that is eight times slower than one connection between the others. A fall from 25 to 5 Gbit/s goes unnoticed.
+- A job that is bound by its network for good pays for a survey after 10 s, 20 s and so on, up to one in five minutes. Each costs a host up to three handshakes and three steps' bytes, of 32 MiB at most.
