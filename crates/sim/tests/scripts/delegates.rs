@@ -10,11 +10,12 @@ const HOSTS: usize = 24;
 
 fn fleet(hosts: usize) -> Setup {
     let (finish, compute) = (Finish::Advance, ms(300));
-    Setup { hosts, coordinators: 3, store: true, finish, compute, steady: true, timings: 2, ..Setup::default() }
+    let fleet = Setup { hosts, coordinators: 3, store: true, finish, compute, ..Setup::default() };
+    Setup { grouping: Grouping::default(), steady: true, timings: 2, ..fleet }
 }
 
 fn small_groups() -> Setup {
-    Setup { grouping: Grouping { from_hosts: 8, group_size: 8 }, ..fleet(HOSTS) }
+    Setup { grouping: Grouping { from_hosts: 8, group_size: 8, ..Grouping::default() }, ..fleet(HOSTS) }
 }
 
 fn members(job: &Script) -> usize {
@@ -100,6 +101,66 @@ fn a_host_that_cannot_reach_its_delegate_costs_no_attempt() {
 }
 
 #[test]
+fn hosts_of_a_narrow_job_that_are_cut_off_from_the_leader_for_a_moment_hardly_delay_a_step() {
+    fleet(12).play(|job| {
+        // After a loss the failure timeout is at its shortest.
+        job.power_off_host(11);
+        go_on(job, 3, 11);
+        let epoch = job.ledger().epoch();
+        for host in 0..10 {
+            let agreed = job.ledger().agreed.0;
+            let cut = job.cut(&[host, host + 1].map(Node::Host), &[0, 1, 2].map(Node::Coordinator));
+            job.run_for(ms(1_600));
+            assert!(job.ledger().agreed.0 >= agreed + 3);
+            job.end(cut);
+            job.run_for(ms(500));
+        }
+        assert!(job.ledger().epoch() == epoch && !job.has_logged("runs again"));
+    });
+}
+
+#[test]
+fn a_cut_from_the_leader_removes_nobody_in_a_job_of_two_hosts_or_from_a_delegate() {
+    for (setup, hosts) in [(fleet(2), 2), (fleet(3), 3), (small_groups(), HOSTS)] {
+        setup.play(|job| {
+            run_until_grouped(job, 0..hosts);
+            job.run_steps(2);
+            let (epoch, delegate) = (job.ledger().epoch(), job.delegate_of(1).unwrap());
+            let cut = job.cut(&[Node::Host(delegate)], &[0, 1, 2].map(Node::Coordinator));
+            job.run_for(ms(1_600));
+            job.end(cut);
+            go_on(job, 5, hosts);
+            assert_eq!(job.ledger().epoch(), epoch);
+        });
+    }
+}
+
+#[test]
+fn while_machines_vanish_a_silent_host_or_worker_is_removed_within_a_fifth_of_a_second() {
+    fleet(12).play(|job| {
+        job.power_off_host(11);
+        go_on(job, 3, 11);
+        job.power_off_host(10);
+        job.expect_within(ms(200), "the host is removed", |job| members(job) == 10);
+        go_on(job, 3, 10);
+        job.pause_worker(9, 0);
+        job.expect_within(ms(220), "the worker is removed", |job| members(job) == 9);
+    });
+}
+
+#[test]
+fn one_that_stays_cut_off_is_removed_after_all_and_comes_back() {
+    fleet(12).play(|job| {
+        job.run_steps(1);
+        let cut = job.cut(&[Node::Host(4)], &[0, 1, 2].map(Node::Coordinator));
+        job.expect_within(ms(5_000), "it is removed", |job| members(job) == 11);
+        go_on(job, 10, 11);
+        job.end(cut);
+        job.run_until_members(12);
+    });
+}
+
+#[test]
 fn a_mismatch_behind_a_delegate_names_its_worker() {
     small_groups().play(|job| {
         let (_, other) = pair(job);
@@ -133,5 +194,49 @@ fn a_starved_fleet_with_delegates_removes_nobody_else() {
         go_on(job, 5, 200);
         job.power_off_host(delegate);
         go_on(job, 10, 199);
+    });
+}
+
+#[test]
+fn a_wave_that_takes_delegates_too_removes_nobody_else() {
+    Setup { zones: 3, ..fleet(240) }.play(|job| {
+        run_until_grouped(job, 0..240);
+        job.starve_hosts(Costs { message: Duration::from_micros(100), handshake: ms(3) });
+        for host in (0..240).step_by(5) {
+            job.power_off_host(host);
+            job.run_for(ms(30));
+        }
+        let (ended, agreed) = (job.now(), job.ledger().agreed);
+        job.run_until("a step is agreed", |job| job.ledger().agreed > agreed);
+        assert!(job.now() - ended < ms(1_500), "the job stood still for {:?} after the wave", job.now() - ended);
+        go_on(job, 3, 192);
+    });
+}
+
+#[test]
+fn a_zone_that_only_the_leader_reaches_is_removed_whole_and_comes_back() {
+    for hosts in [12, 33, 210] {
+        Setup { zones: 3, timings: 1, ..fleet(hosts) }.play(|job| {
+            job.run_steps(3);
+            let nodes = |is_first| Vec::from_iter((0..hosts).filter(|it| (it % 3 == 0) == is_first).map(Node::Host));
+            let split = job.cut(&nodes(true), &nodes(false));
+            go_on(job, 5, hosts / 3 * 2);
+            job.end(split);
+            job.run_until_members(hosts);
+        });
+    }
+}
+
+#[test]
+fn a_busy_standby_takes_over_a_wide_job_and_removes_nobody() {
+    Setup { timings: 1, ..fleet(240) }.play(|job| {
+        run_until_grouped(job, 0..240);
+        // As busy as with a thousand hosts and messages of 50 µs.
+        let costs = Costs { message: Duration::from_micros(200), handshake: ms(3) };
+        (0..3).for_each(|coordinator| _ = job.starve_coordinator(coordinator, costs));
+        let term = job.ledger().term;
+        job.power_off_coordinator(job.leader().unwrap());
+        go_on(job, 8, 240);
+        assert_eq!(job.ledger().term, term.next());
     });
 }
