@@ -2,7 +2,7 @@
 
     .venv/bin/python benchmarks/every_type.py --hosts 2 --workers 2 --kib 4,1024,32768
 
-It prints the median step in milliseconds. `cargo run --release -p instep-reduce --example kernels` times the sums alone.
+It prints the median step in milliseconds. crates/reduce/examples/kernels.rs times the sums alone.
 """
 
 import argparse
