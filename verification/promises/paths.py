@@ -244,6 +244,34 @@ def joins_from_memory(job):
     job.end()
 
 
+def joiner_is_left_alone(job):
+    """The store is silent. A host joins from the members' memory, and they are then lost, at times with the leader."""
+    *members, joiner = job.hosts
+    job.begin(members)
+    for victims in members, members + job.coordinators:
+        with job.paused(job.s3):
+            job.need(lambda: job.step("apply") > job.step() + 20, "steps that are not saved")
+            since = now()
+            joiner.start()
+            until(lambda since=since: job.newest("try", since, [joiner]), 15)
+            time.sleep(0.5)
+            lost = now()
+            job.lose(victims)
+            change_disks(members, "empty")
+        start(job.coordinators)
+        text = f"a join from memory, and the loss of {victims}"
+        job.is_whole("D103", text, [joiner])
+        if job.newest("try", since, [joiner]):
+            job.note("survivable", since=since - 30, until=lost, text=text, victims=[node.name for node in victims])
+        start(members)
+        job.is_whole("D28", "the members' return")
+        job.lose([joiner])
+        change_disks([joiner], "empty")
+        job.is_whole("D28", "a kill", members)
+    joiner.start()
+    job.end()
+
+
 def herd(job):
     """Every host is replaced at once, three times. The second and third herds lose members while they download."""
     relay, state_bytes = Relay(job), job.settings["size"] * 4
@@ -450,6 +478,7 @@ def plan():
     }
     unlogged = dict(hosts=4, store="s3", size=1_000_000, flags=f"{PATIENT} {snapshots}", takes=[FROM_MEMORY, BY_SNAPSHOT])
     variants["joins_without_a_log"] = unlogged, joins_from_memory
+    variants["joiner_is_left_alone"] = dict(unlogged, hosts=3, compute=0.1), joiner_is_left_alone
     in_snapshots = dict(hosts=3, store="s3", keeps=(25, 6), flags=snapshots, takes=[KEPT, BY_SNAPSHOT])
     variants["kept_without_a_log"] = in_snapshots, lambda job: job.campaign(now() + 120)
     for kind in "transformers", "lightning", "diloco":
