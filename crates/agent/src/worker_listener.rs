@@ -113,7 +113,11 @@ async fn serve(
     let (read, write) = stream.into_split();
     let (mut reader, writer) = instep_net::framed(read, write);
     let (introduction, _) = reader.recv::<Introduction>().await.map_err(io::Error::other)?;
-    event_sender.post(Event::Attached(worker.serial, introduction, Local::new(socket, arena.clone(), status, pid)));
+    event_sender.post(Event::Attached(
+        worker.serial,
+        introduction.clone(),
+        Local::new(socket, arena.clone(), status, pid),
+    ));
     let listen = async {
         while let Ok((message, _)) = reader.recv().await {
             event_sender.post(Event::Worker(worker.serial, message));

@@ -381,7 +381,7 @@ impl CommitRecord {
             next.keep_from = *keep_from;
             if manifest.step > next.step {
                 // The older log leads to no state that is kept.
-                (next.step, next.keep_from, next.is_unlogged) = (manifest.step, manifest.step, true);
+                (next.step, next.keep_from, next.is_unlogged) = (manifest.step, manifest.step, self.snapshot.is_some());
             }
             next.log.retain(|segment| segment.last > next.keep_from);
         }

@@ -5,6 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::Step;
+
 /// A set of sample positions, as sorted ranges that neither touch nor overlap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Samples(SmallVec<[Range<u64>; 1]>);
@@ -218,6 +220,14 @@ impl Cursor {
         self.owed = self.owed.without(samples).without(&self.skipped);
         self.next = end;
     }
+}
+
+/// Where a new job begins, if its first state is from a checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Beginning {
+    /// The last step in that state.
+    pub step: Step,
+    pub cursor: Cursor,
 }
 
 /// The samples of one attempt.

@@ -548,7 +548,12 @@ impl JobState {
                 if let Some(new) = &update.snapshot {
                     self.keep_released_hashes(new.manifest.step);
                 }
+                let is_founding = self.commit.snapshot.is_none();
                 self.commit = Arc::new(self.commit.updated(update));
+                // The first snapshot may be of a checkpoint, with that one's step and cursor.
+                if let Some(new) = update.snapshot.as_ref().filter(|_| is_founding) {
+                    (self.agreed, self.cursor) = (new.manifest.step, new.manifest.cursor.clone());
+                }
                 self.pending.retain(|pending| pending.step > self.commit.step);
                 self.opened.retain(|(step, _)| *step > self.commit.step);
                 let saved = update.snapshot.as_ref().map(|new| new.manifest.step);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Duty, Hashes, SavedHash};
-use crate::cursor::{Cursor, Pace, Samples};
+use crate::cursor::{Beginning, Cursor, Pace, Samples};
 use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest};
 use crate::format::Format;
 use crate::message::{Holdup, Rest};
@@ -19,7 +19,7 @@ use crate::{AttemptId, Epoch, HostId, Rank, Serial, Step};
 pub const ARENA_TENSORS: std::ops::Range<u64> = (64 << 20)..(64 << 30);
 
 /// A worker's first message.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Introduction {
     pub pid: u32,
     pub batch: u64,
@@ -29,6 +29,8 @@ pub struct Introduction {
     pub launch: Option<u32>,
     /// The `timeout` of `join`.
     pub timeout: Duration,
+    /// It counts only if this worker founds the job.
+    pub beginning: Beginning,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

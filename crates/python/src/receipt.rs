@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use instep_protocol::Step;
+use instep_protocol::cursor::{Beginning, Cursor};
 use instep_worker::{OnCommit, Receipt};
 use pyo3::prelude::*;
 use pyo3::types::PyList;
@@ -32,6 +34,14 @@ pub fn fields(py: Python<'_>, receipt: &Receipt, member_list: &mut MemberList) -
     let [owed, skipped] =
         [&cursor.owed, &cursor.skipped].map(|it| it.ranges().iter().map(|range| (range.start, range.end)).collect());
     Ok((step.0, epoch.0, rank.0, member_list.of(py, members)?, samples.iter().collect(), cursor.next, owed, skipped))
+}
+
+/// The step of a checkpoint, its cursor's next sample, and its owed and skipped ranges.
+pub type BeginningFields = (u64, u64, Ranges, Ranges);
+
+pub fn beginning((step, next, owed, skipped): BeginningFields) -> Beginning {
+    let [owed, skipped] = [owed, skipped].map(|ranges| ranges.into_iter().map(|(start, end)| start..end).collect());
+    Beginning { step: Step(step), cursor: Cursor { next, owed, skipped } }
 }
 
 /// Calls `callback` with each receipt's fields and the last step in the state, after bringing `committed` up to date.

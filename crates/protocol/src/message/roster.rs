@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::JoinRequests;
-use crate::cursor::Pace;
+use crate::cursor::{Beginning, Pace};
 use crate::loss::ReplayLimit;
 use crate::membership::Member;
 use crate::reserve::{AppliedStep, Reserve};
@@ -63,7 +63,7 @@ pub struct Roster {
     pub listening: bool,
     pub join_requests: JoinRequests,
     /// If the job has no state yet: a worker that could give it one, and the size of that state.
-    pub founder: Option<(Serial, u64)>,
+    pub founder: Option<(Serial, u64, Beginning)>,
     /// Workers that are no members and wait for the commit or the snapshot of their state, each with the last step in it.
     pub flushing: Vec<(Serial, Step)>,
     /// The newest of those steps that is before the job's snapshot.

@@ -494,7 +494,12 @@ impl Durability {
 
     /// The newest step of which a record may name a snapshot, if its log ends at `logged`.
     fn newest_for_snapshot(&self, cx: &Context, logged: Step) -> Step {
-        if self.commits_by_snapshot(cx) { cx.job.agreed } else { logged }
+        match cx.job.commit.snapshot {
+            // The first may be of a checkpoint.
+            None => Step(u64::MAX),
+            Some(_) if self.commits_by_snapshot(cx) => cx.job.agreed,
+            Some(_) => logged,
+        }
     }
 
     /// Everything that is ready to be committed.

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::kept_slices::{self, KeptSnapshot};
-use crate::Serial;
 use crate::audit::Hashes;
 use crate::host::workers::Worker;
 use crate::host::{Action, Context, Source, Write, WriteId};
@@ -12,6 +11,7 @@ use crate::message::{Order, Sink, SnapshotReport, ToLeader};
 use crate::piece::{ObjectName, PieceKey};
 use crate::saved::{Manifest, slice_range};
 use crate::transfer::Failure;
+use crate::{Serial, Step};
 
 /// It lasts until the leader ends the snapshot, since until then any slice may have to be put in the store.
 #[derive(Clone, Debug)]
@@ -60,7 +60,10 @@ impl Saving {
     fn begin(cx: &mut Context, workers: &BTreeMap<Serial, Worker>, order: Order) -> Self {
         let Order { snapshot, step, count, hold, .. } = order;
         let is_able = |serial: &Serial| workers.get(serial).is_some_and(|worker| worker.will_reach(cx, step));
-        let blank = SnapshotTask { snapshot, step, count, hold, copy: Vec::new(), duty: None, is_frozen: false };
+        // A founder has applied no step, whichever one its state is from.
+        let applied = if cx.job.commit.snapshot.is_some() { step } else { Step(0) };
+        let blank =
+            SnapshotTask { snapshot, step: applied, count, hold, copy: Vec::new(), duty: None, is_frozen: false };
         let mut chores: BTreeMap<Serial, SnapshotTask> = BTreeMap::new();
         let mut refusals = Vec::new();
         for &(serial, duty) in &order.hashers {

@@ -161,7 +161,9 @@ impl Host {
                 && self.must_reach.is_empty()
                 && (self.supply.needs_live_steps() || learners().any(|(_, worker)| is_near(worker))),
             join_requests: self.supply.join_requests(),
-            founder: founder.map(|(serial, worker)| (*serial, worker.introduction.state_bytes)),
+            founder: founder.map(|(serial, worker)| {
+                (*serial, worker.introduction.state_bytes, worker.introduction.beginning.clone())
+            }),
             stalled,
         }
     }

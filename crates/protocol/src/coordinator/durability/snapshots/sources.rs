@@ -12,6 +12,7 @@ use crate::coordinator::Context;
 use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::shared::fleet::{Peer, StoreAccess};
+use crate::cursor::Beginning;
 use crate::membership::HostInfo;
 use crate::message::{Rest, Sink};
 use crate::reserve::AppliedStep;
@@ -32,7 +33,7 @@ pub struct Sources {
     /// Everyone who has the state, whether or not their hosts can save.
     pub hashers: BTreeMap<WorkerId, Duty>,
     pub comparison: Comparison,
-    /// What a host knows of the step, if it is before the job's snapshot.
+    /// What a host knows of the step, if it is before the job's snapshot or the job has none.
     pub old_state: Option<AppliedStep>,
 }
 
@@ -62,14 +63,16 @@ impl Sources {
     /// Initial states differ, so snapshot 0 is one worker's. Also returns the size of its state.
     pub fn of_founder(cx: &Context) -> Option<(Self, u64)> {
         let able = cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_write(cx.sink()));
-        let founders = able.filter_map(|(peer, roster)| Some((peer, roster.founder?)));
-        let (peer, (serial, bytes)) = founders.min_by_key(|(peer, _)| (peer.shunned_until, peer.connected))?;
+        let founders = able.filter_map(|(peer, roster)| Some((peer, roster.founder.clone()?)));
+        let (peer, (serial, bytes, beginning)) =
+            founders.min_by_key(|(peer, _)| (peer.shunned_until, peer.connected))?;
+        let Beginning { step, cursor } = beginning;
         let sources = Self {
-            step: cx.job.agreed,
+            step,
             copiers: vec![(peer.info().clone(), vec![serial])],
             hashers: [(WorkerId { host: peer.info().id, serial }, Duty::Whole)].into(),
             comparison: Comparison::Whole,
-            old_state: None,
+            old_state: Some(AppliedStep { step, attempt: cx.job.last_agreed, cursor, hash: None }),
         };
         Some((sources, bytes))
     }

@@ -125,7 +125,9 @@ impl Taking {
         };
         let mut taking = Self {
             manifest,
-            remembered_hash: old_state.and_then(|it| it.hash.or(cx.job.hash_of_result(it.step, it.attempt))),
+            remembered_hash: old_state
+                .filter(|_| cx.job.commit.snapshot.is_some())
+                .and_then(|it| it.hash.or(cx.job.hash_of_result(it.step, it.attempt))),
             saved: None,
             is_unconfirmed: false,
             unsent: orders.keys().copied().collect(),
