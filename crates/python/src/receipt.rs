@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use instep_protocol::Step;
-use instep_protocol::cursor::{Beginning, Cursor};
-use instep_worker::{OnCommit, Receipt};
+use instep_worker::{Beginning, Cursor, OnCommit, Receipt, StepNumber};
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
@@ -41,7 +39,7 @@ pub type BeginningFields = (u64, u64, Ranges, Ranges);
 
 pub fn beginning((step, next, owed, skipped): BeginningFields) -> Beginning {
     let [owed, skipped] = [owed, skipped].map(|ranges| ranges.into_iter().map(|(start, end)| start..end).collect());
-    Beginning { step: Step(step), cursor: Cursor { next, owed, skipped } }
+    Beginning { step: StepNumber(step), cursor: Cursor { next, owed, skipped } }
 }
 
 /// Calls `callback` with each receipt's fields and the last step in the state, after bringing `committed` up to date.
