@@ -225,7 +225,7 @@ impl BySnapshot {
             _ if cx.config.save != SaveMode::Auto || !is_possible(cx) => Intake::Everything,
             (Some(slow), _) => Intake::UpTo(twice(slow).min(SHORT_SEGMENT)),
             (None, Some(last)) => Intake::UpTo(twice(last).max((2.0 * last.rate()) as u64).max(SHORTEST_SEGMENT)),
-            (None, None) => Intake::UpTo(SHORT_SEGMENT),
+            (None, None) => Intake::UpTo(SHORTEST_SEGMENT),
         }
     }
 
