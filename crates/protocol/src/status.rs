@@ -135,12 +135,17 @@ pub struct HostStatus {
     pub id: String,
     pub name: String,
     pub address: String,
+    pub zone: Option<String>,
+    /// In a wide job, the name of the host through which it speaks to the leader.
+    pub delegate: Option<String>,
     pub silent_ms: u64,
     pub disk_failing: bool,
     /// It has had a notice of preemption, and is leaving.
     pub has_notice: bool,
     /// The names of the hosts that it can't reach, if that keeps its workers out of the job.
     pub cannot_reach: Vec<String>,
+    /// Its network is too slow, which keeps its workers out of the job.
+    pub thin_line: Option<crate::message::ThinLine>,
     pub workers: Vec<(String, WorkerState)>,
     pub catching_up: Option<CatchingUp>,
     pub network: NetworkCounts,

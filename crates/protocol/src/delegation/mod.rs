@@ -12,6 +12,10 @@
 //! | the leader, and in reply the host | `Close`, with all that it has kept | the direct link | that end's messages go directly again |
 //!
 //! Only the leader's [`Dispatcher`] decides. It closes a session well before the host could be removed for its silence.
+//!
+//! In a narrower job each host is its own delegate. Every delegate has dialled two others as *relays*. If its direct link stalls,
+//! both ends send everything through those too. So any host is asked in a second way before it is removed, and only its own
+//! control thread can answer for it. See journal/failure-detector.md.
 
 mod dispatcher;
 mod message;
@@ -23,3 +27,6 @@ mod uplink;
 pub use self::dispatcher::{Dispatch, Dispatcher, Grouping};
 pub use self::message::{Down, PeerMessage, Up};
 pub use self::uplink::{Uplink, UplinkAction};
+
+/// How often the leader asks a host through its relays, for as long as it wants them used.
+const ASK_EVERY: std::time::Duration = crate::clock::ms(100);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use instep_protocol::message::LineRate;
 use instep_protocol::{HostId, Time};
 use instep_reduce::{ConnectionEvent, ConnectionId, Inflow, LinkAction, LinkMessage, Links};
 
@@ -50,20 +51,21 @@ struct Connection {
     unsent: Vec<(LinkMessage, Bytes)>,
 }
 
-/// When each peer's last payload came. Payloads arrive whole.
+/// When each peer's last payload came. Payloads arrive whole, except over a thin line.
 #[derive(Default)]
 struct Arrivals {
     now: Time,
     last: BTreeMap<HostId, Time>,
+    trickling: Vec<HostId>,
 }
 
 impl Inflow for Arrivals {
     fn is_flowing(&self, from: HostId, within: Duration) -> bool {
-        self.last.get(&from).is_some_and(|at| self.now < *at + within)
+        self.is_in_payload(from) || self.last.get(&from).is_some_and(|at| self.now < *at + within)
     }
 
-    fn is_in_payload(&self, _: HostId) -> bool {
-        false
+    fn is_in_payload(&self, from: HostId) -> bool {
+        self.trickling.contains(&from)
     }
 }
 
@@ -141,10 +143,22 @@ impl Agent {
         }
     }
 
+    /// The echo shares no line with the all-reduce, so it finds the highest rate that a real one could.
+    pub(super) fn time_echo(&self, world: &mut World, peer: HostId, bytes: u64) {
+        world.count("echoes between hosts");
+        let machine = world.machine_of(peer).filter(|machine| world.answers(self.machine, *machine));
+        let rate = machine.map(|machine| world.net.rate(world.now, [self.machine, machine]));
+        let took = rate.map_or(DIAL, |rate| ms((1 + 1_000 * bytes / rate).min(1_000)));
+        world.after(took, Event::Agent(self.pid, Input::Echoed(rate.map(LineRate))));
+    }
+
     pub(super) fn tick_links(&mut self, world: &mut World, period: Duration) {
         for lane in 0..self.peers.len() {
             let peers = &mut self.peers[lane];
             peers.arrivals.now = world.now;
+            let is_trickling =
+                |peer: &HostId| world.net.is_trickling(world.now, world.homes[peer.boot as Pid], self.machine);
+            peers.arrivals.trickling = peers.connections.keys().copied().filter(is_trickling).collect();
             peers.since_tick += period;
             let is_due = peers.since_tick >= Links::TICK;
             if let Some(exchange) = self.exchanging.as_ref().map(|it| &it.lanes[lane].exchange) {
@@ -245,6 +259,7 @@ impl Agent {
             world.count("chunks in further lanes");
         }
         let wire = connection.wire;
+        world.net.carry(world.now, self.machine, world.homes[peer.boot as Pid], payload.len());
         self.send_packet(world, peer, PeerPacket::Message { wire, breaks, message, payload });
     }
 
