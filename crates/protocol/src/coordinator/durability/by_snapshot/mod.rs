@@ -193,11 +193,11 @@ impl BySnapshot {
                 self.measure(cx, segment.bytes(), took, room, Choice::handle_segment);
             }
         }
-        if !self.is_chosen(cx) {
-            return self.log_intake(cx);
-        }
         if let Some(id) = snapshots.taking_id().filter(|id| self.begun.is_none_or(|(known, _)| known != *id)) {
             self.begun = Some((id, cx.now));
+        }
+        if !self.is_chosen(cx) {
+            return self.log_intake(cx);
         }
         if self.overtakings > 0 && !has_learner_behind(cx) {
             self.overtakings = 0;
