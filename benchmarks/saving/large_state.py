@@ -42,7 +42,8 @@ def main(folder: str, gigabytes: str = "15.8") -> None:
         return save_state(float(gigabytes))
     out.mkdir(parents=True, exist_ok=True)
     if not job.exists():
-        subprocess.run([INSTEP, "run", "--dir", job, "--", sys.executable, __file__, folder, gigabytes], check=True)
+        worker = [sys.executable, __file__, folder, gigabytes]
+        subprocess.run([INSTEP, "run", "--workers", "1", "--dir", job, "--", *worker], check=True)
         return print("made the job; run this again to time it")
     measure("export", [INSTEP, "export", "--dir", job, "--out", out / "state.safetensors"], out)
     measure("fork", [INSTEP, "fork", "--from", job, "--step", 0, "--dir", out / "new"], out)
