@@ -88,6 +88,7 @@ pub struct Disk {
 
 impl Disk {
     /// Creates or opens `dir`, and locks it. Every record is verified, and those that are torn or corrupt are left out.
+    /// The slices of older kept steps are verified only when they are read.
     pub fn open(dir: &Path) -> Result<Self> {
         Self::check_format(dir)?;
         let dir = Arc::new(LockedDir::open(dir)?);
@@ -152,10 +153,18 @@ impl Disk {
         let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
         segments.sort();
         let (mut index, mut empty) = (Index::default(), Vec::new());
+        // The older kept steps may be a hundred times the state, and no step rests on them.
+        let newest = record.newest().filter(|_| sync).unwrap_or_default();
+        let kept = Vec::from_iter(newest.kept.ids().filter(|id| Some(*id) != newest.snapshot_id()));
+        let of_kept_step = |file: &File, name| {
+            let found = (!kept.is_empty()).then(|| segment::follow_headers(file, name))?;
+            found.pieces.first()?.0.is_slice_of(&kept).then_some(found)
+        };
         for name in segments {
             let path = dir.join(&name.file());
             let salvage = match pins.open(dir, name) {
                 Ok(file) if opening == Opening::Unverified => segment::follow_headers(&file, name),
+                Ok(file) if let Some(found) = of_kept_step(&file, name) => found,
                 file => salvage(file, name, sync),
             };
             if salvage.damaged > 0 {

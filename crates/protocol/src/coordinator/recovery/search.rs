@@ -70,7 +70,8 @@ pub struct Search {
 impl Search {
     /// The size of `record` says how long the disks may take.
     pub fn begin(decision: u64, record: &CommitRecord, store: Option<&str>) -> Self {
-        let bytes = record.needed().map(|location| location.len).fold(0, u64::saturating_add);
+        let kept = record.kept.iter().map(|kept| kept.bytes);
+        let bytes = record.needed().map(|location| location.len).chain(kept).fold(0, u64::saturating_add);
         Self {
             decision,
             found: Found::default(),

@@ -1,0 +1,26 @@
+# Committing steps by snapshot when the log can't keep up
+
+This was written from the code and its commits (81e1fafe, 54b52c56, c7c264bf), since the notes of the first trials were lost. Those commits' gains were not measured one by one.
+
+**The problem.** Every step's results were logged. With a slow disk, steps of 450 ms took 1,548. At 5.26 GB and three steps a second the log needs 16 GB/s, while a snapshot of 15.8 GB every five seconds needs a fifth of that.
+
+**The design.** Snapshots are saved back to back, and each commits all steps before it. The hosts go on holding the results of uncommitted steps in memory, and only don't write them.
+
+| option | takeovers, disputes and the way back to the log | memory |
+| --- | --- | --- |
+| Drop the results, so that uncommitted steps live only in the workers' states | Each needs new rules, and a step may have to be given up. | none |
+| **Hold the results** | No new rule: the log can go on from the last commit at any moment. | the steps of two snapshots' time |
+
+Only the second was built. Its limit is that memory: where the window can't hold the steps of two snapshots, steps wait. At the real size and pace that is about 160 GB for each host, by arithmetic.
+A fleet without a store always logs, since its rules for copies are written for the log. So **a slow disk there still sets the pace.** A job on one machine may switch.
+
+**The choice** goes by writes that have completed, so an outage is not slowness, and half a second of each is taken for latency. `choice.rs` has the rule and its hysteresis.
+While a snapshot has the store, slices are not sent twice, and the scrub doesn't read what is about to be replaced.
+
+## What failed
+- **The first segments were too large.** Before any had been timed, a segment could have 64 MiB, and the second is cut before the first is judged. On a store of 1.5 MB/s it had 10.8 MB and took 13 s, so the window filled before the switch.
+  In that run, every later snapshot of 1.2 s took 1.94 s, just over the threshold for returning to the log, and a drill's test failed now and then. The likely cause is a second copy of that put, which nothing cancels; that was not confirmed.
+  The first segments now have 1 MiB, or one step. In one run each, on a loaded machine, the switch came after 4 s in place of 16, and snapshots took 1.22 s.
+- **A snapshot that was under way at the switch** was timed from the switch, and showed 360 MB/s on that store. It is now timed from its order.
+
+BENCHFIGURES

@@ -1,0 +1,34 @@
+# Forks, and starting from a checkpoint
+
+**The problem.** A run must be able to go back to a kept step, often without the samples that caused a spike. And a team that has a checkpoint must be able to go on from it, with its step number and its place in the data.
+
+## A fork is a new job
+Going back in place would give up committed steps, whose receipts a user may have acted on, and every old disk and ledger would then be a second history. A new job has a new id, so old hosts are turned away by the existing rules, and the old job can still be compared with it.
+
+`instep fork` writes the slices, and then one commit record: the fence of a term that no leader has held. A leader takes that up as it would after a lost ledger, so recovery has one new rule only: nobody waits for that record's leader.
+
+| question | choice | the other option |
+| --- | --- | --- |
+| How is an interrupted fork recognized? | The copy's snapshot id follows from the source, and a later try adopts the job id of the slices that it finds. | A job id that follows from the source would give two forks of one step the same id, and their hosts could mix. |
+| What does a repeat do after success? | The record names its origin, so the same command succeeds again, and any other is refused. | An error, which a script can't tell from a wrong place. |
+| Are the bytes copied by the store itself? | No. Each object's header names its snapshot, and the source may be a disk or another cloud. | A copy within the store would spare the operator's link. |
+
+## Skipped samples
+They are a third set in the cursor. `take` jumps over them, and `consume`, which makes the samples that a carried hand jumps over owed, leaves them out.
+Only moving `next` would allow a single range, right at the cursor. Samples that the state has been trained on can't be skipped: the command warns of some, and refuses if it is all.
+
+## Reading a directory
+Opening a host's directory checksummed all of it, so an export of 2 GiB read 6 GiB ([streaming-export.md](streaming-export.md)). Both commands now follow the headers alone, since each slice is verified when it is read.
+A damaged header hides the pieces behind it, so if a slice is missing, the directories are read in full and the command tries again.
+
+BIGFIGURES
+
+## Starting from a checkpoint
+The program loads its checkpoint as it always has, and gives `join` the two numbers that the state doesn't hold: `start_step` and `start_cursor`. The founder's snapshot is then of that step. A job that exists ignores both, so a restart needs no other program.
+
+| option | why not |
+| --- | --- |
+| A command that imports a file | It would have to know every format, and could not make an optimizer's state without the program. |
+| An offset that only the library adds | `status`, `--keep-every` and `export` would show other step numbers than the loop. |
+
+Such a first state counts as a committed step. So unlike one at step 0, a mended program can't replace it: the directory must be emptied. The simulator has neither forks nor such a start, since its oracles count from step 0. Both are tested on real processes only.
