@@ -22,5 +22,3 @@ While a snapshot has the store, slices are not sent twice, and the scrub doesn't
   In that run, every later snapshot of 1.2 s took 1.94 s, just over the threshold for returning to the log, and a drill's test failed now and then. The likely cause is a second copy of that put, which nothing cancels; that was not confirmed.
   The first segments now have 1 MiB, or one step. In one run each, on a loaded machine, the switch came after 4 s in place of 16, and snapshots took 1.22 s.
 - **A snapshot that was under way at the switch** was timed from the switch, and showed 360 MB/s on that store. It is now timed from its order.
-
-BENCHFIGURES

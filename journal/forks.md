@@ -21,8 +21,6 @@ Only moving `next` would allow a single range, right at the cursor. Samples that
 Opening a host's directory checksummed all of it, so an export of 2 GiB read 6 GiB ([streaming-export.md](streaming-export.md)). Both commands now follow the headers alone, since each slice is verified when it is read.
 A damaged header hides the pieces behind it, so if a slice is missing, the directories are read in full and the command tries again.
 
-BIGFIGURES
-
 ## Starting from a checkpoint
 The program loads its checkpoint as it always has, and gives `join` the two numbers that the state doesn't hold: `start_step` and `start_cursor`. The founder's snapshot is then of that step. A job that exists ignores both, so a restart needs no other program.
 

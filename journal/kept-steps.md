@@ -25,7 +25,7 @@ Only the workers have the state after step N, and only until they apply the next
 
 The last row was built, and the others were not. It is one rule, and has no case in which a step is missed.
 **So it misses the aim that keeping a step costs no more than any other snapshot,** wherever a snapshot takes longer than a step.
-At 15.8 GB and three steps a second, that is 3 to 6 s for each kept step: 1 to 2% with `--keep-every 1000`, by arithmetic. The measured figures are in [commits-by-snapshot.md](commits-by-snapshot.md).
+At 15.8 GB and three steps a second, that is 3 to 6 s for each kept step: 1 to 2% with `--keep-every 1000`, by arithmetic.
 If snapshots keep failing, the job waits, and `status` names `--keep-every 0`.
 
 ## Repair
@@ -44,7 +44,7 @@ A host that starts reads only the headers of older kept steps. `instep recover` 
 | --- | --- |
 | `kept,snapshots` 3002413 | A move from a store to none never ended, since steps were kept faster than they were copied. Now only those from before the command are copied while steps go on. |
 | `kept,snapshots` 3000356 | The oracle went by a deposed leader's record. It now goes by the newest. |
-| `kept` 3002806 | SEED3002806 |
+| `kept` 3002806 | Open. A finished job's last snapshot has an object that gives errors for ever. The hosts put it back in vain, and their wait before they exit runs past the oracle's deadline. The trace shows no rule of kept steps at work, but the case was not reproduced without them. |
 
 ## What is left
 The scrub lists the whole store every two seconds, and a new leader commits nothing before its first listing. Each kept step of 15.8 GB adds 942 objects, or one more page of an S3 listing. A folder of their own would end that.
