@@ -86,12 +86,8 @@ mod tests {
 
     use super::*;
     use crate::AttemptId;
-    use crate::lineage::{Ballot, Fence};
+    use crate::lineage::Fence;
     use crate::saved::{AgreedStep, Manifest, Segment};
-
-    fn fence(sequence: u64, kept: Option<Step>) -> Fence {
-        Fence { ballot: Ballot { nonce: sequence, ..Ballot::default() }, sequence, kept }
-    }
 
     /// A record with a snapshot, a log of these steps, and a fence for each step that a term has kept.
     fn record(snapshot: u64, log: std::ops::RangeInclusive<u64>, fences: &[Option<u64>]) -> CommitRecord {
@@ -106,7 +102,7 @@ mod tests {
             ..CommitRecord::default()
         };
         for kept in fences {
-            record.lineage.push(fence(kept.unwrap_or(0), kept.map(Step)));
+            record.lineage.push(Fence { kept: kept.map(Step), sequence: kept.unwrap_or(0), ..Fence::default() });
         }
         record
     }
@@ -123,7 +119,7 @@ mod tests {
         assert_eq!(offered(record(13, 14..=14, &[None])), []);
 
         let mut stranger = record(0, 1..=3, &[]);
-        stranger.lineage.push(fence(99, None));
+        stranger.lineage.push(Fence { sequence: 99, ..Fence::default() });
         assert_eq!(offered(stranger.clone()), [(0, 0)]);
         assert_eq!(alternatives(&chosen, &stranger)[0].lineage, stranger.lineage);
         let after_loss = CommitRecord { last_loss: crate::Generation(1), ..chosen.clone() };

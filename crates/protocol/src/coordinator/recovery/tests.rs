@@ -86,8 +86,7 @@ fn a_state_that_is_ahead_of_a_later_fence_still_gives_the_steps_that_the_fence_k
     state.pending.push_back(Arc::new(AgreedStep { step: Step(2), ..AgreedStep::default() }));
     state.agreed = Step(2);
     let mut fence = (*state.commit).clone();
-    let ballot = crate::lineage::Ballot { nonce: 1, ..Default::default() };
-    fence.lineage.push(Fence { ballot, sequence: 1, kept: Some(Step(1)) });
+    fence.lineage.push(Fence { sequence: 1, kept: Some(Step(1)), ..Fence::default() });
     let known = resume::newest_state([&state].into_iter(), &fence).unwrap();
     assert_eq!(resume::savable_steps(known, &fence, |_| true), [state.pending[0].clone()]);
 }
