@@ -72,6 +72,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(tensors::compare_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::fill_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(hooks::checksum_of_gradient, module)?)?;
+    module.add_function(wrap_pyfunction!(watch::version_of_dicts, module)?)?;
     module.add_class::<hooks::Hooks>()?;
     module.add_class::<watch::Watch>()?;
     module.add_class::<job::Job>()?;

@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use numpy::PyUntypedArray;
 use pyo3::ffi::{self, PyObject};
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyFloat, PyInt, PyString, PyTuple};
+use pyo3::types::{PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -50,13 +50,24 @@ struct VersionedDict {
     version: u64,
 }
 
+/// A number that grows with every write to any of these dicts. `None` if they have no versions.
+#[pyfunction]
+pub fn version_of_dicts(dicts: &Bound<'_, PyList>) -> Option<u64> {
+    let version = |dict: Bound<'_, PyAny>| Some(Stamp::of_items(dict.cast().ok()?)?.version);
+    dicts.iter().try_fold(0, |sum: u64, dict| Some(sum.wrapping_add(version(dict)?)))
+}
+
 impl Stamp {
     fn of(py: Python<'_>, holders: &[Holder]) -> Option<Self> {
-        static HAS_VERSIONS: OnceLock<bool> = OnceLock::new();
         let [Holder::Whole(holder)] = holders else { return None };
-        let has_versions = *HAS_VERSIONS.get_or_init(|| py.version_info() < (3, 13));
-        let stamp = Self { dict: holder.as_ptr() as usize, version: 0 };
-        (has_versions && holder.bind(py).is_exact_instance_of::<PyDict>()).then(|| stamp.renewed(py))
+        Self::of_items(holder.bind(py).cast_exact().ok()?)
+    }
+
+    /// A subclass may have attributes too, which this doesn't cover.
+    fn of_items(dict: &Bound<'_, PyDict>) -> Option<Self> {
+        static HAS_VERSIONS: OnceLock<bool> = OnceLock::new();
+        let has_versions = *HAS_VERSIONS.get_or_init(|| dict.py().version_info() < (3, 13));
+        has_versions.then(|| Self { dict: dict.as_ptr() as usize, version: 0 }.renewed(dict.py()))
     }
 
     fn renewed(self, _: Python<'_>) -> Self {

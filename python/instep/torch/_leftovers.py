@@ -21,6 +21,7 @@ import torch
 
 from .._errors import UsageError, changed_state
 from .._local import Local
+from .._native import version_of_dicts
 from .._objects import is_library
 from .._tensors import Array
 from ._code import codes_in, reachable
@@ -141,8 +142,13 @@ class Leftovers:
         self._lengths = list(map(len, self._dicts))
         self._holders = [self._dicts[each.module] for each in self._first]
         self._names = [each.name for each in self._first]
+        self._unchanged_version: int | None = None
+        """That of the modules' dicts when no attribute was found changed."""
 
     def _changed(self) -> set[_Attribute]:
+        version = version_of_dicts(self._dicts)
+        if version is not None and version == self._unchanged_version:
+            return set()
         if (lengths := list(map(len, self._dicts))) != self._lengths:
             for index in itertools.compress(itertools.count(), map(operator.ne, lengths, self._lengths)):
                 for name, value in self._dicts[index].items():
@@ -152,7 +158,9 @@ class Leftovers:
             self._index()
         values = map(dict.get, self._holders, self._names)
         replaced = itertools.compress(self._first, map(operator.is_not, values, self._first.values()))
-        return set(filter(self._is_changed, replaced))
+        changed = set(filter(self._is_changed, replaced))
+        self._unchanged_version = None if changed else version
+        return changed
 
     def _is_changed(self, attribute: _Attribute) -> bool:
         value, first = self._dicts[attribute.module].get(attribute.name, _ABSENT), self._first[attribute]

@@ -6,12 +6,14 @@ from typing import Any
 
 import torch
 
-from .._native import Watch, hash_of_layouts
+from .._native import Watch, hash_of_layouts, version_of_dicts
 
 
 class ModuleTree:
     _state: dict[str, Any] | None
     _saves_plainly: bool
+    _tables: list[Any]
+    _version: int | None
 
     def __init__(self, model: torch.nn.Module) -> None:
         self.model = model
@@ -20,8 +22,11 @@ class ModuleTree:
 
     def current(self) -> "ModuleTree":
         """Lists everything again if a module, a parameter or a buffer has been added, removed or replaced."""
-        if not self._is_watched or self._watch.changed():
+        version = version_of_dicts(self._tables)
+        if not self._is_watched or ((version is None or version != self._version) and self._watch.changed()):
             self._read()
+        else:
+            self._version = version
         return self
 
     def state_dict(self) -> dict[str, Any]:
@@ -62,7 +67,9 @@ class ModuleTree:
         tables = [table for it in self.modules.values() for table in (it._modules, it._parameters, it._buffers)]
         # A scripted module keeps its tables in native code.
         self._is_watched = all(isinstance(table, dict) for table in tables)
-        self._watch.put(0, [*tables, *hooks] if self._is_watched else [])
+        self._tables = [*tables, *hooks] if self._is_watched else []
+        self._version = version_of_dicts(self._tables)
+        self._watch.put(0, self._tables)
 
 
 class Detached:
