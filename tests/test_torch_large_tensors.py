@@ -15,7 +15,8 @@ def joined(dtype=torch.float32):
     return weight, instep.torch.join(torch.nn.ParameterList([weight]), optimizer, batch=1, clip_grad_norm=1)
 
 
-def test_a_gradient_that_the_loop_keeps_is_not_overwritten_by_the_result():
+def test_a_gradient_that_the_loop_keeps_is_not_overwritten_by_the_result(monkeypatch):
+    monkeypatch.setattr("instep.torch._results._LARGE_BYTES", ELEMENTS)
     weight, job = joined()
     values = torch.rand(ELEMENTS)
     plain = torch.nn.Parameter(torch.zeros(ELEMENTS))
