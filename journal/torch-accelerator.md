@@ -1,0 +1,41 @@
+# A state on an accelerator
+
+**None of this has run on a GPU.** One was asked for twice, and none was free. Every number here is a count on the simulated device of `tests/fake_accelerator.py`, or arithmetic.
+
+**The problem.** The runtime read the state as NumPy arrays, twice in each step. On an accelerator each reading was a blocking copy of every tensor. With AdamW the state is three times the gradients, so a worker moved
+eight times its gradients in a step: 42 GB for a model of 1.3B parameters. It also waited for the device once or more for each tensor.
+
+## How it is tested
+The simulated device is a real PyTorch backend whose operations run the CPU's kernels. It counts the bytes that cross and the times that the loop waits. It also fails as a GPU does: host code that reads
+a tensor's address crashes, operands must be on one device, and a copy that doesn't block has not happened until its stream is synchronized. It can't show a race between streams, the cost of a kernel, or anything about pinned memory.
+
+## What was changed
+| change | times the gradients, a step among 64 workers | how it is known |
+| --- | --- | --- |
+| before | 8 | counted earlier, on a CPU |
+| The state stays on its device, and a hash or a snapshot fetches only its own ranges (`mirror.rs`) | 2.32 | counted |
+| The guard's window is copied and compared on the device | 2.26 | counted |
+| the floor: the gradients out, and the results in | 2 | |
+
+The counts are from `benchmarks/adapter/device_bytes.py --layers 3 --steps 24`, with 12.6 MB of gradients. They are means over the workers, and include snapshots. The worst worker had 2.36 and 2.34.
+By arithmetic, 0.19 of the rest is the worker's share of the state, which is hashed twice.
+
+**Few workers must each hash much.** A lone worker hashes its whole state twice, so fetching ranges gains it nothing. Beyond 32 MiB the hash is therefore computed on the device, and 64 bytes of each block of 256 KiB cross.
+A test holds one worker below 2.3 in this way.
+
+| hash on the device | verdict |
+| --- | --- |
+| A new digest that suits a GPU | Every saved hash would change, and a job could not have workers of both kinds. |
+| XXH3 itself, in PyTorch's 64-bit integers, for many blocks at once (chosen) | It gives the CPU's value on any device. By arithmetic it passes over the bytes about 15 times, which is some 0.1 s for 15.8 GB on an H200. |
+| XXH3 as one Triton kernel | Not built. It would read the bytes once, but nothing here could have run it. |
+
+**Gradients** are copied once on the device, so the loop may change its own. A thread then moves them to shared memory in buckets of 32 MiB, on a stream of its own, while the backward pass goes on.
+**Results** go through pinned buckets, and are tested for NaN on the host during that copy. **Checksums of gradients, buffers and the guard's samples** are each fetched together.
+The loop waits 25 times in a step of the benchmark. A test holds a model of 168 tensors below 48.
+
+**Registering the shared memory** with CUDA would spare the driver's own copy. It is behind `INSTEP_TORCH_REGISTER_MEMORY=1`, and off: the simulated device can't run it, and a wrong registration fails every step.
+
+## What a GPU should show first
+- Whether a job gives plain PyTorch's model through a kill, a join and a resume, above all with a side stream, `torch.compile` and a loss scaler.
+- The step of a 1.3B model over plain PyTorch's. The aim is 1.3. By arithmetic, a step of four sequences will miss it: that computes for about 0.2 s, while 5.26 GB of results take 0.1 s over PCIe 5,
+  and the two hashes 0.2 s. Neither overlaps with anything. Results are uploaded only once the step is agreed, and not as their rounds finish.
