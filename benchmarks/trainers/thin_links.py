@@ -114,7 +114,7 @@ ACTIONS = {action.__name__: action for action in (run, plot, run_in_namespace, w
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("action", choices=ACTIONS, metavar="{run,plot}")
 parser.add_argument("files", nargs="+")
-parser.add_argument("--mbit", type=int, default=80)
+parser.add_argument("--mbit", type=int, default=60)
 parser.add_argument("--steps", type=int, default=1000)
 parser.add_argument("--local-steps", type=int)
 parser.add_argument("--outer-rate", type=float, default=0.8)
