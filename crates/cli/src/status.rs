@@ -67,6 +67,11 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     if let Some(saving) = status.saving.as_ref().filter(|it| it.by == instep_protocol::status::SavedBy::Snapshots) {
         row("saving", saving.to_string());
     }
+    match status.kept.as_slice() {
+        [] => {}
+        [only] => row("kept", format!("step {only}")),
+        all @ [first, .., last] => row("kept", format!("{} steps, from {first} to {last}", all.len())),
+    }
     if let Some(why) = status.snapshot_failure.as_ref().filter(|_| status.failed_snapshots >= FAILED_SNAPSHOTS) {
         let steps = count(status.committed.0.saturating_sub(status.snapshot.unwrap_or_default().0) as usize, "step");
         row(
@@ -147,7 +152,7 @@ fn concern(host: &HostStatus) -> u8 {
     let any = |state| host.workers.iter().any(|(_, theirs)| *theirs == state);
     match () {
         () if host.disk_failing || host.silent_ms >= SILENT_MS || any(WorkerState::Silent) => 0,
-        () if any(WorkerState::Stalled) || !host.cannot_reach.is_empty() => 0,
+        () if any(WorkerState::Stalled) || !host.cannot_reach.is_empty() || host.thin_line.is_some() => 0,
         () if any(WorkerState::Learning) || any(WorkerState::Resting) => 1,
         () if any(WorkerState::Computing) => 2,
         () => 3,
@@ -171,6 +176,7 @@ fn activity(host: &HostStatus) -> String {
         .chain(silence)
         .chain(disk)
         .chain(unreached)
+        .chain(host.thin_line.map(|line| line.to_string()))
         .collect::<Vec<_>>()
         .join(", ")
 }

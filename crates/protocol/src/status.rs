@@ -55,6 +55,8 @@ pub struct Status {
     pub saving: Option<Saving>,
     pub snapshotting: bool,
     pub snapshot: Option<Step>,
+    /// The steps that can be exported or forked from, oldest first. One that is known to be damaged is in `warnings` instead.
+    pub kept: Vec<Step>,
     /// How many were given up since the last that was saved, and why the last one was.
     pub failed_snapshots: u32,
     pub snapshot_failure: Option<String>,
@@ -133,12 +135,17 @@ pub struct HostStatus {
     pub id: String,
     pub name: String,
     pub address: String,
+    pub zone: Option<String>,
+    /// In a wide job, the name of the host through which it speaks to the leader.
+    pub delegate: Option<String>,
     pub silent_ms: u64,
     pub disk_failing: bool,
     /// It has had a notice of preemption, and is leaving.
     pub has_notice: bool,
     /// The names of the hosts that it can't reach, if that keeps its workers out of the job.
     pub cannot_reach: Vec<String>,
+    /// Its network is too slow, which keeps its workers out of the job.
+    pub thin_line: Option<crate::message::ThinLine>,
     pub workers: Vec<(String, WorkerState)>,
     pub catching_up: Option<CatchingUp>,
     pub network: NetworkCounts,

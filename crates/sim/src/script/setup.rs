@@ -7,6 +7,7 @@ use instep_protocol::Step;
 use instep_protocol::coordinator::SaveMode;
 use instep_protocol::cursor::Pace;
 use instep_protocol::delegation::Grouping;
+use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
 use instep_protocol::membership::Limits;
 use instep_protocol::message::DecisionKind;
@@ -35,7 +36,7 @@ pub struct Setup {
     pub zones: usize,
     /// How many lanes the all-reduce has.
     pub lanes: u16,
-    /// When hosts get delegates.
+    /// When hosts get delegates and relays. There are no relays unless a script asks, since a hold can't pick a message out of a batch.
     pub grouping: Grouping,
     /// How many workers each host runs.
     pub workers_per_host: u32,
@@ -53,6 +54,8 @@ pub struct Setup {
     pub copies: u32,
     /// `--save`.
     pub save: SaveMode,
+    /// `--keep-every` and `--keep-last`.
+    pub keep: Option<KeepPolicy>,
     /// Each step has half a megabyte of results, and not a few bytes.
     pub large_steps: bool,
     /// How every worker ends its steps.
@@ -99,8 +102,8 @@ impl Default for Setup {
             spares: 0,
             late_hosts: 0,
             zones: 1,
+            grouping: Grouping { relays_from: usize::MAX, ..Grouping::default() },
             lanes: 1,
-            grouping: Grouping::default(),
             workers_per_host: 1,
             min_workers: 1,
             coordinators: 1,
@@ -109,6 +112,7 @@ impl Default for Setup {
             store: false,
             copies: 3,
             save: SaveMode::Auto,
+            keep: None,
             large_steps: false,
             finish: Finish::Commit,
             mixes_finishes: false,
@@ -203,6 +207,8 @@ impl Setup {
             borrows: self.borrows,
             copies: self.copies,
             save: self.save,
+            keep: self.keep,
+            has_keep_flags: true,
             limits: Limits {
                 min_workers: self.min_workers,
                 max_workers: if self.spares > 0 { members } else { u32::MAX },

@@ -172,6 +172,9 @@ impl Leader {
         }
         self.snapshots.handle_state_size(negotiation.audit.state_bytes());
         cx.room.handle_state_size(self.snapshots.state_bytes);
+        if self.snapshots.await_kept(cx) {
+            return None;
+        }
         if self.snapshots.needs_remaining_room(cx) {
             self.snapshots.order_for_room(cx);
             return None;
@@ -200,6 +203,7 @@ impl Leader {
         self.detector.add_dead(cx, &mut proposal);
         if !ending {
             self.detector.add_stragglers(cx, &mut proposal);
+            self.thin_lines.add_thin(cx, &mut self.detector, &mut proposal);
         }
         let proposal = self.admission.at_commit(cx, &self.detector, proposal, ending);
         Some(Body::Agree {

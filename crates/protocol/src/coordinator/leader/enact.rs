@@ -2,6 +2,7 @@
 
 use super::Leader;
 use crate::coordinator::Context;
+use crate::coordinator::durability::kept;
 use crate::coordinator::integrity::{changed_state, replays};
 use crate::coordinator::operator::decisions;
 use crate::coordinator::step::negotiation::Negotiation;
@@ -33,12 +34,17 @@ impl Leader {
                     self.planner.learn(cx, &mut self.catalogue, negotiation.take_observation());
                 }
                 self.timing.handle_agreed(cx, step, self.negotiation.as_mut());
+                if let Some(times) = self.timing.steps.back().filter(|times| times.step == step.step) {
+                    self.thin_lines.handle_step(cx, times, step.bytes());
+                }
                 self.culprits.handle_commit();
                 self.joining.handle_agreed(cx);
                 // Those who leave are still listed only if all do.
                 let do_all_leave = self.negotiation.as_ref().is_some_and(|it| !it.leaving.is_empty());
                 if do_all_leave || cx.job.is_over() {
                     self.snapshots.order_last(cx);
+                } else if kept::is_owed(cx) {
+                    self.snapshots.order_kept(cx);
                 } else {
                     if self.durability.commits_by_snapshot(cx) && !step.finishes.commit {
                         self.snapshots.order_next(cx);
@@ -86,6 +92,7 @@ impl Leader {
             self.durability.next_attempt(cx);
             self.catalogue.next_attempt();
             self.detector.next_attempt(cx.now);
+            self.thin_lines.next_attempt(cx.now);
             let is_first_attempt = matches!(entry.body, Body::Agree { .. });
             self.retry_policy.next_attempt(cx, &mut self.detector, is_first_attempt);
             (self.mismatch_check, self.census) = Default::default();
