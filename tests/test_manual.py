@@ -107,12 +107,19 @@ def test_the_python_samples_run_on_two_workers(cluster, page):
         cluster.finish(cluster.host([sys.executable, "-c", sample], workers=2, cwd=cluster.dir))
 
 
+def test_a_loss_spike_is_undone_as_the_manual_says(cluster):
+    (program,), (commands,) = samples("going-back.md", "python"), samples("going-back.md", "sh")
+    (cluster.dir / "train.py").write_text(program)
+    spoilt, _, *mended = map(float, re.findall(r"w is (\d+\.\d\d)", Operator(cluster).run(commands)))
+    assert spoilt > 1000 and mended == [1, 1]
+
+
 def test_no_other_page_has_a_sample_that_nothing_runs():
     def pages_with(language):
         return {page.stem for page in ROOT.glob("docs/*.md") if samples(page.name, language)}
 
-    assert pages_with("sh") == {"fleet", "operations", "recovery", "drill"}
-    assert pages_with("python") == {"api", "migrating", "pytorch", "data", "diloco", "trainers"}
+    assert pages_with("sh") == {"fleet", "operations", "recovery", "drill", "going-back"}
+    assert pages_with("python") == {"api", "migrating", "pytorch", "data", "diloco", "trainers", "going-back"}
 
 
 def test_every_flag_in_the_manual_exists(cluster):
