@@ -1,5 +1,6 @@
 """`instep.lightning.InstepStrategy` against Lightning on a single device."""
 
+import contextlib
 import csv
 import os
 from pathlib import Path
@@ -130,6 +131,27 @@ def test_early_stopping_and_an_epochs_schedule_go_on_through_a_restart(cluster):
     assert run_here(cluster, lambda: run("ours", 20, strategy=InstepStrategy())) is None
     assert run_here(cluster, lambda: run("ours", strategy=InstepStrategy())) == 32
     check_same_results(cluster.dir / "ours", cluster.dir / "stock")
+
+
+@pytest.mark.parametrize(("skipped", "is_whole"), [("18:28", True), ("19:28", False)])
+def test_a_fork_skips_whole_batches_or_is_refused(cluster, skipped, is_whole):
+    class Recording(Regression):
+        def training_step(self, batch, _):
+            batches.append(batch[:, 0].int().tolist())
+            return self.loss(batch / 100)
+
+    def run(steps):
+        options = {"logger": False, "enable_checkpointing": False, "limit_val_batches": 0}
+        trainer = lightning.Trainer(strategy=InstepStrategy(8), max_steps=steps, **options)
+        trainer.fit(Recording("epoch"), DataLoader(torch.arange(100.0)[:, None].expand(-1, 4), 2))
+
+    batches = []
+    run_here(cluster, lambda: run(2))
+    places = ["--from", cluster.dir / "job", "--dir", cluster.dir / "fork"]
+    assert cluster.command("fork", *places, "--step", 2, "--skip-samples", skipped).returncode == 0
+    with contextlib.nullcontext() if is_whole else pytest.raises(instep.UsageError, match="between multiples of 2"):
+        run_here(cluster, lambda: run(5), folder="fork")
+    assert batches == [[n, n + 1] for n in range(0, 50 if is_whole else 16, 2) if not 18 <= n < 28]
 
 
 class Manual(Regression):

@@ -56,7 +56,8 @@ class StepLoader:
         self.global_batch = whole_number("global_batch", global_batch, 1)
         if global_batch % self.batch_size:
             raise UsageError(f"global_batch={global_batch} is no multiple of the batch size, {self.batch_size}")
-        self.micro_batch = 1 if global_batch == self.batch_size else self.batch_size
+        self.is_accumulating = global_batch > self.batch_size
+        self.micro_batch = self.batch_size if self.is_accumulating else 1
         """A step of a single batch is split among the workers. Otherwise they get whole batches."""
         self._loader = loader
         self._seed = seed
@@ -78,13 +79,25 @@ class StepLoader:
     def index_in_epoch(self, batch: MicroBatch) -> int:
         return batch.position % (self.steps_in_epoch * self.global_batch) // self.batch_size
 
+    def batches_beside(self, batch: MicroBatch) -> int:
+        """How many the loader's step with this batch has. A fork that skips samples reaches that step earlier."""
+        in_step = self.global_batch // self.batch_size
+        return min(in_step, self.batches_in_epoch - self.index_in_epoch(batch) // in_step * in_step)
+
+    def check_has_whole_batches(self, step: Step) -> None:
+        size = self.micro_batch
+        if any(position % size != index % size for index, position in enumerate(step.samples)):
+            raise unsupported(
+                "skipping a part of a batch", f"fork again, with --skip-samples between multiples of {size}"
+            )
+
     def steps(self, job: Job, until: int | None) -> Iterator[tuple[Step, list[MicroBatch] | None]]:
         first = np.asarray(self._order(0)[:4096], np.int64).tobytes()
         fingerprint = int.from_bytes(hashlib.blake2b(first, digest_size=4).digest(), "little")
         sampler, stock = KeyedSampler(job, self.samples, fingerprint, self._key), self._loader
         names = "num_workers pin_memory timeout worker_init_fn multiprocessing_context prefetch_factor".split()
         loader = DataLoader(
-            _MicroBatches(stock.dataset, stock.collate_fn, self.batch_size),
+            _MicroBatches(stock.dataset, stock.collate_fn, self.batch_size if self.is_accumulating else None),
             batch_sampler=sampler,
             collate_fn=list,
             **{name: getattr(stock, name) for name in names},
@@ -143,14 +156,15 @@ def _seeded(seed: int) -> Iterator[None]:
 class _MicroBatches(Dataset[Any]):
     """Fetches and collates one worker's samples of one step."""
 
-    def __init__(self, dataset: Any, collate: Any, batch_size: int) -> None:
+    def __init__(self, dataset: Any, collate: Any, batch_size: int | None) -> None:
+        """Without a `batch_size`, they are one batch."""
         self._dataset = dataset
         self._collate = collate
         self._batch_size = batch_size
 
     def __getitems__(self, keys: list[Any]) -> list[MicroBatch]:
-        batches = []
-        for _, group in itertools.groupby(filter(None, keys), lambda key: key[0] // self._batch_size):
+        batches, size = [], self._batch_size
+        for _, group in itertools.groupby(filter(None, keys), lambda key: size and key[0] // size):
             positions, indices = zip(*group, strict=True)
             fetch = getattr(self._dataset, "__getitems__", None)
             items = fetch(list(indices)) if fetch else [self._dataset[index] for index in indices]

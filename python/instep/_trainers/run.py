@@ -93,6 +93,7 @@ class Run(abc.ABC):
             self._members = len(step.membership.members)
             if not self._between_steps(step.membership.rank == 0):
                 break
+            self.loader.check_has_whole_batches(step)
             if not step.samples:
                 warnings.warn("this worker is idle, since global_batch has too few batches for all", stacklevel=1)
             try:

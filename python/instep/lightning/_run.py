@@ -148,12 +148,12 @@ class FitRun(Run):
         self._metrics.begin_step()
         weights, full = self.weights(batches), self._trainer.accumulate_grad_batches
         step.weight = sum(weights)
-        # Lightning divides a loss by the script's accumulation also in an epoch's last step, which may have less.
-        filled = math.ceil(len(indices) * self._accumulation / full) / self._accumulation
         self._last_batch = None
         for batch, weight in zip(batches, weights, strict=True):
             index = self.loader.index_in_epoch(batch)
             self._move_to(step.number - 1, epoch, index + 1)
+            # Lightning divides a loss by the script's accumulation also in an epoch's last step, which may have less.
+            filled = math.ceil(self.loader.batches_beside(batch) * self._accumulation / full) / self._accumulation
             self.loss_scale = full * filled * weight / sum(weights)
             self.seed_for(batch, self._trainer.strategy.root_device)
             # Callbacks that act once a step ask this, and the writer may not have the step's last batch.

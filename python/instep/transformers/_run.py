@@ -139,7 +139,7 @@ class TrainerRun(Run):
         self._call("on_step_begin")
         self._learning_rate = trainer._get_learning_rate()
         data, labels = trainer.get_batch_samples((it.data for it in batches), len(batches), trainer.args.device)
-        if self.loader.global_batch == self.loader.batch_size:
+        if not self.loader.is_accumulating:
             is_by_labels = labels is not None and getattr(trainer, "loss_is_scaled_for_ga", None) is not False
             step.weight = labels if is_by_labels else sum(self.weights(batches))
             all_batches = workers = 1
