@@ -337,7 +337,7 @@ def pytorch(job):
     ends = job.every("torch_done")
     job.expect("D21", ends and {end["outcome"] for end in ends} == {"finished"}, "not every loop has finished")
     for end in ends:
-        distance = torch_worker.distance_from_plain(batches, end["weights"])
+        distance = torch_worker.distance_from_plain(batches, end["weights"], job.settings.get("large", 0))
         job.expect("D71 D73 D78", distance < 1e-9, f"after step {last} the weights are {distance} from plain PyTorch's")
 
 
@@ -361,5 +361,6 @@ def plan():
     }
     return {job.__name__: (layout, job) for job, layout in layouts.items()} | {
         "one_machine_with_a_store": (dict(hosts=1, each=8, store="file", size=10_000_000), one_machine),
+        "large_pytorch": (dict(hosts=3, each=2, store="file", large=1_500_000, flags="--save snapshots"), pytorch),
         "mended_without_a_store": (dict(hosts=3, each=3, flags=PATIENT), loop_changes_state),
     }

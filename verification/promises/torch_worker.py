@@ -11,25 +11,32 @@ POSITIONS = 1 << 16  # More than a job of the check ever consumes.
 CLIP = 1.0
 
 
-def build():
+def build(large=0):
     """Returns a model in float64, so that rounding can't hide a wrong step, with its optimizer and scheduler."""
     torch.manual_seed(0)
     model = torch.nn.Sequential(torch.nn.Linear(6, 8), torch.nn.Tanh(), torch.nn.Linear(8, 1)).double()
+    if large:
+        # Its gradient and its result share memory, which small tensors' don't. It is not contiguous.
+        model.large = torch.nn.Parameter(torch.randn(1000, large // 1000, dtype=torch.float64).t())
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.003)
     return model, optimizer, torch.optim.lr_scheduler.StepLR(optimizer, 20, 0.8)
 
 
 def loss(model, samples):
     inputs = torch.sin(torch.tensor(samples, dtype=torch.float64)[:, None] * torch.arange(1, 7))
-    return (model(inputs) - inputs.sum(1, keepdim=True)).square().mean()
+    targets = inputs.sum(1, keepdim=True)
+    of_large = (model.large.square() - 2 * model.large * targets.mean()).mean() if hasattr(model, "large") else 0
+    return (model(inputs) - targets).square().mean() + of_large
 
 
 def weights(model):
-    return torch.nn.utils.parameters_to_vector(model.parameters()).tolist()
+    """Those of a large tensor are summed in runs."""
+    runs = (each.detach().reshape(-1, 1000 if each.numel() > 1000 else 1).sum(1) for each in model.parameters())
+    return torch.cat(list(runs)).tolist()
 
 
-def distance_from_plain(batches, found):
-    model, optimizer, scheduler = build()
+def distance_from_plain(batches, found, large):
+    model, optimizer, scheduler = build(large)
     for batch in batches:
         optimizer.zero_grad()
         loss(model, batch).backward()
@@ -53,7 +60,7 @@ def main():
     def on_commit(receipt):
         note("torch_receipt", step=receipt.step)
 
-    model, optimizer, scheduler = build()
+    model, optimizer, scheduler = build(json.loads(os.environ["SETTINGS"]).get("large", 0))
     options = {"scheduler": scheduler, "clip_grad_norm": CLIP, "on_apply": on_apply, "on_commit": on_commit}
     with instep.torch.join(model, optimizer, global_batch=7, **options) as job:
         for step in job.steps(until=json.loads(os.environ["SETTINGS"])["until"]):
