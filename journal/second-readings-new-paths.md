@@ -14,3 +14,9 @@ An independent review, which wrote none of these changes, read them. The rule is
 | `78b61cab`, gateways catch connections that either end has dialled | Yes. A link's bytes may now pass the other host's gateway, so the faults could miss. | Yes for the dead and the slow link. The room for repeated bytes is 1.0, 2.0 and 4.0 MiB among 2, 3 and 5 hosts, and was 0.5, 1.7 and 4.4, but both directions are now slow. **The test of a host that can't be dialled has a larger fault,** since the old one is now survived. The old fault stays in `undialable_host` of the check of the promises. |
 | `84875b51`, a worker in `advance` may apply a step that is on its way to the ledger | It forbade early release as such. No document promised that. | As strict as the design allows. The exception needs a store, no proposal, no `commit`, and a ledger that has the step before, and the oracle checks those itself. The old demand now holds for every step that is reported. |
 | `0814aac8`, the worker is paused when the leader agrees the step | Yes. Under early release, the pause could come after the `apply` that it was to precede. | Yes. Only the trigger has moved. |
+| `e8c7ca58`, loading a frozen state reports no commit | Yes. It took every load for a report of a commit, which held only while none but committed states could be loaded. | Yes. The exception needs a frozen state that no record names and whose successor is agreed. Receipts are judged as before. Its successor may also be one that was released early, which follows from `84875b51`. |
+| `9a61f58f`, a host holds no results of the steps in a frozen state | **No.** docs/promises.md says that every member's host has all uncommitted steps, and that no healthy survivor reloads while one is left. | **No, so it was rejected.** It also excuses a joiner that has become a member. On real processes such a member dropped 34 agreed steps ([R8](runs/promises.md#findings)). |
+
+## A change to the check of the promises
+The author of the deferred audit, who did not write this change, read it. After the first run, the judge excused every healthy reload in a step whose hashers were lost and in which a member had drifted.
+The reader confirmed that the tie is by design, and found the excuse **too wide**, since it also covered survivors that could have outvoted the drift. It now needs three survivors or fewer. The second run had the wider form.

@@ -343,6 +343,22 @@ def fork(job):
     job.expect("D109", sizes(job.folder / "store") == old, "the fork has changed the old job's store")
 
 
+def begins_at_a_checkpoint(job):
+    """A new job begins at `start_step`. Machines are killed as it is founded, and after its first steps."""
+    job.launch(awkward=True)
+    for kind in () if job.control else ("start", "joined", "try", "apply", "receipt"):
+        began = now() * (kind != "start")
+        until(lambda kind=kind, began=began: job.newest(kind, began), PATIENCE_S)
+        victims = job.chance.choice([job.hosts + job.coordinators, job.hosts] if job.store else [job.hosts])
+        with job.killed(victims, "empty" if job.store else "same", job.hosts):
+            pass
+    job.is_whole("D111", "kills as the job was founded")
+    first = job.every("try")[0]["step"]
+    job.expect("D111", first == job.settings["dealing"]["start_step"] + 1, f"the job began with step {first}")
+    job.one_fault("D111 D37", lambda: job.killed(job.nodes, "empty", job.ledger), goes_on=False)
+    job.end()
+
+
 # The leader's links
 
 
@@ -479,6 +495,9 @@ def plan():
     unlogged = dict(hosts=4, store="s3", size=1_000_000, flags=f"{PATIENT} {snapshots}", takes=[FROM_MEMORY, BY_SNAPSHOT])
     variants["joins_without_a_log"] = unlogged, joins_from_memory
     variants["joiner_is_left_alone"] = dict(unlogged, hosts=3, compute=0.1), joiner_is_left_alone
+    later = {"batch": 3, "start_step": 1234, "start_cursor": 50_001}
+    for name, layout in ("", {}), ("_with_a_store", dict(store="file", flags=snapshots, evaluates=10)):
+        variants[f"begins_at_a_checkpoint{name}"] = dict(hosts=3, dealing=later, **layout), begins_at_a_checkpoint
     in_snapshots = dict(hosts=3, store="s3", keeps=(25, 6), flags=snapshots, takes=[KEPT, BY_SNAPSHOT])
     variants["kept_without_a_log"] = in_snapshots, lambda job: job.campaign(now() + 120)
     for kind in "transformers", "lightning", "diloco":
