@@ -4,13 +4,15 @@
     python thin_links.py run diloco.json --local-steps 100
     python thin_links.py plot loss.png plain.json diloco.json
 
-Four hosts share a network namespace of their own, in which the traffic towards each is capped. The store is a folder,
+Each of four hosts has a network namespace, whose link to a private bridge is capped both ways. The store is a folder,
 and is not capped. Goodput is the share of the time that a worker spends on forward and backward passes and local steps.
 """
 
 import argparse
+import contextlib
 import json
 import os
+import secrets
 import subprocess
 import sys
 import tempfile
@@ -18,7 +20,7 @@ import time
 from pathlib import Path
 
 HOSTS, BATCH, EVALUATE_EVERY, HELD_OUT = 4, 16, 100, 512
-COORDINATOR = "127.0.0.1:7000"
+COORDINATOR = "10.0.0.1:7000"
 INSTEP = str(Path(sys.executable).with_name("instep"))
 
 
@@ -44,6 +46,7 @@ def work(args: argparse.Namespace) -> None:
         for step in job.steps(args.steps):
             began = time.perf_counter()
             mean_loss(model, rows[list(map(shuffle, step.samples))]).backward()
+            time.sleep(max(0, began + args.compute_ms / 1000 - time.perf_counter()))
             computed = time.perf_counter()
             is_taken = step.advance()
             is_local = step.number % (args.local_steps or 1) != 0
@@ -60,30 +63,47 @@ def work(args: argparse.Namespace) -> None:
         print(f"{name}: goodput {useful / seconds:.3f}, {seconds:.1f} s, loss {curve[-1]['loss']:.3f}")
 
 
-def run_in_namespace(args: argparse.Namespace) -> None:
-    commands = ["ip link set lo up mtu 1500", "tc qdisc add dev lo root handle 1: htb"]
-    for host in range(2, HOSTS + 2):
-        commands.append(f"tc class add dev lo parent 1: classid 1:{host} htb rate {args.mbit}mbit quantum 1500")
-        commands.append(
-            f"tc filter add dev lo parent 1: protocol ip prio 1 u32 match ip dst 127.0.0.{host} flowid 1:{host}"
-        )
-        # A host dials from 127.0.0.1, so what comes back on that connection counts against the other end.
-        commands.append(
-            f"tc filter add dev lo parent 1: protocol ip prio 2 u32 match ip src 127.0.0.{host} flowid 1:{host}"
-        )
+def add_machine(host: int, mbit: int, stack: contextlib.ExitStack) -> list[str]:
+    """Makes a network namespace with a capped link to the bridge. Returns the prefix for a command in it."""
+    holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    stack.enter_context(holder)
+    holder.stdin.write(b"\n")
+    holder.stdout.read(1)
+    inside = f"nsenter --target {holder.pid} --net"
+    cap = f"root tbf rate {mbit}mbit burst 32k latency 200ms"
+    shell(
+        f"ip link add name port{host} type veth peer name eth0 netns {holder.pid}",
+        f"ip link set dev port{host} master switch up",
+        f"tc qdisc add dev port{host} {cap}",
+        f"{inside} ip address add 10.0.0.{host + 2}/24 dev eth0",
+        f"{inside} ip link set dev eth0 up",
+        f"{inside} ip link set dev lo up",
+        f"{inside} tc qdisc add dev eth0 {cap}",
+    )
+    return inside.split()
+
+
+def shell(*commands: str) -> None:
     for command in commands:
         subprocess.run(command.split(), check=True)
-    with tempfile.TemporaryDirectory() as folder:
+
+
+def run_in_namespace(args: argparse.Namespace) -> None:
+    shell("ip link add name switch type bridge", "ip address add 10.0.0.1/24 dev switch")
+    shell("ip link set dev switch up", "ip link set dev lo up")
+    os.environ["INSTEP_TOKEN"] = secrets.token_hex()
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+        machines = [add_machine(host, args.mbit, stack) for host in range(HOSTS)]
         Path(folder, "store").mkdir()
         settings = [f"--listen={COORDINATOR}", f"--store=file://{folder}/store", f"--min-workers={HOSTS}"]
         processes = [subprocess.Popen([INSTEP, "coordinator", f"--dir={folder}/coordinator", *settings])]
         try:
             subprocess.run([INSTEP, "init", f"--join={COORDINATOR}"], check=True, stdout=subprocess.DEVNULL)
-            for host in range(HOSTS):
-                flags = [f"--join={COORDINATOR}", f"--listen=127.0.0.{host + 2}", f"--dir={folder}/{host}"]
+            for host, inside in enumerate(machines):
+                flags = [f"--join={COORDINATOR}", f"--dir={folder}/{host}"]
                 command = [INSTEP, "run", "--workers=1", *flags, "--", sys.executable, __file__, "work", *sys.argv[2:]]
                 processes.append(
-                    subprocess.Popen(command, env=os.environ | {"HOST": str(host), "OMP_NUM_THREADS": "1"})
+                    subprocess.Popen(inside + command, env=os.environ | {"HOST": str(host), "OMP_NUM_THREADS": "1"})
                 )
             if any(host.wait() for host in processes[1:]):
                 sys.exit("a host has failed")
@@ -115,6 +135,7 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 parser.add_argument("action", choices=ACTIONS, metavar="{run,plot}")
 parser.add_argument("files", nargs="+")
 parser.add_argument("--mbit", type=int, default=60)
+parser.add_argument("--compute-ms", type=int, default=0, help="pad each step's compute to this, for a busy machine")
 parser.add_argument("--steps", type=int, default=1000)
 parser.add_argument("--local-steps", type=int)
 parser.add_argument("--outer-rate", type=float, default=0.8)
