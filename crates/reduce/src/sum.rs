@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use instep_protocol::Rank;
 use instep_protocol::host::{Contributor, NonFinitePart};
 use instep_protocol::tensor::{Op, Signature};
 use instep_protocol::weight::Weight;
@@ -63,8 +64,17 @@ pub struct Chunk {
 pub struct Summary {
     /// In a partial, the total weight of the members that it covers.
     weight: Weight,
+    /// The partial is one member's tensors as they are, and whoever merges it widens it.
+    is_narrow: bool,
     /// In a result, whether a floating-point sum or mean has an element that is not finite.
     pub(crate) has_non_finite: bool,
+}
+
+impl Summary {
+    /// The size of `range` in such a partial, without a rescaled copy.
+    pub(crate) fn partial_bytes(self, layout: &Layout, range: Range<u64>) -> usize {
+        if self.is_narrow { (range.end - range.start) as usize } else { layout.partial_bytes(&range) }
+    }
 }
 
 impl Chunk {
@@ -81,13 +91,56 @@ impl Chunk {
 /// `source(contributor, tensor)` gives that whole tensor, at any alignment. Its contents may be anything, but it
 /// must be at least as long as its signature says.
 ///
-/// The partial has [`Layout::partial_bytes`], or twice that if a floating-point sum in it is not finite.
+/// The partial has [`Layout::partial_bytes`], or twice that if a floating-point sum in it is not finite. But a lone
+/// member has nothing to sum, so its tensors are left as narrow as they are. That changes no bit of a result.
 pub fn sum_local<'a>(
     layout: &Layout,
     range: Range<u64>,
     contributors: &[Contributor],
     totals: Totals,
     source: impl Fn(usize, usize) -> &'a [u8],
+) -> Chunk {
+    let len = (range.end - range.start) as usize;
+    // A narrow partial doesn't say whose it is.
+    let needs_rank = |(tensor, _): (usize, _)| matches!(layout.signatures()[tensor].op, Op::Broadcast(_));
+    if let [only] = contributors
+        && layout.partial_bytes(&range) > len + len / 4
+        && !layout.spans(range.clone()).any(needs_rank)
+    {
+        let mut out = Vec::with_capacity(len);
+        for (tensor, span) in layout.spans(range) {
+            let end = out.len() + span.len();
+            out.extend_from_slice(&source(0, tensor)[unpadded(&layout.signatures()[tensor], span)]);
+            out.resize(end, 0);
+        }
+        let summary = Summary { weight: only.weight, is_narrow: true, has_non_finite: false };
+        return Chunk { bytes: out.into(), summary };
+    }
+    sum_widened(layout, range, contributors, totals, |who, tensor, part| &source(who, tensor)[part])
+}
+
+fn unpadded(tensor: &Signature, span: Range<usize>) -> Range<usize> {
+    span.start..span.end.min(tensor.bytes() as usize)
+}
+
+/// This partial of `range`, as wide as any other.
+fn widened(layout: &Layout, range: Range<u64>, partial: &Chunk, totals: Totals) -> Chunk {
+    if !partial.summary.is_narrow {
+        return partial.clone();
+    }
+    let member = Contributor { rank: Rank::default(), weight: partial.summary.weight };
+    sum_widened(layout, range.clone(), &[member], totals, |_, tensor, part| {
+        &partial.bytes[(layout.offset(tensor) + part.start as u64 - range.start) as usize..][..part.len()]
+    })
+}
+
+/// `source(contributor, tensor, part)` gives those bytes of that tensor.
+fn sum_widened<'a>(
+    layout: &Layout,
+    range: Range<u64>,
+    contributors: &[Contributor],
+    totals: Totals,
+    source: impl Fn(usize, usize, Range<usize>) -> &'a [u8],
 ) -> Chunk {
     let weight = contributors.iter().map(|contributor| contributor.weight).sum();
     let mut out = Vec::with_capacity(layout.partial_bytes(&range));
@@ -129,7 +182,7 @@ fn widen<'a>(
     range: Range<u64>,
     contributors: &[Contributor],
     scale: impl Fn(Op) -> f64,
-    source: &impl Fn(usize, usize) -> &'a [u8],
+    source: &impl Fn(usize, usize, Range<usize>) -> &'a [u8],
     out: &mut Vec<u8>,
 ) -> bool {
     let mut block = Block::new();
@@ -138,13 +191,13 @@ fn widen<'a>(
     for (tensor, span) in layout.spans(range) {
         let signature = &layout.signatures()[tensor];
         let kernel = kernel::of(signature);
-        let data = span.start..span.end.min(signature.bytes() as usize);
+        let data = unpadded(signature, span.clone());
         let weights = contributors.iter().map(|contributor| weight_in(contributor, signature.op));
         let counted = weights.enumerate().filter(|&(_, weight)| weight > Weight::ZERO);
         sources.clear();
         let scale = scale(signature.op);
         for (who, weight) in counted {
-            sources.push(Source { bytes: &source(who, tensor)[data.clone()], factor: Factor { weight, scale } });
+            sources.push(Source { bytes: source(who, tensor, data.clone()), factor: Factor { weight, scale } });
         }
         let start = out.len();
         kernel.widen(&sources, data.len(), &mut block, out);
@@ -168,8 +221,9 @@ pub(crate) fn merge(
     totals: Totals,
     is_last: bool,
 ) -> Result<Chunk, Overflow> {
+    let partials = Vec::from_iter(partials.iter().map(|partial| widened(layout, range.clone(), partial, totals)));
     let weight = partials.iter().map(|partial| partial.summary.weight).sum();
-    let mut summary = Summary { weight: if is_last { Weight::ZERO } else { weight }, has_non_finite: false };
+    let mut summary = Summary { weight: if is_last { Weight::ZERO } else { weight }, ..Summary::default() };
     let partial_bytes = layout.partial_bytes(&range);
     let mut out = Vec::with_capacity(if is_last { (range.end - range.start) as usize } else { partial_bytes });
     let mut rescaled_copy = Vec::new();

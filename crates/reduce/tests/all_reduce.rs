@@ -418,3 +418,18 @@ fn what_a_dead_link_holds_back_is_named_and_a_third_host_can_carry_it() {
         assert!(carried > 0 && fleet.run(rng) == expected(&job, Tuning::default().direct_up_to), "{hosts} hosts");
     }
 }
+
+#[test]
+fn a_host_of_one_worker_sends_narrow_partials_and_the_bits_are_those_of_the_reference() {
+    for dtype in [DType::F16, DType::Bf16, DType::I32, DType::I64] {
+        for op in [Op::Sum, Op::Mean] {
+            let rng = &mut Rng::with_seed(1);
+            let job = Job::new(&[1, 2, 1, 1], vec![signature(dtype, op, (64 << 10) / dtype.size() as u64)], rng);
+            let mut fleet = Fleet::new(&job, small_chunks(), 1, SHARD_BYTES);
+            assert!(fleet.run(rng) == expected(&job, Tuning::default().direct_up_to));
+            // Three quarters go out as partials, and one quarter three times as a result.
+            assert_eq!(fleet.hosts[0].sent_bytes, 96 << 10);
+            assert!(fleet.hosts[1].sent_bytes >= 144 << 10);
+        }
+    }
+}

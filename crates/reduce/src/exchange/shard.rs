@@ -92,13 +92,13 @@ impl Shard {
         let Chunk { bytes: partial, summary } = partial;
         let (head, circle) = (ChunkHead { summary, ..self.head(level, ChunkKind::Partial) }, &self.circles[level]);
         let Level { cut, mine, shared, .. } = &mut self.levels[level];
-        let plain_bytes = self.layout.partial_bytes(&cut.range);
+        let plain_bytes = summary.partial_bytes(&self.layout, cut.range.clone());
         let has_copy = partial.len() == 2 * plain_bytes;
         assert!(!*shared && (has_copy || partial.len() == plain_bytes), "not the partial asked for");
         *shared = true;
         let slice = |part: usize| {
             let Range { start, end } = cut.part(part);
-            let offset = |at| self.layout.partial_bytes(&(cut.range.start..at));
+            let offset = |at| summary.partial_bytes(&self.layout, cut.range.start..at);
             let (start, end) = (offset(start), offset(end));
             if has_copy {
                 [&partial[start..end], &partial[plain_bytes..][start..end]].concat().into()
@@ -132,7 +132,7 @@ impl Shard {
             ChunkKind::Partial => {
                 let range = level.cut.part(level.mine.ok_or(BadChunk::WrongSender)?);
                 // A rescaled copy may follow. See [`crate::kernel::rescaled`].
-                let plain_bytes = self.layout.partial_bytes(&range);
+                let plain_bytes = head.summary.partial_bytes(&self.layout, range);
                 let expected = if payload.len() == 2 * plain_bytes { payload.len() } else { plain_bytes };
                 level.partials.check(seat, expected, &payload)?;
                 self.add_partial(index, seat, Chunk { bytes: payload, summary: head.summary }, actions);
