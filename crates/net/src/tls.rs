@@ -36,7 +36,7 @@ impl Tls {
     pub fn new() -> Result<Self, Error> {
         // Deprecated only for having no post-quantum key exchange, which we do without: see journal/handshake.md.
         #[allow(deprecated)]
-        let mut provider = rustls::crypto::ring::default_provider();
+        let mut provider = if instep_protocol::knob("K_RING", 0) == 1 { rustls::crypto::ring::default_provider() } else { rustls::crypto::aws_lc_rs::default_provider() };
         // The libraries prefer P-384, which costs several times as much as X25519 and P-256. A wide fleet makes thousands
         // of handshakes at once.
         provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);

@@ -63,3 +63,8 @@ pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postc
         _ => Err(postcard::Error::DeserializeBadEncoding),
     }
 }
+
+/// A setting for an experiment.
+pub fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}

@@ -153,6 +153,7 @@ impl Mapping {
     /// half as fast again. The bytes may be in use meanwhile. This may have to compact memory, so no step should wait for it.
     pub fn move_to_huge_pages(&self, range: Range<u64>) {
         const BATCH: u64 = 16 * HUGE_PAGE;
+if instep_protocol::knob("K_HUGE", 1) == 0 { return; }
         for start in range.clone().step_by(BATCH as usize) {
             let Some(bytes) = self.get(start, BATCH.min(range.end - start)) else { return };
             // SAFETY: the reads are of valid bytes, and the advice changes no contents.

@@ -37,7 +37,8 @@ pub struct Striping {
 
 impl Default for Striping {
     fn default() -> Self {
-        Self { part_bytes: 128 << 10, lane_work: 20 << 20, link_bytes: 512 << 10, window_bytes: 4 << 20 }
+        use instep_protocol::knob;
+Self { part_bytes: knob("K_PART", 128) << 10, lane_work: knob("K_WORK", 20) << 20, link_bytes: knob("K_LINK", 512) << 10, window_bytes: knob("K_WINDOW", 4096) << 10 }
     }
 }
 
@@ -68,12 +69,12 @@ impl LanePlan {
         // A host with fewer cores runs several lanes on each.
         let cores = membership.hosts.iter().map(|it| usize::from(it.host.cores)).max().unwrap_or(0);
         let workers_a_host = (membership.len() as u64).div_ceil(hosts);
-        Self { striping, hosts, workers_a_host, most_lanes: cores.clamp(1, MOST_LANES), loads: Vec::new() }
+        Self { striping, hosts, workers_a_host, most_lanes: cores.clamp(1, instep_protocol::knob("K_LANES", 32) as usize), loads: Vec::new() }
     }
 
     /// `tuning`, with a window that suits the stripes.
     pub fn tune(&self, tuning: Tuning) -> Tuning {
-        Tuning { window: tuning.window.max((self.striping.window_bytes / self.stripe_bytes()) as usize), ..tuning }
+        Tuning { window: 3usize.max((self.striping.window_bytes / self.stripe_bytes()) as usize), ..tuning }
     }
 
     fn stripe_bytes(&self) -> u64 {

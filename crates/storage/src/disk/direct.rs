@@ -42,7 +42,7 @@ impl Buffer {
     pub fn writer<'a>(&'a mut self, file: &'a File, offset: u64, meter: &'a dyn Fn(u64)) -> impl Write + 'a {
         let start = self.memory.as_ptr().addr().wrapping_neg() % PAGE as usize;
         let (buffer, chunk) = (&mut self.memory[start..][..CAPACITY], &mut self.chunk);
-        let is_cached = fcntl_getfl(file).is_ok_and(|flags| !flags.contains(OFlags::DIRECT));
+        let is_cached = instep_protocol::knob("K_BOUNCE", 0) == 0 && fcntl_getfl(file).is_ok_and(|flags| !flags.contains(OFlags::DIRECT));
         Writer { file, is_cached, offset, buffer, filled: 0, chunk, meter }
     }
 }

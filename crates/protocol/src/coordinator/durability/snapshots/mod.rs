@@ -212,6 +212,7 @@ impl Snapshots {
         let is_worth = bytes >= usual_log_bytes(self.state_bytes, cx.job.step_bytes().unwrap_or(0));
         let long = (age >= USUAL_AGE && is_worth)
             || age >= GREATEST_AGE
+ || (is_worth && bytes >= crate::knob("K_SNAP", 1 << 30) << 20)
             || protection.log_description >= USUAL_LOG_DESCRIPTION
             || cx.job.commit.log_since_snapshot().count() >= USUAL_SEGMENTS;
         // One that was given up is still due.
