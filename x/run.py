@@ -8,7 +8,7 @@ def sh(c, env={}):
 def one(mib, h, w, cores, rt='instep', bucket=4, **env):
     steps = min(100, max(5, 3072 // mib))
     if rt != 'instep': steps = max(4, steps // 2)
-    o = sh(f'taskset -c 0-{cores-1} .venv/bin/python {B} --mib {mib} --hosts {h} --workers {w} --turns 1 --runtimes {rt} --buckets {bucket} --steps {steps} --timeout 40 --instep $PWD/x/wrap', {k: str(v) for k, v in env.items()})
+    o = sh(f'taskset -c 0-{cores-1} .venv/bin/python {B} --mib {mib} --hosts {h} --workers {w} --turns 1 --runtimes {rt} --buckets {bucket} --steps {steps} --timeout 25 --copies {env.get("COPIES",3)} --instep $PWD/x/wrap', {k: str(v) for k, v in env.items()})
     f = dict(re.findall(r'(\S+)=(\S+)', o))
     if 'mean_ms' not in f: return 'ERR ' + o[-60:]
     return f"{f['mean_ms']}/{f['median_ms']} in{f['copy_in_ms']} cpu{f['core_s/GB']} c{f['cores']}"
