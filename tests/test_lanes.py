@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 
 import instep
+from chronicle import kill, restart
 from harness import log
 
 SIZES = {"large": 5_000_001, "small": 3, "odd": 1_234_567}
@@ -65,3 +66,30 @@ def test_hosts_with_unlike_cores_sum_exactly_through_a_loss_and_a_join(cluster):
     cluster.finish(*hosts, cluster.host(average, args={"until": 8}, wrapper=on_cores(4)))
     assert all(event.is_right for event in cluster.events("applied"))
     assert len(cluster.events("applied", step=8, members=3)) >= 3
+
+
+def add_up_large_steps(until):
+    """A step is large enough for huge pages, and for several threads to write its log."""
+    pattern, state = np.resize(np.arange(1021, dtype=np.int32), (12, 2 << 20)), {"steps": np.zeros(1, np.int64)}
+
+    def apply(update):
+        is_right = all(np.array_equal(update[f"{at}"], row + update.step) for at, row in enumerate(pattern))
+        state["steps"] += update.step
+        log("applied", step=update.step, is_right=is_right and state["steps"].item() == sum(range(update.step + 1)))
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(until):
+            for at, row in enumerate(pattern):
+                step.submit(f"{at}", row + step.number)
+            step.advance()
+
+
+def test_large_steps_are_replayed_exactly_from_the_disks_after_a_blackout(cluster):
+    coordinator = cluster.coordinator(min_workers=2, patience=600)
+    hosts = [cluster.host(add_up_large_steps, args={"until": 6}) for _ in range(2)]
+    cluster.wait_committed(2, 120)
+    kill(coordinator, *hosts)
+    restart(coordinator, *hosts)
+    cluster.finish(*hosts)
+    assert all(event.is_right for event in cluster.events("applied"))
+    assert len(cluster.events("applied", step=6)) >= 2
