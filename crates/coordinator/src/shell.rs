@@ -79,7 +79,7 @@ impl Shell {
 
     /// Serves until something is wrong that no retry can mend.
     pub async fn run(mut self, listener: Listener) -> Error {
-        tokio::spawn(links::accept(listener, self.event_sender()));
+        tokio::spawn(links::accept(listener, self.event_sender(), self.embedded));
         self.schedule_tick(Instant::now());
         loop {
             self.answer_held();

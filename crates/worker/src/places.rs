@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use instep_protocol::local::ARENA_TENSORS;
 
 /// Tensors start on a cache line of their own.
-const TENSOR_ALIGN: u64 = 64;
+pub(crate) const TENSOR_ALIGN: u64 = 64;
 
 /// Until it is dropped, no later step puts a tensor where its own lies.
 #[derive(Debug)]

@@ -134,6 +134,13 @@ impl Mapping {
         unsafe { std::slice::from_raw_parts_mut(self.base.as_ptr().add(offset as usize), len as usize) }
     }
 
+    /// Takes the page faults of some bytes now, if the kernel can. `offset` is that of a page.
+    pub(crate) fn populate(&self, offset: u64, len: u64) {
+        let Some(bytes) = self.get(offset, len) else { return };
+        // SAFETY: the bytes are mapped, and this advice changes none of them.
+        unsafe { rustix::mm::madvise(bytes.as_ptr().cast_mut().cast(), bytes.len(), Advice::LinuxPopulateWrite) }.ok();
+    }
+
     /// Gives the memory behind some bytes back to the system. They read as zeros afterwards.
     pub fn discard(&self, offset: u64, len: u64) {
         // Failing only keeps the memory for longer.

@@ -370,6 +370,7 @@ impl<B> Worker<B> {
         } else if let Some(end) = self.missed_end {
             return self.poll_missed_end(process, end);
         } else {
+            self.replica.hash_early(process)?;
             return Ok(Next::Pending);
         }
         Ok(if self.attempt.is_some() { Next::Step } else { Next::Progress })
