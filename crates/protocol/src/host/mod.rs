@@ -32,6 +32,7 @@ use self::context::Context;
 use self::departure::{Departure, LINGER_ALONE};
 use self::integrity::result_hashes::ResultHashes;
 use self::integrity::{archive, failed_replays};
+use self::learning::donor::Donor;
 pub use self::learning::listener::Listener;
 use self::learning::supply::Supply;
 use self::learning::trial_read::TrialRead;
@@ -102,6 +103,7 @@ pub struct Host {
     first_try: workers::first_try::FirstTry,
     leaving: bool,
     supply: Supply,
+    donor: Donor,
     trial_read: TrialRead,
     result_hashes: ResultHashes,
     saving: Option<Saving>,
@@ -172,6 +174,7 @@ impl Host {
             first_try: Default::default(),
             leaving: false,
             supply: Supply::default(),
+            donor: Donor::default(),
             trial_read: TrialRead::default(),
             result_hashes: ResultHashes::default(),
             saving: None,
@@ -256,7 +259,10 @@ impl Host {
             self.hold_short_timeouts();
         }
         match message {
-            ToHost::Welcome { record, store } => self.handle_welcome(link, *record, store),
+            ToHost::Welcome { record, store, is_in_herd } => {
+                self.supply.handle_welcome(is_in_herd);
+                self.handle_welcome(link, *record, store);
+            }
             ToHost::Inquiry(inquiry) => self.handle_inquiry(link, inquiry),
             ToHost::ListPieces => self.cx.out.push_back(Action::ListPieces(link)),
             // A stray coordinator's troubles are not the job's.
@@ -423,6 +429,7 @@ impl Host {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
                 self.must_reach.push(peer);
             }
+            ToHost::Join(message) => self.handle_join_message(message),
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
             ToHost::Ping { .. }
@@ -512,6 +519,7 @@ impl Host {
         self.cx.starting_leader = None;
         self.cx.reported_finish = None;
         self.result_hashes.handle_new_link();
+        self.release_frozen_states();
         self.cx.out.push_back(Action::UseStore(store));
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.job.epoch());
@@ -746,14 +754,6 @@ impl Host {
         self.cx.now = self.clock.advance(now);
         self.supply.handle_fetched(&mut self.cx, what, outcome);
         self.tend_workers();
-    }
-
-    /// A member has passed on a shard of so many bytes, which is now in its buffer.
-    pub fn handle_passed(&mut self, now: Time, attempt: AttemptId, bytes: u64) {
-        self.cx.now = self.clock.advance(now);
-        if self.supply.handle_passed(self.cx.now, attempt, bytes) {
-            self.tend_workers();
-        }
     }
 
     /// Whether the pieces of this copy are still awaited. A second fetch of them may end after the first has succeeded.
