@@ -7,6 +7,7 @@ from .leaving import LEAVING
 from .recovery import RECOVERY
 from .retention import RETENTION
 from .scripted import SCRIPTED
+from .step_path import STEP_PATH
 from .store_change import STORE_CHANGE
 from .store_damage import STORE_DAMAGE
 from .transfers import TRANSFERS
@@ -248,6 +249,7 @@ BUGS = [
     *TRANSFERS,
     *STORE_CHANGE,
     *RETENTION,
+    *STEP_PATH,
     *RECOVERY,
     *LEARNERS,
     *LEAVING,

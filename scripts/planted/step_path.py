@@ -1,0 +1,37 @@
+"""Bugs in early release and in the deferred audit that a scripted scenario must catch."""
+
+from .edits import Edit, scripted
+
+STEP_PATH = [
+    scripted(
+        "released-step-never-undecided",
+        [Edit("protocol/src/coordinator/recovery/released.rs", "known.may_release_early()", "false")],
+        "it_keeps_the_step_if_it_has_the_only_state",
+    ),
+    scripted(
+        "voter-follows-an-undecided-term",
+        [Edit("protocol/src/host/mod.rs", "|| self.can_decide_attempt(&record)", "")],
+        "whichever_voter_returns_first_decides_an_undecided_attempt",
+    ),
+    scripted(
+        "released-without-a-store",
+        [Edit("protocol/src/early_release.rs", "self.commit.store.is_some()", "true")],
+        "no_step_is_released_early_without_a_store_or_in_commit",
+    ),
+    scripted(
+        "uncovered-result-believed",
+        [Edit("protocol/src/coordinator/integrity/result_hash.rs", "is_needed.then(", "(is_needed && false).then(")],
+        "a_change_in_that_block_is_refused_however_few_survive",
+    ),
+    scripted(
+        "tie-forgotten-at-a-takeover",
+        [
+            Edit(
+                "protocol/src/host/mod.rs",
+                "self.cx.has_answered_inquiry = false;",
+                "self.cx.has_answered_inquiry = false; if is_new_leader { self.forget_ties(); }",
+            )
+        ],
+        "the_drifted_side_of_a_tie_is_not_believed_because_the_other_misses_a_takeover",
+    ),
+]
