@@ -1,6 +1,7 @@
 //! Runs the kernels over a range of a round: first over a host's workers, then over hosts' partials.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use instep_protocol::host::{Contributor, NonFinitePart};
@@ -48,6 +49,25 @@ impl Totals {
         // Weights that an f32 may round up get twice the room.
         let room = u128::from(bound).next_power_of_two() << u32::from(bound > EXACT_WEIGHTS || !weight.is_whole());
         Factor { weight, scale: 1.0 / room as f64 }
+    }
+}
+
+/// All that [`sum_local`] depends on, besides the range and the tensors' bytes.
+#[derive(Debug, PartialEq)]
+pub struct Terms {
+    signatures: Vec<Arc<Signature>>,
+    weight: Weight,
+    /// For each run of tensors with one operation, the scale and each contributor's weight.
+    factors: Vec<(f64, Vec<Weight>)>,
+}
+
+impl Terms {
+    pub fn of(signatures: &[Arc<Signature>], contributors: &[Contributor], totals: Totals) -> Self {
+        let weight = contributors.iter().map(|contributor| contributor.weight).sum();
+        let factors =
+            |op| (totals.divisor(op, weight).scale, contributors.iter().map(|it| weight_in(it, op)).collect());
+        let factors = signatures.chunk_by(|one, next| one.op == next.op).map(|run| factors(run[0].op)).collect();
+        Self { signatures: signatures.to_vec(), weight, factors }
     }
 }
 

@@ -193,6 +193,8 @@ pub struct Header {
     pub sent: AtomicU64,
     /// The bits of the f64 that the worker has set as its step's weight, or of NaN if it has set none.
     weight: AtomicU64,
+    /// The hash of the attempt for which the queue was last emptied.
+    written_for: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -235,10 +237,16 @@ impl Arena {
     }
 
     /// Empties the queue for a new attempt. The agent must have stopped reading for the old one.
-    pub(crate) fn begin(&self, attempt: u64) {
+    pub fn begin(&self, attempt: u64) {
+        self.header().written_for.store(attempt, Ordering::Release);
         self.header().queued.store(0, Ordering::Release);
         self.set_weight(f64::NAN);
         self.header().attempt.store(attempt, Ordering::Release);
+    }
+
+    /// It stays the same while the worker carries its tensors from one attempt into the next.
+    pub fn written_for(&self) -> u64 {
+        self.header().written_for.load(Ordering::Acquire)
     }
 
     pub(crate) fn set_weight(&self, weight: f64) {

@@ -68,7 +68,7 @@ impl Shard {
                 kind: ChunkKind::Partial,
                 summary: Summary::default(),
             },
-            totals: Totals { members: team.members, samples: team.total_weight },
+            totals: team.totals(),
             result: levels.is_empty().then(Vec::new),
             layout,
             circles,
