@@ -103,7 +103,8 @@ impl Lineage {
     /// What the fences after the newest common one have kept: first ours, then those of `other`.
     fn kept_since_parting<'a>(&'a self, other: &'a Self) -> Option<[impl Iterator<Item = Option<Step>>; 2]> {
         self.0.iter().enumerate().rev().find_map(|(ours, fence)| {
-            let theirs = other.0.iter().rposition(|candidate| candidate.ballot == fence.ballot)?;
+            // What a fence has kept may have grown since, by `keep_after`.
+            let theirs = other.0.iter().rposition(|it| (it.ballot, it.sequence) == (fence.ballot, fence.sequence))?;
             Some([self.0.range(ours + 1..), other.0.range(theirs + 1..)].map(|later| later.map(|fence| fence.kept)))
         })
     }
