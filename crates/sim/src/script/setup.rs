@@ -36,7 +36,7 @@ pub struct Setup {
     pub zones: usize,
     /// How many lanes the all-reduce has.
     pub lanes: u16,
-    /// When hosts get delegates.
+    /// When hosts get delegates and relays. There are no relays unless a script asks, since a hold can't pick a message out of a batch.
     pub grouping: Grouping,
     /// How many workers each host runs.
     pub workers_per_host: u32,
@@ -102,8 +102,8 @@ impl Default for Setup {
             spares: 0,
             late_hosts: 0,
             zones: 1,
+            grouping: Grouping { relays_from: usize::MAX, ..Grouping::default() },
             lanes: 1,
-            grouping: Grouping::default(),
             workers_per_host: 1,
             min_workers: 1,
             coordinators: 1,

@@ -320,6 +320,9 @@ pub fn tell_unreachable_hosts(cx: &mut Context, leader: &LeaderView) {
                 cx.fleet.name(host)
             );
             cx.send(host, ToHost::Holdup(Awaited::Network.said_as(reason)));
+        } else if let Some(line) = cx.fleet.get(host).and_then(|peer| peer.beat.thin_line) {
+            let reason = format!("the network: {} is kept out, since {line}", cx.fleet.name(host));
+            cx.send(host, ToHost::Holdup(Awaited::Network.said_as(reason)));
         }
     }
 }
@@ -365,11 +368,14 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             id: info.id.to_string(),
             name: info.name.clone(),
             address: info.address.clone(),
+            zone: Some(info.zone.clone()).filter(|zone| !zone.is_empty()),
+            delegate: None,
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
             has_notice: roster.has_notice,
             catching_up: peer.beat.catching_up.filter(|_| cx.fleet.is_heard(cx.now, info.id)),
             cannot_reach: cannot_reach(cx, leader, info.id),
+            thin_line: peer.beat.thin_line,
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],
                 handshakes: peer.activity.moved()[Flow::Handshakes],
