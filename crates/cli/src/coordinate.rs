@@ -13,7 +13,7 @@ use instep_protocol::delegation::Grouping;
 use instep_protocol::kept::MOST_KEPT;
 use instep_protocol::membership::Limits;
 use instep_storage::{Disk, EtcdArgs, Ledger, Store};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::coordinator_exit::see_hosts_out;
@@ -173,6 +173,7 @@ impl JobArgs {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let etcd_thread = Builder::new_multi_thread().worker_threads(1).thread_name("instep-etcd").enable_all().build()?;
+    let writers = writer_threads()?;
     instep_agent::raise_thread_priority();
     let outcome = crate::block_on(async {
         let security = args.security.load()?;
@@ -195,7 +196,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             etcd_thread.spawn(async move { Ledger::etcd(&args.etcd).await.map(LedgerCalls::new) }).await??
         };
         let unsuitable = ledger.unsuitable();
-        let shell = args.job.shell(&listener, format!("{host}:{}", bound.port()), ledger, None, &security)?;
+        let mut shell = args.job.shell(&listener, format!("{host}:{}", bound.port()), ledger, None, &security)?;
+        writers.iter().for_each(|writers| shell.write_on(writers.handle().clone()));
         tracing::info!("listening on {bound}");
         let mut terminate = signal(SignalKind::terminate())?;
         // Schedulers warn every process with these, and the hosts then need their leader.
@@ -212,7 +214,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     });
     etcd_thread.shutdown_background();
+    writers.into_iter().for_each(Runtime::shutdown_background);
     outcome
+}
+
+/// `None` on a machine with too few cores to gain from them. See journal/wake-ups.md.
+fn writer_threads() -> std::io::Result<Option<Runtime>> {
+    let threads = (std::thread::available_parallelism().map_or(1, usize::from) / 2).min(6);
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name("instep-writer").on_thread_start(instep_agent::raise_thread_priority).enable_time();
+    (threads > 1).then(|| builder.worker_threads(threads).build()).transpose()
 }
 
 /// What a coordinator on a thread of this process is for.

@@ -1,11 +1,10 @@
 //! Connections from hosts and operators, turned into events.
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use instep_net::{Frame, Listener, Outbox, Reader, Writer};
 use instep_protocol::message::Greeting;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -14,20 +13,10 @@ use crate::event_sender::{Event, EventSender, Link};
 
 const GREETING: Duration = Duration::from_secs(10);
 
-/// A write takes some 40 µs, so one thread would need over a millisecond to release a step to 32 hosts.
-static WRITERS: LazyLock<Option<Runtime>> = LazyLock::new(|| {
-    let threads = (std::thread::available_parallelism().ok()?.get() / 2).min(MOST_WRITERS);
-    let build =
-        || Builder::new_multi_thread().worker_threads(threads).thread_name("instep-writer").enable_time().build();
-    (threads > 1).then(build)?.ok()
-});
-const MOST_WRITERS: usize = 6;
-
-pub async fn accept(mut listener: Listener, event_sender: EventSender, is_embedded: bool) {
+/// What is sent to hosts is written on `writers`.
+pub async fn accept(mut listener: Listener, writers: Handle, event_sender: EventSender) {
     let reporter = event_sender.clone();
     listener.on_earlier_version(move |peer| reporter.post(Event::EarlierRelease(peer.ip())));
-    let pool = if is_embedded { None } else { WRITERS.as_ref() };
-    let writers = pool.map_or_else(Handle::current, |pool| pool.handle().clone());
     for number in 0.. {
         let (reader, writer, _) = listener.accept().await;
         tokio::spawn(serve(number, reader, writer, writers.clone(), event_sender.clone()));

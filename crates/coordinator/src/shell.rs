@@ -15,6 +15,7 @@ use instep_protocol::transfer::FailureKind;
 use instep_storage::Store;
 use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::event_sender::{Event, EventSender, Link};
@@ -46,6 +47,7 @@ pub struct Shell {
     embedded: bool,
     origin: Duration,
     page: Option<String>,
+    writers: Option<Handle>,
 }
 
 impl Shell {
@@ -65,6 +67,7 @@ impl Shell {
             stopping: Vec::new(),
             origin: since_boot(),
             page: None,
+            writers: None,
         }
     }
 
@@ -73,13 +76,19 @@ impl Shell {
         self.page = Some(url);
     }
 
+    /// Has other threads write to the hosts. A write takes some 40 µs, and a step waits for the last host's.
+    pub fn write_on(&mut self, writers: Handle) {
+        self.writers = Some(writers);
+    }
+
     pub fn event_sender(&self) -> EventSender {
         self.event_sender.clone()
     }
 
     /// Serves until something is wrong that no retry can mend.
     pub async fn run(mut self, listener: Listener) -> Error {
-        tokio::spawn(links::accept(listener, self.event_sender(), self.embedded));
+        let writers = self.writers.take().unwrap_or_else(Handle::current);
+        tokio::spawn(links::accept(listener, writers, self.event_sender()));
         self.schedule_tick(Instant::now());
         loop {
             self.answer_held();

@@ -24,8 +24,6 @@ pub struct Listing {
 #[derive(Clone, Debug, Default)]
 pub struct Catalogue {
     listings: FxHashMap<Key, Listing>,
-    /// By encoded signature. Every worker of a host submits the same ones, and a look here is quicker than a strong hash.
-    keys: FxHashMap<Box<[u8]>, Key>,
     attempts: u64,
 }
 
@@ -40,14 +38,6 @@ impl Catalogue {
             signature,
         };
         self.listings.insert(Key::of(&encoded), listing);
-    }
-
-    /// The same as [`Key::of`].
-    pub fn key_of(&mut self, encoded: &[u8]) -> Key {
-        match self.keys.get(encoded) {
-            Some(key) => *key,
-            None => *self.keys.entry(encoded.into()).or_insert(Key::of(encoded)),
-        }
     }
 
     /// Looks a key up, and keeps it from being forgotten.
@@ -65,7 +55,6 @@ impl Catalogue {
         self.attempts += 1;
         if self.attempts.is_multiple_of(IDLE_ATTEMPTS) {
             self.listings.retain(|_, listing| listing.used + IDLE_ATTEMPTS >= self.attempts);
-            self.keys.retain(|_, key| self.listings.contains_key(key));
         }
     }
 }
