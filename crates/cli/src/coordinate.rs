@@ -174,7 +174,8 @@ impl JobArgs {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let etcd_thread = Builder::new_multi_thread().worker_threads(1).thread_name("instep-etcd").enable_all().build()?;
     instep_agent::raise_thread_priority();
-    let outcome = crate::block_on(async {
+    instep_worker::hurry('l');
+let outcome = crate::block_on(async {
         let security = args.security.load()?;
         let listen = match args.listen.rsplit_once(':') {
             Some((host, port)) if security.has_token() && is_loopback_only_here(host) => format!("0.0.0.0:{port}"),

@@ -18,7 +18,7 @@ const GREETING: Duration = Duration::from_secs(10);
 static WRITERS: LazyLock<Option<Runtime>> = LazyLock::new(|| {
     let threads = (std::thread::available_parallelism().ok()?.get() / 2).min(MOST_WRITERS);
     let build =
-        || Builder::new_multi_thread().worker_threads(threads).thread_name("instep-writer").enable_time().build();
+        || Builder::new_multi_thread().worker_threads(threads).thread_name("instep-writer").on_thread_start(|| _ = rustix::process::setpriority_process(None, -10)).enable_time().build();
     (threads > 1).then(build)?.ok()
 });
 const MOST_WRITERS: usize = 6;
@@ -26,7 +26,7 @@ const MOST_WRITERS: usize = 6;
 pub async fn accept(mut listener: Listener, event_sender: EventSender, is_embedded: bool) {
     let reporter = event_sender.clone();
     listener.on_earlier_version(move |peer| reporter.post(Event::EarlierRelease(peer.ip())));
-    let pool = if is_embedded { None } else { WRITERS.as_ref() };
+    let pool = if is_embedded || instep_protocol::is_off('w') { None } else { WRITERS.as_ref() };
     let writers = pool.map_or_else(Handle::current, |pool| pool.handle().clone());
     for number in 0.. {
         let (reader, writer, _) = listener.accept().await;
