@@ -144,6 +144,13 @@ impl Mapping {
         unsafe { std::slice::from_raw_parts_mut(self.base.as_ptr().add(offset as usize), len as usize) }
     }
 
+    /// Takes the page faults of some bytes now, if the kernel can. `offset` is that of a page.
+    pub(crate) fn populate(&self, offset: u64, len: u64) {
+        let Some(bytes) = self.get(offset, len) else { return };
+        // SAFETY: the bytes are mapped, and this advice changes none of them.
+        unsafe { rustix::mm::madvise(bytes.as_ptr().cast_mut().cast(), bytes.len(), Advice::LinuxPopulateWrite) }.ok();
+    }
+
     /// The whole huge pages of `used` that no earlier call has returned. Its start must always be the same.
     pub fn newly_used(&self, used: Range<u64>) -> Option<Range<u64>> {
         let end = used.end.min(self.len) / HUGE_PAGE * HUGE_PAGE;
@@ -222,6 +229,8 @@ pub struct Header {
     pub sent: AtomicU64,
     /// The bits of the f64 that the worker has set as its step's weight, or of NaN if it has set none.
     weight: AtomicU64,
+    /// The hash of the attempt for which the queue was last emptied.
+    written_for: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -264,10 +273,16 @@ impl Arena {
     }
 
     /// Empties the queue for a new attempt. The agent must have stopped reading for the old one.
-    pub(crate) fn begin(&self, attempt: u64) {
+    pub fn begin(&self, attempt: u64) {
+        self.header().written_for.store(attempt, Ordering::Release);
         self.header().queued.store(0, Ordering::Release);
         self.set_weight(f64::NAN);
         self.header().attempt.store(attempt, Ordering::Release);
+    }
+
+    /// It stays the same while the worker carries its tensors from one attempt into the next.
+    pub fn written_for(&self) -> u64 {
+        self.header().written_for.load(Ordering::Acquire)
     }
 
     pub(crate) fn set_weight(&self, weight: f64) {

@@ -193,11 +193,11 @@ impl BySnapshot {
                 self.measure(cx, segment.bytes(), took, room, Choice::handle_segment);
             }
         }
-        if !self.is_chosen(cx) {
-            return self.log_intake(cx);
-        }
         if let Some(id) = snapshots.taking_id().filter(|id| self.begun.is_none_or(|(known, _)| known != *id)) {
             self.begun = Some((id, cx.now));
+        }
+        if !self.is_chosen(cx) {
+            return self.log_intake(cx);
         }
         if self.overtakings > 0 && !has_learner_behind(cx) {
             self.overtakings = 0;
@@ -225,7 +225,7 @@ impl BySnapshot {
             _ if cx.config.save != SaveMode::Auto || !is_possible(cx) => Intake::Everything,
             (Some(slow), _) => Intake::UpTo(twice(slow).min(SHORT_SEGMENT)),
             (None, Some(last)) => Intake::UpTo(twice(last).max((2.0 * last.rate()) as u64).max(SHORTEST_SEGMENT)),
-            (None, None) => Intake::UpTo(SHORT_SEGMENT),
+            (None, None) => Intake::UpTo(SHORTEST_SEGMENT),
         }
     }
 
