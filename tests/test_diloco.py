@@ -163,3 +163,24 @@ def test_a_loop_that_still_steps_by_itself_is_refused(cluster, part):
     with pytest.raises(instep.UsageError, match=f"has called {part}.step"):
         run_here(cluster, run)
     optimizer.step()
+
+
+def test_a_schedule_from_a_checkpoint_goes_on_from_there(cluster):
+    def run(until):
+        model = make_model()
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+        for _ in range(8):
+            optimizer.step()
+            scheduler.step()
+        options = {"local_steps": 4, "outer_optimizer": outer_optimizer, "scheduler": scheduler, "start_step": 2}
+        with instep.torch.join(model, optimizer, global_batch=2, **options) as job:
+            for step in job.steps(until):
+                rates[step.number] = optimizer.param_groups[0]["lr"]
+                loss(model, step.samples).backward()
+                step.advance()
+
+    rates = {}
+    for until in 12, 16:
+        run_here(cluster, run, {"until": until})
+    assert rates == pytest.approx({number: 0.1 * 0.9 ** (number - 1) for number in range(9, 17)})

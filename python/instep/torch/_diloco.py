@@ -86,7 +86,8 @@ class LocalStep:
 class LocalJob:
     """What `join` returns in place of a `Job`. `applied`, `committed` and receipts count the job's steps."""
 
-    def __init__(self, job: Job, local: LocalTraining, local_steps: int, micro_batch: int) -> None:
+    def __init__(self, job: Job, local: LocalTraining, local_steps: int, micro_batch: int, start_step: int) -> None:
+        self._start_step = start_step
         self.local_steps = local_steps
         self._outer = job
         self._local = local
@@ -117,7 +118,7 @@ class LocalJob:
                 outer.advance()
             while self._ahead and outer.refusal is None:
                 (number, samples), began = self._ahead.pop(0), time.monotonic()
-                self._local.begin_step(number)
+                self._local.begin_step(number - self._start_step * self.local_steps)
                 step = LocalStep(self, outer, number, samples, is_last=not self._ahead)
                 yield step
                 if not step._is_taken:
@@ -197,7 +198,7 @@ def join_with_local_steps(
     options |= {"micro_batch": micro_batch * local_steps, "on_apply": after_outer_step}
     options["local"] = [*options["local"], local, local.model]
     job = join(local.outer, _on_outer_weights(outer_optimizer, local), local_edits=True, **options)
-    return LocalJob(job, local, local_steps, micro_batch)
+    return LocalJob(job, local, local_steps, micro_batch, options["start_step"])
 
 
 def _on_outer_weights(optimizer: Any, local: LocalTraining) -> torch.optim.Optimizer:

@@ -97,7 +97,12 @@ class LocalTraining:
             self.model.load_state_dict(values, strict=False)
 
     def begin_step(self, number: int) -> None:
-        """The schedule follows the step's number, also on a joiner and in a step that comes again."""
+        """The schedule follows the step's number, also on a joiner and in a step that comes again.
+
+        `number` is counted from the step at which the program's schedulers stood when it joined.
+        """
+        if number < 1 and self._schedulers:
+            raise UsageError("this job is at an earlier step than start_step\nhint: to begin there, make a new job")
         if self._count_schedules() != self._schedule_counts:
             raise _stepped_by_the_loop("scheduler")
         self.model.zero_grad()
