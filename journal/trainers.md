@@ -29,4 +29,26 @@ The stock Trainer tells every batch the number of labels in the whole step. A mo
 | **Sum the counts over the members before the forward pass** | Chosen. It equals the stock Trainer for any loss, such as a router's auxiliary one. It costs a round of three integers, as DDP's gather does. |
 
 ## Time
-TIMES
+`benchmarks/trainers/step_time.py` trains one Llama on four workers of one thread, under DDP with Gloo and then on instep, which also saves every step. These are two runs of 2826216c on a quiet machine with 32 cores,
+with the three frameworks side by side on ten cores each. Times are means, in ms.
+
+| | DDP | instep | ratio |
+| --- | --- | --- | --- |
+| Trainer, 0.5 million parameters | 56.3, 55.6 | 49.3, 58.7 | 0.88, 1.06 |
+| Lightning | 53.5, 54.5 | 49.6, 54.4 | 0.93, 1.00 |
+| Accelerate | 51.9, 50.5 | 47.5, 46.7 | 0.92, 0.93 |
+| Trainer, 21 million | 2,397, 2,124 | 2,010, 2,126 | 0.84, 1.00 |
+| Lightning | 2,244, 2,005 | 1,952, 2,081 | 0.87, 1.04 |
+| Accelerate | 2,279, 2,096 | 1,957, 2,092 | 0.86, 1.00 |
+
+The aim was 1.05 at most, and one of the twelve missed it. The two runs differ by more than that margin, so they show only that the two are about level.
+
+A profile of the main thread found one cost that was the integration's own. Lightning's `log` moves its metric to the device in every call, and we called it again for each metric's sum: 4.6 of 71 ms, under the profiler.
+Known metrics are now updated directly, which the table includes. That change was not timed by itself. The rest is the adapter's check of the optimizer and the scheduler.
+
+## A real model
+The examples fine-tuned distilgpt2 on two workers for 30 steps. Under the Trainer the held-out loss fell to 3.70, and `instep export --weights` gave `from_pretrained` the same bits as `save_model`.
+
+## Forks
+An independent review forked a job with a range of samples that cut a batch. Every later step then had pieces of batches, each weighted as a whole one. Such a range is now refused.
+Lightning scales an epoch's short last step, and that now follows the data's position and not the step's number, since a fork separates the two.
