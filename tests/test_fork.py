@@ -197,3 +197,11 @@ def test_a_pytorch_fork_is_exact_and_can_adopt_a_lower_rate(cluster):
     first, same, lower = cluster.events("ended")
     assert same.weights == first.weights != lower.weights
     assert (lower.lr, lower.count) == (0.01, 12)
+
+
+def test_a_job_is_forked_within_a_bucket(cluster):
+    old = cluster.s3()
+    cluster.finish(cluster.host(train, args={"until": 7}, store=old, keep_every=5))
+    succeed(cluster, "fork", "--from", old, "--step", 5, "--skip-samples", "30:60", "--store", f"{old}-fork")
+    cluster.finish(cluster.host(train, args={"until": 8}, store=f"{old}-fork"))
+    assert cluster.events("ended")[-1].w == weights_after([*range(30), *range(60, 78)])
