@@ -394,7 +394,8 @@ impl Oracle {
         let saved = self.manifests.iter().rev().map(|manifest| manifest.attempt).find(leads_to_it);
         // Only the agreement of the next step makes a frozen state as good as a snapshot.
         let is_settled = |attempt: &AttemptId| self.records.has_agreed_successor(*attempt);
-        let attempt = saved.or_else(|| self.frozen.iter().rev().copied().find(leads_to_it).filter(is_settled));
+        let frozen = self.frozen.iter().rev().copied().find(leads_to_it).filter(is_settled);
+        let attempt = saved.or(frozen);
         let is_known = attempt.is_some() || step == Step(0);
         demand!(is_known, Joiner, "{} loads a state that no record names for step {step}", name(&worker));
         let position = attempt.map(|attempt| Position { step, attempt });
@@ -406,7 +407,8 @@ impl Oracle {
         history.last = position;
         history.unflushed.extend(position);
         // Loading a frozen state is no claim that its step is committed, any more than a replay of that step is.
-        if saved.is_none() && attempt.is_some_and(|attempt| !self.records.is_recorded(attempt)) {
+        // A record that is still being synced may name a snapshot of the same step.
+        if frozen == attempt && frozen.is_some_and(|attempt| !self.records.is_recorded(attempt)) {
             return Ok(());
         }
         self.report(now, position, storage)?;
