@@ -29,4 +29,5 @@ The program loads its checkpoint as it always has, and gives `join` the two numb
 | A command that imports a file | It would have to know every format, and could not make an optimizer's state without the program. |
 | An offset that only the library adds | `status`, `--keep-every` and `export` would show other step numbers than the loop. |
 
-Such a first state counts as a committed step. So unlike one at step 0, a mended program can't replace it: the directory must be emptied. The simulator has neither forks nor such a start, since its oracles count from step 0. Both are tested on real processes only.
+At first such a state counted as a committed step. An independent review showed that a program which crashed at once, and was then given another checkpoint, trained on from the first one.
+Now the commit record has the step at which the job began, and the rules for a failed first try go by that. The simulator has neither forks nor such a start, since its oracles count from step 0. Both are tested on real processes only.

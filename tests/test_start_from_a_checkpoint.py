@@ -1,5 +1,8 @@
 """`start_step` and `start_cursor`: a new job goes on from a checkpoint that the program has loaded."""
 
+import os
+
+import numpy as np
 import pytest
 import torch
 
@@ -42,6 +45,35 @@ def test_a_job_that_is_killed_before_its_first_step_still_begins_there(cluster):
     kill(host)
     cluster.finish(cluster.host(train, args={"start_step": 50, "until": 52}, dir=host.dir))
     assert cluster.events("ended")[0].w == weights_after(range(50 * BATCH, 52 * BATCH))
+
+
+def crash_before_the_first_step(start_step):
+    with instep.join(
+        {"w": np.ones(3, np.int64), "ballast": np.arange(0)}, id, global_batch=BATCH, start_step=start_step
+    ):
+        os._exit(1)
+
+
+@pytest.mark.parametrize("has_store", [False, True])
+@pytest.mark.parametrize("start", [0, 4, 8, 11])
+def test_a_run_that_commits_no_step_leaves_the_next_to_begin_with_its_own_checkpoint(cluster, has_store, start):
+    options = {"dir": cluster.dir / "job", "store": cluster.store() if has_store else None, "keep_every": 4}
+    assert cluster.host(crash_before_the_first_step, args={"start_step": 8}, restarts=0, **options).wait() != 0
+    cluster.finish(cluster.host(train, args={"start_step": start, "until": 14}, **options))
+    assert cluster.events("ended")[0].w == weights_after(range(start * BATCH, 14 * BATCH))
+    if start <= 8:
+        assert exported(cluster, "--dir", options["dir"], "--step", 8)[2] == weights_after(
+            range(start * BATCH, 8 * BATCH)
+        )
+
+
+def test_a_fleet_does_not_train_from_the_checkpoint_of_a_failed_first_try_unless_it_is_told_to(cluster):
+    cluster.coordinator(store=cluster.store())
+    assert cluster.host(crash_before_the_first_step, args={"start_step": 8}, restarts=0).wait() != 0
+    other = cluster.host(train, args={"start_step": 4, "until": 9}, restarts=0)
+    assert other.wait() != 0 and "--mended 0" in other.output()
+    cluster.finish(cluster.host(train, args={"start_step": 4, "until": 9}, mended=0))
+    assert [receipt.step for receipt in cluster.events("receipt")] == [9]
 
 
 @pytest.mark.parametrize(

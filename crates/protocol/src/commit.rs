@@ -81,6 +81,9 @@ pub struct CommitRecord {
     /// What the job was forked from.
     #[serde(default)]
     pub origin: Option<Origin>,
+    /// The step of its initial state, which may be from a checkpoint. A fork counts the old job's steps as its own.
+    #[serde(default)]
+    pub began_at: Step,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -378,6 +381,7 @@ impl CommitRecord {
         }
         if let Some(NewSnapshot { manifest, keep_from }) = &update.snapshot {
             next.snapshot = Some(manifest.clone());
+            next.began_at = if self.snapshot.is_some() { self.began_at } else { manifest.step };
             next.keep_from = *keep_from;
             if manifest.step > next.step {
                 // The older log leads to no state that is kept.
@@ -431,7 +435,7 @@ impl CommitRecord {
     pub fn truncate(&mut self, last: Option<Step>) {
         self.confirmed = self.confirmed.min(last);
         let Some(last) = last else {
-            (self.step, self.keep_from) = Default::default();
+            (self.step, self.keep_from, self.began_at) = Default::default();
             // Every initial state has the same attempt, so the next one would be judged by this one's hash.
             (self.snapshot, self.result_hash, self.changed_after) = (None, None, None);
             return self.log.clear();

@@ -368,7 +368,12 @@ impl JobState {
     /// Whether a worker has failed before step 1, so that a later one may bring a mended initial state. That is recorded
     /// like a change after step 0. See `host/workers/first_try.rs`.
     pub fn has_failed_first_try(&self) -> bool {
-        self.agreed == Step(0) && self.has_changed_state()
+        self.is_at_its_beginning() && self.has_changed_state()
+    }
+
+    /// Whether no step has been agreed on top of the initial state.
+    pub fn is_at_its_beginning(&self) -> bool {
+        self.agreed == self.commit.began_at
     }
 
     /// How many members took part in the last agreed step.

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use crate::HostId;
 use crate::budget::Sizes;
 use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::room::Demand;
 use crate::message::ToHost;
-use crate::{HostId, Step};
 
 /// What the hosts' last heartbeats allow.
 #[derive(Clone, Debug, Default)]
@@ -62,7 +62,7 @@ impl Budgets {
         let (state, step) = (demand.snapshot.max(state_bytes), self.step_bytes.or(cx.job.step_bytes()));
         let sizes = |peer: &Peer| {
             let workers = peer.roster.as_ref().map_or(0, |roster| roster.alive.len() as u64);
-            (workers > 0).then_some(Sizes { state, step, workers, is_initial: cx.job.agreed == Step(0) })
+            (workers > 0).then_some(Sizes { state, step, workers, is_initial: cx.job.is_at_its_beginning() })
         };
         let members = cx.job.membership.hosts.iter().filter_map(|members| cx.fleet.get(members.host.id));
         let room = |peer: &Peer| peer.beat.budget.room_for_results(sizes(peer)?, demand.pending);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::DiskId;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::GONE;
@@ -9,7 +10,6 @@ use crate::coordinator::shared::members;
 use crate::job_state::JobState;
 use crate::membership::HostMembers;
 use crate::message::{Rest, Roster};
-use crate::{DiskId, Step};
 
 /// A job is finished by its last sample, or by a member whose loop has reached its end. Members that leave before that,
 /// by a notice, a `break` or `sys.exit`, leave the job to whoever comes next.
@@ -53,7 +53,7 @@ pub fn unsaved_initial_result(cx: &Context) -> Option<ResultHash> {
     let job = &cx.job;
     // A fleet that an operator has stopped before step 1 is a first try like any other.
     let has_result = job.finished && (cx.config.embedded || !job.stopped);
-    let has_finished_at_once = has_result && job.agreed == Step(0);
+    let has_finished_at_once = has_result && job.is_at_its_beginning();
     let is_unsaved = cx.committed.store.is_some() && cx.committed.result_hash.is_none();
     let snapshot = cx.committed.snapshot.as_ref().filter(|_| has_finished_at_once && is_unsaved)?;
     Some(ResultHash { attempt: job.last_agreed, hash: snapshot.state_hash })

@@ -23,7 +23,7 @@ use crate::coordinator::shared::fleet::Peer;
 use crate::job_state::Body;
 use crate::membership::Proposal;
 use crate::message::ToHost;
-use crate::{AttemptId, HostId, Serial, Step, WorkerId};
+use crate::{AttemptId, HostId, Serial, WorkerId};
 
 /// The error ends a host's run for good, so a silent host that may have an exempt worker is waited for this long.
 const LONGEST_PAUSE: Duration = ms(35_000);
@@ -119,7 +119,9 @@ pub fn is_blocking(cx: &Context) -> bool {
 /// What has been recorded.
 pub fn cause(cx: &Context) -> String {
     match cx.job.agreed {
-        Step(0) => "a worker has failed before step 1, or was stopped there".into(),
+        step if cx.job.is_at_its_beginning() => {
+            format!("a worker has failed before step {}, or was stopped there", step.next())
+        }
         step if cx.job.is_program_wrong() => {
             format!("a worker has found a mistake in the program after step {step}")
         }

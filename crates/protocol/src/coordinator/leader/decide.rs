@@ -1,7 +1,6 @@
 //! The ledger's next entry: the parts are asked in order of urgency, and the first answer wins.
 
 use super::Leader;
-use crate::Step;
 use crate::audit::Finding;
 use crate::coordinator::Context;
 use crate::coordinator::durability::{Protection, ReportedHashes};
@@ -148,7 +147,7 @@ impl Leader {
             Some(Finding::Drifted(workers)) => return Some(Body::Propose(heal(cx, workers))),
             // No worker gets the error before the ledger has the reason for it. A change before the first step is one
             // that every later worker makes too.
-            Some(Finding::Changed(_)) if cx.job.agreed > Step(0) && !cx.job.has_changed_state() => {
+            Some(Finding::Changed(_)) if !cx.job.is_at_its_beginning() && !cx.job.has_changed_state() => {
                 return Some(Body::StateChanged);
             }
             Some(Finding::Changed(workers)) => return Some(Body::Propose(refuse_changes(cx, workers))),

@@ -11,7 +11,7 @@ use crate::coordinator::durability::store::scan::Listing;
 use crate::format::Format;
 use crate::message::{Answer, Awaited, Decision, DecisionKind, Holdup};
 use crate::transfer::STALL;
-use crate::{Epoch, JobId, Step};
+use crate::{Epoch, JobId};
 
 const NO_STORE: &str = "the coordinator has no store, so the job would lose every step if its hosts' disks went together, \
     as they do when a spot pool is emptied\n\
@@ -268,8 +268,8 @@ impl Recovery {
         let is_new_run =
             cx.config.embedded && !self.answers.is_empty() && self.answers.values().all(|it| !it.has_followed);
         let is_on_disk = cx.job.job == Some(commit.job) && self.answers.values().all(|it| it.job == Some(commit.job));
-        let has_no_step = commit.state() == Some(Step(0))
-            && self.sightings.of(commit.job).all(|sighting| sighting.record.step == Step(0));
+        let has_no_step = commit.state() == Some(commit.began_at)
+            && self.sightings.of(commit.job).all(|sighting| sighting.record.step == sighting.record.began_at);
         let has_result = cx.job.finished || commit.result_hash.is_some();
         was_created_alone && is_new_run && (is_stored || is_on_disk) && has_no_step && !has_result
     }

@@ -43,7 +43,7 @@ impl Host {
         let mut finished_by = self.workers.values().map(|worker| worker.finished_by).chain([self.finished_by]);
         let has_finished = job.finished || finished_by.any(|attempt| attempt == Some(job.last_agreed));
         let is_result = (has_finished && !job.stopped) || job.commit.result_hash.is_some();
-        if job.agreed == Step(0) && job.commit.snapshot.is_some() && !is_result {
+        if job.is_at_its_beginning() && job.commit.snapshot.is_some() && !is_result {
             self.changed_state_after = Some(job.last_agreed);
             self.tend_workers();
         }
@@ -56,7 +56,7 @@ impl Host {
 
     fn knows_of_failed_first_try(&self) -> bool {
         let job = &self.cx.job;
-        let is_before_step_1 = job.agreed == Step(0) && job.commit.snapshot.is_some();
+        let is_before_step_1 = job.is_at_its_beginning() && job.commit.snapshot.is_some();
         let has_reported = is_before_step_1 && self.changed_state_after == Some(job.last_agreed);
         has_reported || job.has_failed_first_try()
     }
@@ -71,7 +71,8 @@ impl Host {
 
     fn accepts_first_state(&self) -> bool {
         let FirstTry { is_of_first_try, has_saved_state } = self.first_try;
-        is_of_first_try || has_saved_state == Some(true) || self.mended_after == Some(Step(0))
+        let is_mended = [Step(0), self.cx.job.commit.began_at].map(Some).contains(&self.mended_after);
+        is_of_first_try || has_saved_state == Some(true) || is_mended
     }
 
     /// Whether the host's workers are exempt. `None` if one that may be has yet to attach or to answer.
@@ -94,7 +95,7 @@ impl Host {
             return true;
         }
         let has_members = !job.membership.is_empty();
-        if let Some(hash) = job.hash_after(Step(0))
+        if let Some(hash) = job.hash_after(job.commit.began_at)
             && self.may_found(worker)
             && !std::mem::replace(&mut worker.is_comparing, true)
         {

@@ -32,7 +32,7 @@ use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
 use crate::piece::Replicas;
-use crate::{HostId, Step, encoded_len};
+use crate::{HostId, encoded_len};
 
 /// If snapshots keep failing, steps wait once the log's description has grown to this. No message's limit is near.
 const MOST_LOG_DESCRIPTION: usize = 4 << 20;
@@ -188,7 +188,7 @@ impl Protection {
         let is_safe = match cx.job.commit.store {
             // One failed read is no reason to wait.
             Some(_) => cx.job.commit.snapshot.is_some() && cx.store_health.is_sound(),
-            None => self.copies > 0 && !(self.lacks_copies && cx.job.commit.step == Step(0)),
+            None => self.copies > 0 && !(self.lacks_copies && cx.job.commit.step == cx.job.commit.began_at),
         };
         is_safe && !self.is_log_too_long()
     }
