@@ -76,6 +76,14 @@ each result. So the gains in goodput of the single changes are not known, and th
 - **There is still a limit.** When 128 hosts, etcd and the coordinators together got only 1 to 1.5 cores, the job stood still for 20 to 60 s and began one or two
   more terms, though it removed nobody. Each of those three runs had one change turned off, which is unlikely to be the cause. They were not traced.
 - A loss takes longer to find under overload: by the slack, so 10 s more at worst.
-- A loss or a join still gives most hosts new peers, and a host dials them all at once. Stable slots, delegates and zones are not built.
-- A herd still reads the store once for each host, and neither the store's nor a donor's requests have a bound across the fleet.
-- Nothing here has been run on many machines, or with more than 256 hosts.
+
+[Stable slots and zones](grid.md), [delegates](delegates.md) and [relays](failure-detector.md) came later, and have their own entries.
+
+## On many machines
+### The question
+One machine with 32 cores can't give 256 hosts a core for every two, let alone 1,000, and its loopback has no backoff after a partition. So:
+1. With such cores, do 256, 512 and 1,000 hosts reach goodputs of 0.85, 0.82 and 0.78, or is a step within 1.3 times bare TCP? Is nobody healthy removed?
+2. Do the simulator's counts hold for real processes: the leader's messages and CPU time, the handshakes, and a cold start?
+3. Does a real partition heal without a healthy removal? Do 4,096 workers run?
+
+The smallest cluster for that has 500 cores for hosts: 64 machines with 8 cores, with control machines and a store beside them.
