@@ -27,6 +27,8 @@ use crate::{HostId, Time};
 
 /// A heartbeat may be half a host's tick late, and its delegate may keep it for a whole one.
 const GRACE: Duration = ms(100);
+/// The further time for an acknowledgement, since its message first has to reach the host.
+const WAY_DOWN: Duration = ms(100);
 /// The time for a host to reach its delegate.
 const DIAL: Duration = ms(10_000);
 const FIRST_WAIT: Duration = ms(1_000);
@@ -303,7 +305,10 @@ impl Dispatcher {
                 Some(Session { stage: Stage::Open, delegate, relays, .. }) if delegate == host => {
                     relays.given_up_at().unwrap_or(self.now)
                 }
-                Some(session @ Session { stage: Stage::Open, .. }) => session.quiet_since() + limit,
+                Some(session @ Session { stage: Stage::Open, .. }) => {
+                    let sent = session.stream.unacknowledged_since().unwrap_or(self.now);
+                    session.heard.min(sent + WAY_DOWN) + limit
+                }
                 Some(Session { stage: Stage::Closing, .. }) | None => continue,
             };
             if self.now > due || membership.host(*host).is_none() {
