@@ -335,6 +335,7 @@ impl Leader {
         let long_ready =
             |since: Time| !cx.job.can_step() || cx.since(since.max(self.timing.last_agreed)) > lateness(cx);
         census.relief = cx.fleet.awake(cx.now).any(|(peer, _)| peer.applied.is_some_and(long_ready));
+        census.has_waiting_successor = census.relief && cx.job.can_step();
         // No learner can become ready while only silent members have the newest steps.
         census.relief |= self.durability.unreachable_for(cx) > lateness(cx);
         // Nobody else would notice that the members are gone, and the snapshot would be ordered from them.

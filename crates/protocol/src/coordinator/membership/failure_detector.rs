@@ -73,7 +73,8 @@ impl Reputation {
 
     /// Keeps a slow worker out for about `absence`, and in any case for longer than the last time.
     fn bar(&mut self, now: Time, absence: Duration) {
-        let strikes = (3 + absence.as_secs().max(2).ilog2()).max(self.strikes + 1);
+        let nearest_doubling = (absence * 3 / 2).as_secs().max(2).ilog2();
+        let strikes = (3 + nearest_doubling).max(self.strikes + 1);
         *self = Self { strikes, last: now, slow: true, served: Duration::ZERO, steps_served: 0, ..*self };
     }
 
@@ -349,6 +350,8 @@ impl FailureDetector {
         let quiet = peers().filter(|(_, peer)| cx.since(peer.heard) > usual * 2 / 3).count();
         self.most_silent_since = match () {
             () if 2 * quiet <= crews.len() => None,
+            // The leader has heard others for longer than it would doubt itself.
+            () if quiet == crews.len() && census.has_waiting_successor => None,
             // Nobody can be waiting for anybody, and the doubt begins when the first is heard again.
             () if quiet == crews.len() && !census.relief => Some(cx.now),
             () => self.most_silent_since.or(Some(cx.now)),

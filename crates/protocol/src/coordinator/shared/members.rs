@@ -18,6 +18,8 @@ pub struct Census {
     pub is_broken: bool,
     /// Learners that could take over have been ready for a while, or have waited as long for silent members' steps.
     pub relief: bool,
+    /// One of them has been ready for as long as a member may be late.
+    pub has_waiting_successor: bool,
     /// Members evaluate, or one has said that it is getting on with long work. Nobody is late meanwhile.
     pub is_excused: bool,
 }
