@@ -55,3 +55,13 @@ fleet showed the gap: one host fell behind before enough others had for the flee
 Twice was too little: its peers ping a host that is late, and in another timing its silences were 102, 209 and 430 ms in a row.
 
 A host also sends a heartbeat as soon as one of its workers falls silent. The floor is still 150 ms, and a job that has lost nobody still waits 300 ms.
+
+## Results
+On a quiet 32-core machine, one run each:
+
+| | before | with relays and the shorter timeout | and the control threads' priority |
+| --- | --- | --- | --- |
+| grey.toml: goodput; healthy workers removed | 0.80; 352 | 0.888; 0 | |
+| the main job: median stall for a vanished host, ms | about 230 | 217 | 84 and 140, in two runs of 35 and 25 s with a loss every 5 to 6 s |
+
+On a machine with a load of 235 on 32 cores, the main job with a loss every 6 s removed nobody healthy, and neither did 256 hosts at a load of 150. The limit had grown to about 800 ms there.

@@ -87,3 +87,27 @@ One machine with 32 cores can't give 256 hosts a core for every two, let alone 1
 3. Does a real partition heal without a healthy removal? Do 4,096 workers run?
 
 The smallest cluster for that has 500 cores for hosts: 64 machines with 8 cores, with control machines and a store beside them.
+
+### The first cluster
+64 machines with 8 cores ran the hosts. Their network is a tunnel in user space, and the hypervisor took 4 to 7% of the median machine's CPU time and 30 to 48% of the worst one's. Machines were
+15% busy, so neither cores nor the leader were the limit. Each row is one checked run of wide.toml, of 30 to 45 s, with TLS and a store. In none was there a violation, a healthy removal or a change of leader.
+
+| hosts | rounds at least so far apart, ms | goodput | median step, ms | last host late; exchange after it, ms | bare TCP for 128 KiB; 1 MiB, ms | leader, cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 256 | 162, as it was | 0.64 | 452 | 52; 95 | 74; 161 | 0.16 |
+| 256 | 60 | 0.68 | 414 | 33; 72 | | 0.16 |
+| 512 | 354, as it was | 0.47 | 587 | 67; 194 | 94; 218 | 0.28 |
+| 512 | 100 | 0.55 | 500 | 64; 115 | | 0.27 |
+| 1,000 | 720, as it was | 0.38 | 803 | 105; 381 | 174; 285 | 0.27 |
+| 1,000 | 100 | 0.49 | 587 | 97; 182 | | 0.38 |
+| 1,000 | 50 | 0.43 | 658 | 98; 255 | | 0.36 |
+
+A second run with 720 ms had a median step of 626 ms, so single runs differ by as much as these settings do. The commit e8f11a58 has the variable.
+
+- **The rounds were too far apart.** The spacing dated from two levels of 31 peers. It put 700 KiB of the 1 MiB into a round that began at the very end of the backward pass. It is now at most 80 ms.
+- **The leader had 3,400 messages a second at 1,000 hosts,** where the simulator has about 1,400. A guess: an acknowledgement had only as long as a heartbeat, although it travels both ways, so hosts
+  on slow machines lost their delegates. It now has 100 ms more.
+- **The test for thin lines runs in a wide job that has none,** since its exchange is always slow. Bursts of about 3 handshakes a host, 6 to 17 s apart, fit that. They dominate the report's handshakes for each step.
+- **A cold start** of 1,000 hosts took 3.2 to 5.6 s from the launch, in one epoch, in each of four runs.
+- **A real partition** cut 128 of 1,000 hosts off for 12 s. The job stalled for 1.1 s, and just those were removed. All were members again 2.3 s after it healed at the latest.
+- **huge.toml with 256 hosts,** which is 4,096 workers, had goodput 0.67, a median step of 395 ms, and a leader at 0.17 core.
