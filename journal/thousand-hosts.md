@@ -108,6 +108,6 @@ A second run with 720 ms had a median step of 626 ms, so single runs differ by a
 - **The leader had 3,400 messages a second at 1,000 hosts,** where the simulator has about 1,400. A guess: an acknowledgement had only as long as a heartbeat, although it travels both ways, so hosts
   on slow machines lost their delegates. It now has 100 ms more.
 - **The test for thin lines runs in a wide job that has none,** since its exchange is always slow. Bursts of about 3 handshakes a host, 6 to 17 s apart, fit that. They dominate the report's handshakes for each step.
-- **A cold start** of 1,000 hosts took 3.2 to 5.6 s from the launch, in one epoch, in each of four runs.
-- **A real partition** cut 128 of 1,000 hosts off for 12 s. The job stalled for 1.1 s, and just those were removed. All were members again 2.3 s after it healed at the latest.
+- **A cold start** of 1,000 hosts took 3.2 to 5.6 s from the launch, in one epoch, in each of four runs. By then the store had sent at most 8 MiB, and the state has 3.
+- **A real partition** cut 128 of 1,000 hosts off for 12 s. The job stalled for 1.1 s, and just those were removed. All were members again within 3.3 s after it healed.
 - **huge.toml with 256 hosts,** which is 4,096 workers, had goodput 0.67, a median step of 395 ms, and a leader at 0.17 core.
