@@ -111,3 +111,6 @@ A second run with 720 ms had a median step of 626 ms, so single runs differ by a
 - **A cold start** of 1,000 hosts took 3.2 to 5.6 s from the launch, in one epoch, in each of four runs. By then the store had sent at most 8 MiB, and the state has 3.
 - **A real partition** cut 128 of 1,000 hosts off for 12 s. The job stalled for 1.1 s, and just those were removed. All were members again within 3.3 s after it healed.
 - **huge.toml with 256 hosts,** which is 4,096 workers, had goodput 0.67, a median step of 395 ms, and a leader at 0.17 core.
+
+### The second cluster
+The question: with those two changes, what are the medians and the worst of three runs at each size, and does the leader come down to 1,000 messages a step? The first cluster showed that single runs can't say.
