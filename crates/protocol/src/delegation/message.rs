@@ -62,7 +62,7 @@ pub struct Parcel<M = Encoded> {
     pub messages: Vec<M>,
 }
 
-/// How long a delegate may keep a message, to send it with others. It never keeps one beyond its next tick.
+/// How long a delegate may keep a message, to send it with others. It keeps none beyond a tick of its own that comes about every 40 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hold {
     Never,

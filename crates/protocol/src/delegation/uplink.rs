@@ -14,6 +14,8 @@ use crate::{HostId, Time};
 const KEEP_ALIVE_EVERY: Duration = ms(10_000);
 /// The leader has stopped using the relays if it has not asked for this long.
 const RELAYED_FOR: Duration = super::ASK_EVERY.saturating_mul(2);
+/// A host ticks much more often towards the end of a step, and what can wait is not sent at each of those ticks.
+const BETWEEN_BATCHES: Duration = ms(35);
 /// More than a step has.
 const BARRIERS: usize = 16;
 
@@ -84,13 +86,21 @@ pub struct Uplink {
     me: HostId,
     sessions: BTreeMap<Link, Session>,
     last_tick: Time,
+    last_batches: Time,
     last_keep_alive: Time,
     out: VecDeque<UplinkAction>,
 }
 
 impl Uplink {
     pub fn new(me: HostId) -> Self {
-        Self { me, sessions: BTreeMap::new(), last_tick: Time::ZERO, last_keep_alive: Time::ZERO, out: VecDeque::new() }
+        Self {
+            me,
+            sessions: BTreeMap::new(),
+            last_tick: Time::ZERO,
+            last_batches: Time::ZERO,
+            last_keep_alive: Time::ZERO,
+            out: VecDeque::new(),
+        }
     }
 
     pub fn poll(&mut self) -> Option<UplinkAction> {
@@ -213,8 +223,11 @@ impl Uplink {
     /// To be called with each tick of the host.
     pub fn handle_tick(&mut self, now: Time) {
         self.last_tick = now;
-        for (link, session) in &mut self.sessions {
-            self.out.extend(session.collected.as_mut().and_then(|collected| collected.take(*link)));
+        if now >= self.last_batches + BETWEEN_BATCHES {
+            self.last_batches = now;
+            for (link, session) in &mut self.sessions {
+                self.out.extend(session.collected.as_mut().and_then(|collected| collected.take(*link)));
+            }
         }
         if now >= self.last_keep_alive + KEEP_ALIVE_EVERY {
             self.last_keep_alive = now;
