@@ -16,6 +16,8 @@ use crate::{HostId, Time};
 
 /// How long members may wait before they are asked. Ordinary stragglers arrive sooner.
 const FIRST_ASK: Duration = ms(250);
+/// Every host answers with all of its tensors, and a wide job has later stragglers.
+const LATER_PER_HOST: Duration = Duration::from_micros(600);
 /// Once a mismatch is proved, how long late members have to show their hand, so that the blame is right.
 const CONFLICT_GRACE: Duration = ms(300);
 const ABSENCE_GRACE: Duration = ms(2_000);
@@ -44,7 +46,8 @@ impl MismatchCheck {
         if self.reported.is_some() || self.mismatch.is_some() {
             return;
         }
-        let wait = FIRST_ASK + Cadence::of(cx.job.membership.hosts.len()).batching;
+        let hosts = cx.job.membership.hosts.len();
+        let wait = FIRST_ASK + Cadence::of(hosts).batching.max(LATER_PER_HOST * hosts as u32);
         match self.ask_at {
             Some(at) if at <= cx.now => {
                 self.ask_at = None;
