@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::DiskId;
+use crate::Step;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::{Config, Coordinator};
 use crate::membership::{HostInfo, HostMembers, Member, Membership};
