@@ -22,3 +22,10 @@ While a snapshot has the store, slices are not sent twice, and the scrub doesn't
   In that run, every later snapshot of 1.2 s took 1.94 s, just over the threshold for returning to the log, and a drill's test failed now and then. The likely cause is a second copy of that put, which nothing cancels; that was not confirmed.
   The first segments now have 1 MiB, or one step. In one run each, on a loaded machine, the switch came after 4 s in place of 16, and snapshots took 1.22 s.
 - **A snapshot that was under way at the switch** was timed from the switch, and showed 360 MB/s on that store. It is now timed from its order.
+
+## Figures
+In the simulator, on a store with a third of the log's rate, 30 s had 79 and 78 steps, against 78 and 79 on a fast store. The latest receipts came after 5.66 and 5.82 s, where two snapshots' bytes take 5.72 s.
+`benchmarks/saving/slow_store.py` measures the same on real processes.
+
+**What a large state adds to a step.** A profile of two hosts of two workers, with steps of 128 MiB and a state of three times that, was taken on a loaded machine. Against a state of 8 bytes, the workers' CPU time rose from 0.35 to 3.5 s for each GB of gradients, and the agents' from 4.4 to 5.7.
+Most of the workers' part is [the state's hash](state-hash.md): the members read twelve times the gradients in each step, and half of that before the next step can begin. Copying for snapshots is about a quarter of it.

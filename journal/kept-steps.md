@@ -46,5 +46,7 @@ A host that starts reads only the headers of older kept steps. `instep recover` 
 | `kept,snapshots` 3000356 | The oracle went by a deposed leader's record. It now goes by the newest. |
 | `kept` 3002806 | Open. A finished job's last snapshot has an object that gives errors for ever. The hosts put it back in vain, and their wait before they exit runs past the oracle's deadline. The trace shows no rule of kept steps at work, but the case was not reproduced without them. |
 
+Later sweeps had 4,000 seeds of `kept` without a failure, and two in 4,000 of `kept,snapshots`. In both, the oracle took a joiner's frozen state for the snapshot of the same step. After that fix, 3,000 further seeds passed.
+
 ## What is left
 The scrub lists the whole store every two seconds, and a new leader commits nothing before its first listing. Each kept step of 15.8 GB adds 942 objects, or one more page of an S3 listing. A folder of their own would end that.
