@@ -71,6 +71,7 @@ def suffer_faults(run: Run) -> None:
     fleet.wait_for_step(joiner, joined + STEPS_BETWEEN_FAULTS)
     run.wait_for("the joiner's first receipt", lambda: run.newest_receipt() >= joined)
     report_pace(run, survivor, calm=range(min(calm) + 2, max(calm)))
+    run.say(f"of step {joined}, {run.events('checked')[-1]['seconds']:.1f} s are the joiner's check of its elements")
 
     last_step = resume(run, fleet.start, at_least=STEPS)
     check_workers(run, last_step, run.options.hosts * run.options.workers)
@@ -99,7 +100,7 @@ def check_budgets(run: Run) -> None:
         (guard.peak_folders, options.host_disk_gb, "--disk"),
     ]
     for used, budget, flag in peaks:
-        run.say(f"{flag} is {budget:.2f} GB; used: " + ", ".join(f"{name} {it / GB:.2f}" for name, it in used.items()))
+        run.say(f"{flag} is {budget:.3f} GB; used: " + ", ".join(f"{name} {it / GB:.3f}" for name, it in used.items()))
     run.say(f"an agent's private memory: at most {guard.peak_of_an_agent / GB:.2f} GB")
     if any(max(used.values()) > budget * GB for used, budget, _ in peaks):
         raise Stopped("a host has used more than its budget")

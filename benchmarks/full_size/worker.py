@@ -62,8 +62,9 @@ def main(events: Path, host: str, scale: float, compute_s: float, until: int) ->
         record("receipt", step=receipt.step, members=len(receipt.members), samples=list(receipt.samples))
 
     def check(step: int) -> None:
+        began = time.monotonic()
         wrong, compared = model.wrong_elements(state.__getitem__, scale, step)
-        record("checked", step=step, wrong=wrong, compared=compared)
+        record("checked", step=step, wrong=wrong, compared=compared, seconds=time.monotonic() - began)
 
     with instep.join(state, apply, global_batch=model.GLOBAL_BATCH, on_commit=on_commit) as job:
         record("joined", step=job.applied)

@@ -1,0 +1,34 @@
+# Herds: many hosts that need the state at once
+
+## The problem
+Every learner's host read the snapshot and the log for itself, from the replica hosts or the store. On a cluster, 256 hosts that started together used 20,000 descriptors at the store, and crashed it.
+The job began with the first host and the others chased it, which took 54 s and 25 epochs. In waves.toml a group needed 19 s to come back, and goodput was 0.66.
+
+## The options
+These were weighed by reasoning. Only the chosen ones were built.
+
+| option | verdict |
+| --- | --- |
+| Limit each host's requests, and nothing else | The store still serves a state for each host: 16 TB at the real size. The limit is kept: 16 requests for all of a host's downloads. |
+| A swarm, in which hosts tell each other which pieces they have | It needs gossip and many connections, which are what a starting fleet is short of. |
+| One chain, or a tree with one parent | A lost or slow parent stops all below it. |
+| The leader sends the state | It would carry tensor bytes. |
+| **The leader gives each host two earlier hosts as relays** | Chosen. A relay has four followers at most, so a piece reaches 1,000 hosts in twelve hops at most, and the pieces follow each other down. |
+
+## The rules
+- The first hosts are roots, which read the replica hosts. There is one root if some slice is only in the store.
+- A request for a piece that the relay is still getting is held. A host waits only for lower tickets, so no two wait for each other.
+- The list is advice. Every piece is checked, and after the relays come the replica hosts and the store.
+- A host keeps the snapshot for later ones for 15 s, if it is small or no step runs.
+- An idle job waits for hosts that are still arriving: 3 s for every eight hosts and 30 s at most, and only while more come (`gathering.rs`).
+
+## What went wrong
+- **Every download first asked the leader for relays,** which cost a lone joiner a round trip and made it depend on the leader. The welcome now says whether there is a herd.
+- **A root knew only the members' addresses,** so it read the store although other hosts had the snapshot on their disks.
+- **A dead relay was waited for at every step of the log,** for 2 s each time, and a fresh seed reported a hang. The agent already asked a silent host last, but that rule was in its shell, where the simulator doesn't run it.
+  Both now use `SilentSources`.
+
+## Measured
+In the simulator (`scripts/herds.rs`), 1,000 hosts that replace an emptied pool are members within 15 s and five epochs, and the store serves less than three states. Of 32 hosts with steps of 0.55 s,
+a quarter, three quarters and all are back after 1.5, 2.6 and 2.8 s. In the last case most of that is waiting: the leader removes silent members only once a learner has been ready for three steps' time,
+and then doubts itself for 0.7 s.
