@@ -33,7 +33,7 @@ The window always takes one step. So a lone donor with the least `--memory`, und
 - **A worker that started long after its host's others waited for ever.** The host still had the frozen state, the step that proves it was forgotten, and the waiting worker counted as a reason to keep it. A seed with commits by snapshot found that.
 - **The first version copied a lone member.** A reading against the design found it, and no test.
 - **The hash of a large state was put on several threads twice,** in two places, and so on threads within threads. One was removed.
-- **A host got the results only once its worker had loaded the state,** and it is admitted only after a whole step of that. With steps of 4 s that often cost a step. It now gets them once it expects to have caught up within two steps.
+- **A host got the results only once its worker had loaded the state,** and it is admitted only after a whole step of that. With steps of 4 s, a run on a loaded machine lost a step that way. It now gets them once it expects to have caught up within two steps.
 
 ## Not built
 The job doesn't slow down for a joiner whose link is too thin to catch up. `status` says so, with both rates. As a member, such a host would set the pace.
