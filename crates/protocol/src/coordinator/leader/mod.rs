@@ -332,8 +332,11 @@ impl Leader {
         }
         census.is_excused =
             self.evaluations.holds_members(cx) || cx.fleet.heard(cx.now).any(|peer| peer.beat.is_excused);
-        let long_ready =
-            |since: Time| !cx.job.can_step() || cx.since(since.max(self.timing.last_agreed)) > lateness(cx);
+        let is_long_silent = |host| cx.fleet.get(host).is_none_or(|peer| cx.since(peer.heard) > 3 * lateness(cx));
+        let is_pool_lost = cx.job.membership.hosts.iter().all(|crew| is_long_silent(crew.host.id));
+        let long_ready = |since: Time| {
+            !cx.job.can_step() || is_pool_lost || cx.since(since.max(self.timing.last_agreed)) > lateness(cx)
+        };
         census.relief = cx.fleet.awake(cx.now).any(|(peer, _)| peer.applied.is_some_and(long_ready));
         // No learner can become ready while only silent members have the newest steps.
         census.relief |= self.durability.unreachable_for(cx) > lateness(cx);
