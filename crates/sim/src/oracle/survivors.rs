@@ -40,8 +40,11 @@ impl World {
                 && self.now < leader.started + DIALLED_WITHIN
         };
         // A host that gave a worker the step holds it. So does every member's host, and a ledger may say which.
-        // A frozen state comes without the results of the steps in it.
-        let given = oracle.histories.iter().filter(|(_, history)| history.loaded < step);
+        // A frozen state comes without the results of the steps in it, so only a learner may have an uncommitted one.
+        let given = oracle
+            .histories
+            .iter()
+            .filter(|(worker, history)| history.loaded < step || ledger.membership.contains(**worker));
         let applied = given.filter_map(|(worker, history)| {
             let position = oracle.path(history.last).take_while(|it| it.step >= step).last()?;
             let is_early = oracle.agreed[&position.attempt].first_applied < leader.claimed;

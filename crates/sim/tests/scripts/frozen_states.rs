@@ -107,17 +107,24 @@ fn without_a_log_a_new_host_and_a_paused_one_get_in_although_the_store_is_slow()
     Setup { store: true, save: SaveMode::Snapshots, ..setup }.play(|job| {
         job.make_line_thin(Route::Store, 32 << 20, ms(10));
         job.run_until("steps are committed by snapshot", |job| job.ledger().commit.is_unlogged);
-        let is_in = |job: &Script, host| {
-            assert!(job.ledger().commit.is_unlogged, "the job has gone back to the log");
-            is_member(job, host)
+        let gets_in = |job: &mut Script, host, loads| {
+            job.expect_within(ms(1_500), "it has the state", |job| job.count("frozen states loaded") == loads);
+            // The frozen step is one of the last three.
+            let newest = job.ledger().agreed.0;
+            job.run_until("the frozen step is committed", |job| {
+                assert!(job.ledger().commit.is_unlogged, "the job has gone back to the log");
+                assert!(!is_member(job, host) || job.committed() + 3 >= newest, "its host lacks uncommitted steps");
+                job.committed() >= newest
+            });
+            job.expect_within(ms(500), "it is a member", |job| is_member(job, host));
         };
         job.start_host(3);
-        job.expect_within(ms(1_500), "the new host is a member", |job| is_in(job, 3));
+        gets_in(job, 3, 1);
         let pause = job.pause_worker(1, 0);
         job.run_for(secs(10));
         assert!(!is_member(job, 1));
         job.end(pause);
-        job.expect_within(ms(1_500), "the paused one is back", |job| is_in(job, 1));
+        gets_in(job, 1, 2);
         assert_eq!(job.count("frozen states loaded"), 2);
         job.settle();
     });

@@ -25,6 +25,8 @@ pub struct CatchUp {
     awaited_since: Option<Time>,
     loading: Option<Loading>,
     longest_load: Duration,
+    /// The step of the last state that it was told to load.
+    loaded: Step,
     /// By how many steps it was behind the job when it had loaded its snapshot. It is 0 once it has caught up.
     lag_after_load: u64,
 }
@@ -43,7 +45,13 @@ impl CatchUp {
     pub fn handle_load(&mut self, now: Time, manifest: &Manifest) {
         let is_queued = self.awaited_since.is_some();
         self.loading = Some(Loading { step: manifest.step, bytes: manifest.bytes, since: now, is_queued });
+        self.loaded = manifest.step;
         self.watch(now, true);
+    }
+
+    /// A frozen state comes without the results of its steps, and a member's host must have those of every uncommitted one.
+    pub fn awaits_commit(&self, cx: &Context) -> bool {
+        self.loaded > cx.committed.step
     }
 
     /// The worker reports that its state is that after `step`.

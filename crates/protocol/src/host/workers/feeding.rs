@@ -187,6 +187,7 @@ impl Host {
             worker.presence.is_in_loop() && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
         // As a member of a job that stands still, it could neither take a step nor save its state.
         let must_save = worker.is_stranded && !cx.job.can_step() && cx.job.commit.store.is_none();
+        let keeps_up = keeps_up && !worker.catch_up.awaits_commit(cx);
         worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended && !must_save;
     }
 
