@@ -23,7 +23,7 @@ Members copy their slices of step N while they compute step N + 1, as for a snap
 | Step N is given up by a new leader. | The host drops the copy, and a worker that has loaded it reloads, like any that has a step which was given up. |
 | Promise 3 is about the step of admission, and not step N. | Nothing changes here: a newcomer hashes its whole state in its first step, which is agreed only if that equals the veterans' sum. |
 | The loop has borrowed the state while it was copied. | The hash is wrong, nobody is blamed, and from then on the loop waits for the copy. |
-| A host has a worker with uncommitted steps whose results it lacks, so it can't write their log. | While there is a log, the copy is loaded only once step N is committed. Without one it is loaded at once. If all earlier members and the leader are then lost before the next commit, the uncommitted steps are given up, as they would be without the joiner. Waiting instead would cost every join up to two snapshots' time, and save nothing. |
+| A host has a worker with uncommitted steps whose results it lacks, so it can't write their log. | While there is a log, the copy is loaded only once step N is committed. Without one it is loaded at once, and the worker follows the job, but is admitted only once step N is committed. |
 | Donors or the joiner exceed `--memory`. | The window of uncommitted steps shrinks by a donor's share, and the state is frozen once that room is free. The joiner keeps only as many results as its budget has room for. |
 
 The window always takes one step. So a lone donor with the least `--memory`, under `--save snapshots`, can exceed it by one step's results.
@@ -31,6 +31,8 @@ The window always takes one step. So a lone donor with the least `--memory`, und
 ## What went wrong
 - **The simulator's oracle took every load for a report that the step is committed,** and every state for proof that its host has the results. Both held only for saved snapshots.
 - **A worker that started long after its host's others waited for ever.** The host still had the frozen state, the step that proves it was forgotten, and the waiting worker counted as a reason to keep it. A seed with commits by snapshot found that.
+- **A joiner was admitted before its frozen step was committed.** We argued that this loses nothing, and changed the oracle. An independent review showed on real processes that a healthy member then reloads
+  when the others and the leader are lost, which the manual rules out. So without a log, a join now waits for a commit, for up to two snapshots' time. A new leader that keeps steps which only a state has would end that wait.
 - **The first version copied a lone member.** A reading against the design found it, and no test.
 - **The hash of a large state was put on several threads twice,** in two places, and so on threads within threads. One was removed.
 - **A host got the results only once its worker had loaded the state,** and it is admitted only after a whole step of that. With steps of 4 s, a run on a loaded machine lost a step that way. It now gets them once it expects to have caught up within two steps.

@@ -12,7 +12,8 @@ from soak.sample import descendants
 
 GB = 1e9
 LEAST_AVAILABLE_MEMORY = 12 * GB
-LEAST_FREE_DISK = 8 * GB
+#: The job itself keeps room in its store for one more snapshot, and may use all of that.
+LEAST_FREE_DISK = 1 * GB
 
 
 class Stopped(Exception):

@@ -15,7 +15,7 @@ import instep
 from . import model
 
 #: `apply` works in blocks that fit in the cache, and so needs no memory beside the state.
-BLOCK = 1 << 17
+BLOCK = 1 << 20
 THREADS = 8
 
 
@@ -36,12 +36,13 @@ def main(events: Path, host: str, scale: float, compute_s: float, until: int) ->
     def apply(update: instep.Update) -> None:
         def apply_tensor(name: str, result: model.Array) -> None:
             arrays = [result, *(state[f"{part}.{name}"] for part in model.PARTS)]
+            scratch = np.empty(min(BLOCK, sizes[name]), np.float32)
             for start in range(0, sizes[name], BLOCK):
                 gradient, w, m, v = (array[start : start + BLOCK] for array in arrays)
                 m *= np.float32(0.9)
                 m += gradient
-                v += gradient * gradient
-                w -= m * np.float32(0.001)
+                v += np.multiply(gradient, gradient, out=scratch[: len(m)])
+                w -= np.multiply(m, np.float32(0.001), out=scratch[: len(m)])
 
         began = time.monotonic()
         list(threads.map(apply_tensor, sizes, [update[name] for name in sizes]))
