@@ -62,7 +62,7 @@ pub struct Parcel<M = Encoded> {
     pub messages: Vec<M>,
 }
 
-/// How long a delegate may keep a message, to send it with others. It never keeps one beyond its next tick.
+/// How long a delegate may keep a message, to send it with others. It keeps none beyond a tick of its own that comes about every 40 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hold {
     Never,
@@ -77,6 +77,7 @@ pub enum Barrier {
     LeftPlan(u64),
     Waiting(u64),
     Closed(u64),
+    Inquired(u64),
     Voted(u64),
     Hashed(u64),
     Witnessed(u64),
@@ -92,6 +93,7 @@ impl Hold {
                 _ if progress.left_plan.is_some() => Barrier::LeftPlan(attempt.index),
                 _ => return Self::UntilTick,
             },
+            ToLeader::Report(attempt, Report::Submissions(_)) => Barrier::Inquired(attempt.index),
             ToLeader::Report(attempt, Report::Vote { .. }) => Barrier::Voted(attempt.index),
             ToLeader::Hashed { attempt, .. } => Barrier::Hashed(attempt.index),
             ToLeader::Witnessed(record) => Barrier::Witnessed(record.sequence),
