@@ -217,14 +217,14 @@ def long_evaluation(job):
 def joins_from_memory(job):
     """Hosts join far behind the last snapshot, while a donor or the leader is killed, or a donor has drifted."""
     *members, joiner = job.hosts
-    if job.s3:
+    if is_unlogged := "--save snapshots" in job.flags:
         Relay(job).put_s = 0.5
     else:
         shell(f"tc qdisc add dev v{joiner} root tbf rate 200mbit burst 256kb latency 20ms")  # Or the log is as quick.
 
     def is_far_behind():
         status = job.status()
-        return job.s3 or 35 < status.get("committed", 0) - (status.get("snapshot") or 0) < 60
+        return is_unlogged or 35 < status.get("committed", 0) - (status.get("snapshot") or 0) < 60
 
     job.begin(members)
     for victims in [], members[:1], job.coordinators, members[1:], None:
@@ -476,7 +476,7 @@ def plan():
         switches: dict(hosts=3, store="s3", size=300_000, sent=300_000, compute=0.08, flags=PATIENT)
         | dict(takes=[TO_SNAPSHOTS, TO_THE_LOG, BY_SNAPSHOT]),
         released_step: dict(hosts=3, standbys=True, store="file", compute=0.05, flags="--patience 3", takes=[EARLY]),
-        joins_from_memory: dict(hosts=4, store="file", size=12_000_000, sent=250_000, flags=PATIENT, takes=[FROM_MEMORY]),
+        joins_from_memory: dict(hosts=4, store="s3", size=12_000_000, sent=250_000, flags=PATIENT, takes=[FROM_MEMORY]),
         herd: dict(hosts=10, store="s3", size=3_000_000, sent=100, compute=0.1, takes=[HERD]),
         hashers_are_lost: twelve,
         fork: dict(hosts=3, store="file", size=2_000_000, keeps=(40, 100), takes=[KEPT, FORK]),
