@@ -11,7 +11,7 @@
 | **Delegates carry the messages whole, in batches** | Chosen. It is a transport below the machines (`protocol/delegation`), so no rule of the protocol knows of it, and a mismatch names its ranks as before. The leader still decodes every message. |
 
 An [earlier trial](trade-offs.md#relays) halved the leader's load at 64 and 128 hosts, and made the step no shorter. So delegates begin at 192 hosts. That trial held
-every message for up to 10 ms. Now a message that the leader needs from every host waits only for the last of its group, and others wait for the delegate's next tick.
+every message for up to 10 ms. Now a message that the leader needs from every host waits only for the last of its group, and others go about every 40 ms.
 
 ## How it fails
 Every host keeps its direct link. Both ends number their messages and keep them until they are acknowledged, so closing a session loses and repeats nothing.
@@ -23,8 +23,8 @@ In the simulator, with 1,000 hosts in groups of 32 (`scripts/delegates.rs`):
 
 | | without | with |
 | --- | --- | --- |
-| the leader's messages in a step | about 13,000 on real machines | 655 |
-| handshakes for a lost delegate | | 54 |
-| handshakes for a join | | 13 |
+| the leader's messages in a step | about 13,000 on real machines | 711 |
+| handshakes for a lost delegate | | 44 |
+| handshakes for a join | | 7 |
 
 With delegates, heartbeats could go back to 100 ms at any width. Figures from real machines are in [thousand-hosts.md](thousand-hosts.md).

@@ -64,4 +64,8 @@ On a quiet 32-core machine, one run each:
 | grey.toml: goodput; healthy workers removed | 0.80; 352 | 0.888; 0 | |
 | the main job: median stall for a vanished host, ms | about 230 | 217 | 84 and 140, in two runs of 35 and 25 s with a loss every 5 to 6 s |
 
+Two small changes followed that run, and their gains were not measured by themselves. Most of what grey.toml still lost was slow steps with its throttled host, which was removed six times: a straggler's absence was
+rounded down to a power of two, and is now rounded to the nearest. And waves.toml got 0.845, and was back 4.9 s after its whole pool was replaced. A leader that has heard a ready successor for over a second no longer
+doubts itself for another 700 ms.
+
 On a machine with a load of 235 on 32 cores, the main job with a loss every 6 s removed nobody healthy, and neither did 256 hosts at a load of 150. The limit had grown to about 800 ms there.

@@ -105,12 +105,43 @@ The smallest cluster for that has 500 cores for hosts: 64 machines with 8 cores,
 A second run with 720 ms had a median step of 626 ms, so single runs differ by as much as these settings do. The commit e8f11a58 has the variable.
 
 - **The rounds were too far apart.** The spacing dated from two levels of 31 peers. It put 700 KiB of the 1 MiB into a round that began at the very end of the backward pass. It is now at most 80 ms.
-- **The leader had 3,400 messages a second at 1,000 hosts,** where the simulator has about 1,400. A guess: an acknowledgement had only as long as a heartbeat, although it travels both ways, so hosts
-  on slow machines lost their delegates. It now has 100 ms more.
-- **The test for thin lines runs in a wide job that has none,** since its exchange is always slow. Bursts of about 3 handshakes a host, 6 to 17 s apart, fit that. They dominate the report's handshakes for each step.
+- **The leader had 3,400 messages a second at 1,000 hosts,** where the simulator has about 1,400. The first guess was wrong: that hosts on slow machines lost their delegates, since
+  an acknowledgement had only as long as a heartbeat. It now has 100 ms more, and the count stayed. The cause was that a host ticks every 2 to 10 ms while it follows a plan, and a delegate sent a batch at each
+  tick. It now waits 35 ms, which took a step from 2,369 messages to about 750.
+- **The test for thin lines runs in a wide job that has none,** since its exchange is always slow. Bursts of about 3 handshakes a host, 6 to 17 s apart, fit that.
 - **A cold start** of 1,000 hosts took 3.2 to 5.6 s from the launch, in one epoch, in each of four runs. By then the store had sent at most 8 MiB, and the state has 3.
 - **A real partition** cut 128 of 1,000 hosts off for 12 s. The job stalled for 1.1 s, and just those were removed. All were members again within 3.3 s after it healed.
 - **huge.toml with 256 hosts,** which is 4,096 workers, had goodput 0.67, a median step of 395 ms, and a leader at 0.17 core.
 
 ### The second cluster
 The question: with those two changes, what are the medians and the worst of three runs at each size, and does the leader come down to 1,000 messages a step? The first cluster showed that single runs can't say.
+
+The same kind of machines, the commit f3fe8c6f, default flags, and three checked runs of 62 s on fresh seeds. Bare TCP (two levels, 128 KiB, where the last round has about 100) was timed just before each run.
+
+| hosts | goodput | median step, ms | bare TCP, ms | step beyond 306 ms, over bare TCP | the leader's cores | its messages in a step | healthy workers removed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 256 | 0.70, 0.64, 0.72 | 410, 454, 402 | 51, 50, 39 | 2.0, 3.0, 2.5 | 0.21, 0.21, 0.21 | 176, 182, 170 | 0, 0, 0 |
+| 512 | 0.63, 0.60, 0.62 | 453, 478, 464 | 54, 47, 139 | 2.7, 3.7, 1.1 | 0.26, 0.24, 0.23 | 341, 361, 347 | 0, 2, 0 |
+| 1,000 | 0.55, 0.56, 0.53 | 508, 471, 510 | 140, 147, 140 | 1.4, 1.1, 1.5 | 0.19, 0.33, 0.22 | 754, 735, 826 | 0, 0, 8 |
+
+There was no violation, reload or change of leader. One earlier run of each size, without the 35 ms between batches, got 0.66, 0.61 and 0.47.
+At 1,000 hosts, a cold start took 3.3 to 4.9 s and one epoch, and a loss or a join 12 to 54 handshakes. A loss stalled the job for 0.19 to 1.0 s, with a median of 0.42. A join can't be told from the
+noise: the longest of the steps around one was 0.03 to 0.7 s over the median.
+
+### What stands in the way
+**Goodput misses 0.85, 0.82 and 0.78, and most runs miss 1.3 times bare TCP.** By the leader's account, a step's time beyond compute has two parts:
+
+| hosts | until the last host has submitted, ms | from then to the last vote, ms |
+| --- | --- | --- |
+| 256 | 39 to 45 | 53 to 92 |
+| 512 | 43 to 62 | 84 to 121 |
+| 1,000 | 63 to 80 | 90 to 134 |
+
+The second part is near bare TCP. The first is the entry's way down through a delegate, the reports' way up, and the worst machine, which lost 18 to 58% of its CPU time to the hypervisor. Bare TCP has none of that.
+The trace does not split it further. Nothing was tried against it, and these networks say little about real ones.
+
+- **Healthy hosts were removed in two of the nine runs,** both times as having a [thin line](thin-lines.md): they measured 18 and 26 Mbit/s, and most hosts 199 and 225. Each survey also costs 3,000 handshakes at 1,000 hosts.
+- In the earlier run with 1,000 hosts, one healthy host was removed as gone in the second step, and was back after 1.3 s. Its process had not ended, so its link to the leader had closed. Why is not known.
+- A run's first loss at 1,000 hosts was found only after 870 ms. That fits the patience that a host earns by a long silence, which lasts for 30 s after a busy start. Later ones took 350 to 430 ms.
+- Rounds that are 80 ms apart had also made the leader ask all hosts about a mismatch after 330 ms. That was undone after these runs.
+- The report's counts for each step had included the cold start, which doubled them. Those above are from the samples within the run, as the report's now are.

@@ -105,6 +105,10 @@ impl Yield<'_> {
     }
 }
 
+fn status_of(record: &Record) -> Option<&instep_workload::events::Status> {
+    if let Event::Status(status) = &record.event { Some(status) } else { None }
+}
+
 impl Scores {
     pub fn of(workload: &Workload, account: &Account, events: &[Record], timeline: &Timeline) -> Self {
         let (first, last) = (timeline.commits.first(), timeline.commits.last());
@@ -128,8 +132,7 @@ impl Scores {
             millis(&time) > 10e3 && worker.healthy(&time) && !timeline.admitted_us.contains_key(*label)
         });
         let runtime = Usage::of(events, &window);
-        let statuses =
-            events.iter().filter_map(|it| if let Event::Status(status) = &it.event { Some(status) } else { None });
+        let statuses = events.iter().filter_map(status_of);
         let reported = statuses.clone().flat_map(|status| &status.removals).filter(|it| it.at_us <= window.end);
         let healthy_removed_labels = removals::of_healthy_workers(account, timeline, until_end, reported);
         let terms = || statuses.clone().map(|status| status.term);
@@ -149,7 +152,7 @@ impl Scores {
             epochs: until_end.chunk_by(|one, next| one.epoch == next.epoch).count(),
             healthy_removed: healthy_removed_labels.len(),
             leader_changes: terms().max().zip(terms().min()).map_or(0, |(last, first)| last - first),
-            per_step: PerStep::of(statuses.clone()),
+            per_step: PerStep::of(events.iter().filter(|it| window.contains(&it.t_us)).filter_map(status_of)),
             reloads: timeline.reloads.len(),
             replays: timeline.replays.len(),
             refusals: timeline.refusals,
