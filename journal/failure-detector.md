@@ -69,3 +69,6 @@ rounded down to a power of two, and is now rounded to the nearest. And waves.tom
 doubts itself for another 700 ms.
 
 On a machine with a load of 235 on 32 cores, the main job with a loss every 6 s removed nobody healthy, and neither did 256 hosts at a load of 150. The limit had grown to about 800 ms there.
+
+A later run of waves.toml, on a loaded machine with seed 9102, got 0.72 and failed the checker. After three quarters of the hosts had vanished, a healthy member reloaded to replay a step whose hashers were lost,
+which the checker then allowed only a sole survivor. No step was lost.
