@@ -21,7 +21,8 @@ its line every 2 s, so a new leader changes nothing. It comes back at once if th
 - **The simulator's first thin line was a queue of whole packets.** Links behind it looked dead, and were removed as broken. TCP shares a line out, so now every waiting payload trickles.
 
 ## Results
-Twelve hosts of two workers in network namespaces, 1 MB a step, on a busy machine, one run: 3.00 steps a second when calm, 3.09 from 15 s after the line was throttled, and all 24 workers back 20 s after it had healed.
+Twelve hosts of two workers in network namespaces, 1 MB a step, on a busy machine. From 15 s after the line was throttled, three runs had 2.87, 2.96 and 2.93 steps a second,
+against 3.00, 2.80 and 2.90 when calm. Each had all 24 workers back 20 s after the line had healed.
 `crates/sim/tests/scripts/thin_lines.rs` has a change of leader, a job that needs the host, and a fleet whose lines are all thin.
 
 ## Limits
