@@ -29,3 +29,5 @@ against 3.00, 2.80 and 2.90 when calm. Each had all 24 workers back 20 s after t
 - A job needs four hosts, and at most a quarter of them can be removed.
 - An echo uses one connection, so it finds a line only if that is eight times slower than one connection between the others. A fall from 25 to 5 Gbit/s goes unnoticed.
 - A job that is bound by its network for good pays for a survey after 10 s, 20 s and so on, up to one in five minutes. Each costs a host up to three handshakes and three steps' bytes, of 32 MiB at most.
+- A host whose processor is starved echoes slowly too. In two of twelve [wide runs](thousand-hosts.md), 8 of 1,000 and 2 of 512 hosts were removed, all on a machine that had lost 37 to 58% of its processor time.
+  Those runs also had two surveys in their first minute, so the first pause is now 10 s for each 64 hosts. That change has not run on a wide fleet.

@@ -31,6 +31,8 @@ const LONGEST_SURVEY: Duration = ms(15_000);
 /// A job may be bound by its network for good. So each survey that removes nobody doubles the pause before the next,
 /// unless the all-reduce has come to take twice as long.
 const PAUSE: (Duration, Duration) = (ms(10_000), ms(320_000));
+/// A survey costs each host a few handshakes, so the first pause is that long for each so many hosts.
+const HOSTS_A_PAUSE: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub struct ThinLines {
@@ -132,7 +134,8 @@ impl ThinLines {
         else {
             return;
         };
-        let pause = self.fruitless.map_or(PAUSE.0, |last| (2 * last.pause).min(PAUSE.1));
+        let first_pause = PAUSE.0 * membership.hosts.len().div_ceil(HOSTS_A_PAUSE) as u32;
+        let pause = self.fruitless.map_or(first_pause, |last| 2 * last.pause).min(PAUSE.1);
         self.fruitless = Some(Fruitless { ended: cx.now, pause, all_reduce: step.all_reduce });
         self.habit = Habit::default();
 
