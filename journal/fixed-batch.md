@@ -31,3 +31,5 @@ The first three train wrongly and in silence. Promise 1 also says that a result 
 ## What it costs
 A loss costs one step's compute more than under `batch=`. In fixed-batch.toml that is 0.3 s for a host every 12.5 s and for a pause every 52 s, or 3% (arithmetic).
 A second pass would not win all of it, since it is a whole backward pass and a second copy of every gradient, however few its samples.
+
+One run of 120 s on a quiet machine with 32 cores had a goodput of 0.886, with nine lost hosts and two pauses. A loss stalled the job for 330 ms (median; the worst was 591), and a pause for 393 ms.

@@ -32,3 +32,14 @@ These were weighed by reasoning. Only the chosen ones were built.
 In the simulator (`scripts/herds.rs`), 1,000 hosts that replace an emptied pool are members within 15 s and five epochs, and the store serves less than three states. Of 32 hosts with steps of 0.55 s,
 a quarter, three quarters and all are back after 1.5, 2.6 and 2.8 s. In the last case most of that is waiting: the leader removes silent members only once a learner has been ready for three steps' time,
 and then doubts itself for 0.7 s.
+A learner now relieves members at once if all have long been silent. With that, and other changes that came meanwhile, those times are 1.5, 1.9 and 2.2 s.
+
+waves.toml, one run on a quiet machine with 32 cores, before that change:
+
+| | 759261fb | now | the aim |
+| --- | --- | --- | --- |
+| goodput | 0.66 | 0.843 | 0.85 |
+| three quarters are back after | | 2.6 s | 4 s |
+| the whole pool is back after | up to 19 s | 4.8 s | 4 s |
+
+A run on a machine whose load was 190 ended with the drill's report of a hang: no commit for 24 s, after steps of 3 to 9 s, while etcd missed its heartbeats. We take that for starvation, and have not shown it.

@@ -39,3 +39,21 @@ The window always takes one step. So a lone donor with the least `--memory`, und
 
 ## Not built
 The job doesn't slow down for a joiner whose link is too thin to catch up. `status` says so, with both rates. As a member, such a host would set the pace.
+
+## Measured
+On a quiet machine with 32 cores, with TLS. The changes were not timed one by one.
+
+**A joiner on a capped link.** Four members take steps of 16 MiB in 412 ms, with a state of 48 MiB. The joiner's link has 440 Mbit/s, which is 1.35 times the results' rate. 759261fb never admitted it.
+
+| | three runs | the aim |
+| --- | --- | --- |
+| from its start to the end of its first step, s | 6.5, 6.7, 6.4 | 7.9: twice state / (link - rate), and two steps |
+| the members' steps while it catches up, ms | 409 to 415 | no longer |
+| its first step, ms | 1,166, 1,777, 1,099 | |
+| the steps after that, ms | 703 to 832 | |
+
+So the members lose nothing to the copy, but the first step is 0.3 to 1.0 s longer than the next, where the aim was 0.25 s. The joiner can't begin it before the last step's results have crossed its link.
+We did not trace the longest. The later steps are slow because a member must move 1.6 times the results, which this link can't do in a step's time.
+
+**heavy.toml,** one run: goodput is 0.812, from about 0.65, and the aim is 0.90. A join stalls the members for 76 ms, from 0.3 to 2.6 s. The joiner is admitted after 13.7 s, from 22 to 42 s.
+A step takes 4,532 ms on average for 4,000 of compute, which alone limits goodput to 0.88. Admission takes three steps and costs most of the rest: the download, one whole step as a listener, and the wait for a step's end.

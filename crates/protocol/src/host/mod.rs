@@ -762,7 +762,8 @@ impl Host {
         let (state, step) = (job.commit.snapshot.as_ref().map_or(0, |it| it.bytes), job.step_bytes());
         let sizes = Sizes { state, step, workers: self.workers.len().max(1) as u64, is_initial: false };
         let room = budget.memory.and(budget.room_for_results(sizes, 0))?;
-        Some(room.saturating_add(step.unwrap_or(0)))
+        // Only whole steps are of use, and the rest covers the unused ends of pages.
+        Some(step.filter(|it| *it > 0).map_or(room, |step| (room / step).saturating_add(1).saturating_mul(step)))
     }
 
     pub fn handle_record_saved(&mut self, id: RecordId, saved: bool) {
