@@ -16,7 +16,12 @@ An independent review, which wrote none of these changes, read them. The rule is
 | `0814aac8`, the worker is paused when the leader agrees the step | Yes. Under early release, the pause could come after the `apply` that it was to precede. | Yes. Only the trigger has moved. |
 | `e8c7ca58`, loading a frozen state reports no commit | Yes. It took every load for a report of a commit, which held only while none but committed states could be loaded. | Yes. The exception needs a frozen state that no record names and whose successor is agreed. Receipts are judged as before. Its successor may also be one that was released early, which follows from `84875b51`. |
 | `9a61f58f`, a host holds no results of the steps in a frozen state | **No.** docs/promises.md says that every member's host has all uncommitted steps, and that no healthy survivor reloads while one is left. | **No, so it was rejected.** It also excuses a joiner that has become a member. On real processes such a member dropped 34 agreed steps ([R8](runs/promises.md#findings)). |
+| `76e0059d`, a joiner is admitted only once its frozen step is committed | The oracle was, since `9a61f58f`. The script demanded the early admission that was the bug. | The oracle is as strict for members as before `9a61f58f`, and excuses only learners, to which nothing is promised. **The script no longer bounds the whole time until admission.** It bounds the copy by the same 1.5 s, and admission by 0.5 s after the commit. |
+| `156c7d76`, a frozen state reports no commit, also if a record on its way names that step | Yes. It took the load of a frozen state for that of a snapshot of the same step. | Nearly. It can't tell the two loads apart, so the early load of a snapshot goes unseen if that very step is also frozen and settled. Receipts are judged as before. |
 
-## A change to the check of the promises
-The author of the deferred audit, who did not write this change, read it. After the first run, the judge excused every healthy reload in a step whose hashers were lost and in which a member had drifted.
+## Changes to the check of the promises
+**A tie after lost hashers.** The author of the deferred audit, who did not write this change, read it. After the first run, the judge excused every healthy reload in a step whose hashers were lost and in which a member had drifted.
 The reader confirmed that the tie is by design, and found the excuse **too wide**, since it also covered survivors that could have outvoted the drift. It now needs three survivors or fewer. The second run had the wider form.
+
+**The repeat of a lone replay** (`3be90dc5`). The author of the joins from memory read it, and accepted it: the judge lacked the rule that docs/promises.md states and that `f3a9f993` gave the simulator.
+The excuse is slightly wider than the rule, since a record can't show whether a hash was saved. PROMISES.md says so. With it, the second run's record of R8 still breaks D7.

@@ -39,3 +39,42 @@ The six for overload stopped halfway at an error in their script.
 ## A repeat on 6b0553f0
 An author of the runtime ran the unchanged check once more, with the new seed 20270209. All 77 promises held. The 78 jobs had 34,009 steps, 617 epochs, 290,306 receipts, 538 faults and 520 exports.
 The break of D7 above is not fixed, and this seed did not meet it.
+
+## The new paths
+An independent review, which wrote none of the runtime, added D92 to D111 to the list, and 30 jobs to the check ([paths.py](../../verification/promises/paths.py)). A job counts only if its record shows that it took its path.
+The three seeds were fixed beforehand, and each ran once. The machine had 32 cores and other work, at a load of 40 to 220. The migrations ran against a built `759261fb`. The self-test passes all of its 66 lines.
+
+| seed | build | jobs | steps | receipts | faults | promises | jobs that did not show their path |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20270301 | `f9ac9d8b` | 99 | 44,154 | 355,302 | 923 | 87 held, **4 broken,** 2 not exercised | 3 |
+| 20270302 | `0921ad58` | 106 | 53,513 | 402,198 | 1,043 | 95 held, **1 broken** | 1 |
+
+- **In the first,** R6 broke B8, B10 and D29, in `small` and `host_loses_large_packets`. D7 broke in `hashers_are_lost_after_a_drift`, by a tie that is [by design](../second-readings-new-paths.md#changes-to-the-check-of-the-promises).
+  The status did not yet show zones and delegates, so two campaigns could not show that they had them.
+- **In the second,** R8 broke D7, in `joiner_is_left_alone`.
+- **In both,** `joins_from_memory` did not take its path. It read its store as files, past the thin line that was to make the log slow. `joins_without_a_log` did take it.
+
+**D7 now yields in four cases, where 759261fb had two.** The replay for lost hashers and the repeat of a lone replay each cost one worker a reload, and no data.
+
+On `4aaa721f`, all 155 scenarios of `make attacks` passed. On `f9ac9d8b`, the six reproductions of lost steps passed, and three of the four for fleets. The fourth, a host with a thin line, failed at 0.58 steps a second.
+It passed on `4aaa721f`, which has its fix, at 2.93 of 3.00.
+
+### Findings
+All are fixed, except that R5 is only documented. Each fix was checked with the program that had shown the fault.
+
+| | what happened | found by |
+| --- | --- | --- |
+| R1 | With accumulation and a loss that ignores `num_items_in_batch`, as Llama's classifier does, the Trainer's gradient depended on the number of workers. Three logged a loss of 1.67, and one process 4.50. | 18 variations against the stock trainers |
+| R2 | `from_huggingface(stream.skip(40))` gave 30 of the 40 items that `stream.take(40)` held out. `take` and `interleave_datasets` gave other items too. | reading |
+| R3 | Under `local_steps=`, a loop that kept `optimizer.step()` or `scheduler.step()` took each twice. | reading |
+| R4 | A Mixtral with its router's loss was refused for a flag that transformers sets. | the variations |
+| R5 | A torchmetrics object, or a maximum, that `training_step` logs is of one worker alone. | the variations |
+| R6 | With lanes, a host that lost its large packets stopped the job for over a minute, and was not removed. | an old job of the check |
+| R7 | On a fork that skipped a part of a batch, the trainers cut every later batch, and gave each piece a whole batch's weight. | a trainer on a fork |
+| R8 | A joiner from memory became a member before its frozen step was committed. When the others were lost, it dropped 34 agreed steps. No receipt was lost. | the second reading of `9a61f58f`, which had taught the oracle to excuse it |
+| R9 | With `start_step=`, a run on one machine that crashed before its first step kept its state, so the mended program trained on the wrong checkpoint. | reading |
+| R10 | With `start_step=` and `local_steps=`, a scheduler that was loaded from the checkpoint was stepped through its past again. | reading |
+
+### The review's own mistakes
+Short trials with the seed 7 came before each run. In those, one job emptied the store itself, one waited for a receipt that only the next call could bring, and one ran on a stale build.
+One state had a single block, so no hasher was missed, and one cut outlasted the 4 s for which a host is relayed. The judge took samples that a fork had yet to skip for owed ones, and a host that is its own delegate for one that has a delegate.
