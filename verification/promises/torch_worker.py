@@ -16,7 +16,7 @@ def build(large=0):
     torch.manual_seed(0)
     model = torch.nn.Sequential(torch.nn.Linear(6, 8), torch.nn.Tanh(), torch.nn.Linear(8, 1)).double()
     if large:
-        # Its gradient and its result share memory, which small tensors' don't. It is not contiguous.
+        # It is not contiguous.
         model.large = torch.nn.Parameter(torch.randn(1000, large // 1000, dtype=torch.float64).t())
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.003)
     return model, optimizer, torch.optim.lr_scheduler.StepLR(optimizer, 20, 0.8)
