@@ -30,3 +30,5 @@ and the case of two survivors in `tests/test_lone_drift.py`, fail without the fi
 A member's hashes have one more field.
 
 **Review.** An independent review read when the whole result is hashed and compared, also after a change of shares and for a snapshot, and found nothing. It ran no script of its own.
+
+**Since then.** A job with a store and twelve or more hosts [no longer hashes a small state whole](../audit-off-the-path.md#what-it-costs), so what is left applies to it at any size.

@@ -46,3 +46,8 @@ The leader's reads stay. They keep the workers members, so that one which return
 **Cost.** Each host of a tied worker reads the whole log before its replay begins, where all but one used to read and replay at once. This was not measured.
 
 **Limits.** Without any coordinator the `timeout` runs as ever. If both sides of a tie are on one host, stopping a host can't choose between them, so they keep their states until the saved data is back.
+
+## A takeover during a tie
+A host forgot that its worker was tied as soon as a new leader welcomed it, since that leader would find the tie again. But it would not if the other side missed the takeover, and the drifted side could then be believed.
+A host now remembers a tie until the result's hash is saved, its worker has replayed, or `instep recover` finds no other side (`ToHost::ForgetTies`).
+The script `the_drifted_side_of_a_tie_is_not_believed_because_the_other_misses_a_takeover` fails with the old rule, which `make planted` puts back as `tie-forgotten-at-a-takeover`.
