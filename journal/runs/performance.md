@@ -427,3 +427,6 @@ make bench ARGS="--workloads mixed --runtimes instep,ddp,torchft"
 The control plane has room at this size. The data plane, TCP and sums on the CPU, does not: three steps a second need
 RDMA or NCCL, which are not built. Our largest run on several hosts, 1.07 GB a step with all hosts sharing one disk, spent 1.1 s a step
 beyond compute. In proportion that is 5.4 s for 5.26 GB, though 64 hosts would each log a twentieth as much of a step.
+
+## The main job before lanes and early release
+Three runs of 40 s of lumenfold-s3.toml on 32 cores had a goodput of 0.877, 0.877 and 0.764, and admitted a joiner after 1.2, 1.2 and 1.4 s. The hypervisor took much CPU time from the third.
