@@ -160,6 +160,12 @@ fn completed_move(target: &Target, decision: &Decision) -> Option<String> {
 }
 
 /// Repeats one decision, through changes of leader, until it is carried out or refused.
+/// A store's error has the time that the request took, so it differs at every try.
+fn is_worth_showing(last: &str, age: Duration, reason: &str) -> bool {
+    let words = |text: &str| text.replace(|it: char| !it.is_ascii_alphabetic(), "").replace("ms", "s");
+    reason != last && (age >= Duration::from_secs(10) || words(reason) != words(last))
+}
+
 fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Result<ExitCode> {
     let client = Client::new(target.security()?);
     // A URL with the store's own name may be of another server, and only a leader can tell.
@@ -203,9 +209,10 @@ fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Resu
                 }
                 Err(error) => format!("a leader ({})", why_no_leader(error)?),
             };
-            if began.elapsed() > QUIET_AT_FIRST && shown.as_ref() != Some(&reason) {
+            let is_news = |(last, at): &(String, Instant)| is_worth_showing(last, at.elapsed(), &reason);
+            if began.elapsed() > QUIET_AT_FIRST && shown.as_ref().is_none_or(is_news) {
                 eprintln!("waiting for {reason}");
-                shown = Some(reason.clone());
+                shown = Some((reason.clone(), Instant::now()));
             }
             sleep(REPEAT_EVERY).await;
         }
@@ -213,4 +220,16 @@ fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Resu
             "gave up after {timeout} s of waiting for {reason}\nhint: it may yet take effect; `instep status` will show that"
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reason_that_differs_only_in_its_numbers_is_seldom_shown() {
+        let (last, soon, later) = ("403 in 1.2ms", Duration::from_secs(1), Duration::from_secs(10));
+        assert!(!is_worth_showing(last, soon, "403 in 980.5µs") && !is_worth_showing(last, later, last));
+        assert!(is_worth_showing(last, later, "403 in 980.5µs") && is_worth_showing(last, soon, "a host"));
+    }
 }
