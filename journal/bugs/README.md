@@ -207,6 +207,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
 - [K7: A finished job's result hung on one commit record](k7-one-record-names-the-last-snapshot.md)
 - [After two ledgers, a job waited for ever for steps that its host had dropped, and named no command](kept-steps-that-a-rival-has-committed.md)
+- [After a store was given up, a step was committed on top of a log that no disk had](inherited-log-counts-as-copied.md)
 - [L13: A damaged newest record was passed over although it had receipts](l13-damaged-newest-record.md)
 - [A large disk hid that the small ones beside it were filling](large-disk-hides-small-ones.md)
 - [The last host left while another was still fetching the only copy of the state from it](last-host-leaves-during-a-copy.md)

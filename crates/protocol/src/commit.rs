@@ -317,6 +317,13 @@ impl CommitRecord {
         (snapshot.owner.generation == self.id.generation).then_some(self.keep_from)
     }
 
+    /// Whether the newest state rests on a piece from before a change of the store or an accepted loss, or on none. A
+    /// snapshot that was saved since may be of an earlier step, and so leave part of the old log in use.
+    pub fn has_inherited_pieces(&self) -> bool {
+        self.releases_before().is_none()
+            || self.log_since_snapshot().next().is_some_and(|oldest| oldest.owner.generation != self.id.generation)
+    }
+
     /// Whether the snapshot is of `step`, but may be missing from the store, since it was saved before a change of the
     /// store or an accepted loss. Only the leader knows whether it is there.
     pub fn may_store_lack_snapshot_of(&self, step: Step) -> bool {
@@ -327,7 +334,7 @@ impl CommitRecord {
     /// Whether this term began with an agreed step that workers have applied, on top of a snapshot from before a change of
     /// the store. What was checked when the step was agreed may then have been a store that the job no longer has.
     pub fn inherits_unchecked(&self, step: &AgreedStep) -> bool {
-        step.finishes.advance && Some(step.step) <= self.lineage.current().kept && self.releases_before().is_none()
+        step.finishes.advance && Some(step.step) <= self.lineage.current().kept && self.has_inherited_pieces()
     }
 
     /// Whether this is a fence in a store that the job has moved to from none, so that the hosts may not know of the

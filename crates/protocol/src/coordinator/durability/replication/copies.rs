@@ -158,13 +158,13 @@ impl Protection {
     pub fn of(cx: &Context) -> Self {
         let commit = &cx.job.commit;
         let log_description = commit.log_since_snapshot().map(encoded_len).sum();
-        let Some(snapshot) = &commit.snapshot else {
+        if commit.snapshot.is_none() {
             return Self { copies: 0, lacks_copies: false, stored: false, log_description };
-        };
+        }
         let is_in_doubt = || cx.store_health.suspect().is_some() || cx.store_calls.listing_trouble(cx.now).is_some();
         let stored = commit.store.is_some() && cx.store_health.is_sound() && !is_in_doubt();
         // What was saved before an operator's decision may have been only a cache, or found by luck.
-        if snapshot.owner.generation != commit.id.generation {
+        if commit.has_inherited_pieces() {
             return Self { copies: 0, lacks_copies: true, stored, log_description };
         }
         let pieces = PieceMap::of(cx, Counting::Protecting);

@@ -7,7 +7,7 @@ use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::{Config, Coordinator};
 use crate::membership::{HostInfo, HostMembers, Member, Membership};
 use crate::message::{Hello, Roster};
-use crate::saved::Manifest;
+use crate::saved::{Manifest, Segment};
 use crate::transfer::{Flow, Moved};
 
 fn host(disk: DiskId) -> HostId {
@@ -77,6 +77,20 @@ fn a_lost_copy_calls_for_a_repair_and_holds_no_step_back() {
     assert!(protection.copies == 2 && protection.lacks_copies && protection.allows_commit(&cx));
     cx.fleet.remove(host(4));
     assert!(!Protection::of(&cx).lacks_copies);
+}
+
+#[test]
+fn no_step_is_committed_on_a_log_that_may_have_been_only_in_a_store_that_is_given_up() {
+    for (snapshot_step, allows_commit) in [(4, false), (5, true)] {
+        let mut cx = job(3);
+        let commit = Arc::make_mut(&mut cx.job.commit);
+        let replicas = vec![[1, 2, 3].map(host).into()];
+        let old = Segment { owner: commit.owner(), last: Step(5), replicas: replicas.clone(), ..Segment::default() };
+        commit.id.generation = commit.id.generation.next();
+        let snapshot = Manifest { owner: commit.owner(), step: Step(snapshot_step), replicas, ..Manifest::default() };
+        (commit.snapshot, commit.log, commit.step) = (Some(Arc::new(snapshot)), [Arc::new(old)].into(), Step(5));
+        assert_eq!(Protection::of(&cx).allows_commit(&cx), allows_commit);
+    }
 }
 
 #[test]
