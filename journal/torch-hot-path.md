@@ -1,0 +1,62 @@
+# The adapter's hot path
+
+**The problem.** A PyTorch model of 400 small tensors took 2.2 to 2.8 times as long a step as under DDP, and distilgpt2 1.3 to 1.8 times. The aim was 1.0. The main job never showed this, since its stand-in is written in Rust.
+A profile had no single cause: reading the state (11%), the guard (8%), checksums, `isfinite`, and making tensors of the results. Each was Python for every tensor, and the state has four tensors for each parameter.
+
+`benchmarks/adapter/ddp.py` has the models that are named below. `instep drill --stand-in torch` puts the adapter into the main job.
+
+## Results
+RESULTS
+
+## Each change by itself
+These are CPU times of the loop's thread, for two workers, on a machine of 32 cores with a load of 60 to 190. They are larger than on a quiet one, and a difference below 1 ms is near the noise.
+A change was switched off in alternate steps of one run where that is possible, and otherwise in a run beside it.
+
+| change | model, and its step | gain |
+| --- | --- | --- |
+| Tensors are read through DLPack's C interface. With that, hooks, checksums, submissions, the copy of results, the test for NaN and the reading of the state are in Rust. | blocks, 94 ms without it | 42 ms |
+| Clipping leaves out its multiplication by one, and PyTorch's Python around it. The bits are the same. | blocks, 52 ms; wide | 1.5 ms; 5.6 ms |
+| The model's tables and attributes are compared only if a dict's version has moved. Python 3.13 has no such versions. | blocks | 1.6 ms |
+| The names of the state's arrays, and the JSON of its long texts, are kept between two readings. | blocks | from 11.7% of the step to 8.9% |
+| The search for averages takes its samples in Rust. | blocks | 0.4 ms |
+| It follows all watched tensors in a few array operations. | the drill's stand-in, whose arrays of a parameter's shape change in every step | from 7.2 ms to 1.8 |
+| Buffers are compared in Rust. | convolutions, 119 ms | 4.1 ms |
+| Buffers are copied by `_foreach_copy_`. | 150 buffers | 0.03 ms a copy, alone, and none that shows in a step. It is meant to save kernels on a GPU. |
+| A result of 32 MiB or more takes the memory of the worker's own gradient, if nothing else refers to that. | distilgpt2 | from 247,000 page faults a step to 193,000, as many as under DDP; about 7% |
+
+The first row needs PyTorch 2.10. The figures of its parts by themselves were lost with a machine. Other tensors, such as subclasses and sparse ones, take the Python path as before.
+
+## What failed
+- **Taking over a gradient's memory from 1 MiB on** had been meant as a gain, and was a large loss on a model that it had not been tried on. With tensors of 4 MiB a step had 32,000 page faults and took 186 ms,
+  against 3,700 and 108 ms with the limit at 32 MiB. The likely cause is that glibc trims its heap once all gradients are freed together. From 32 MiB on it always maps new memory, so there the gain doesn't depend on luck.
+  The small Llama had fewer faults with the low limit (3,600 against 6,400), and the same time.
+- **Calling `empty_like` without Python around it** gained 0.1 ms, and was dropped.
+- **The stand-in's backward passes** cost 19 ms a step, and the guess was that autograd's copies and checks of the given gradients were to blame. A function that hands them over as a layer does left 18 to 19 ms.
+  Most is the engine's own work, in 32 calls that each follow a sleep and so find cold caches. The drill still charges all of it to the runtime.
+- **The garbage collector** had 7% of one profile. A count of its runs showed one full collection in 500 steps, and 0.2 ms a step of the rest.
+
+## What stands in the way of 1.0
+With many small tensors, DDP adds little to a plain loop, and it checks nothing. The adapter's profile is now flat. These are the shares of the step of `blocks`, before the last two changes to the state's reading:
+
+| work | share | why it stays |
+| --- | --- | --- |
+| Reading the state twice, and hashing it | 14% | One hash is of the result. The other shows a change by the loop before the step is agreed. |
+| The guard: once to remember, twice to check | 9% | It names the changed tensor at once, and sees replaced objects. Its time is cache misses on 1,600 tensors' version counters. |
+| New tensors for the results, and freeing the old | 6% | An optimizer may keep a gradient. To prove that nothing refers to the old one costs about as much as a new one. |
+| The checks of `apply`, of attributes and of averages | 4% | They are [the closed state](closed-state.md). |
+
+Three ways to the figure were rejected:
+
+| way | gain | why not |
+| --- | --- | --- |
+| Step a stock optimizer by another of its implementations, or on flat buckets | AdamW takes 13.1 ms here, 10.5 with `foreach` and 3.4 fused. That would about pay for the checks. | It is no gain of the runtime's: DDP's user gets it with one argument, and a GPU has it by default. Fused or flat kernels may round differently from the plain loop and from saved logs. |
+| Tune `malloc` for the whole process | Not measured. distilgpt2 has 190,000 page faults a step under both. | The same holds, and it changes the program's use of memory. |
+| Check only every few steps | At most the shares above | A change could reach a committed step. |
+
+## The drill's clock
+A drill's schedule began at the first commit. On a loaded machine, one worker had then imported PyTorch and the others were seconds behind, so a drill of 5 s never had its three members.
+With PyTorch stand-ins, the schedule now begins once the whole first fleet has joined. Each stand-in also records when its import has ended, and counts as able from then on. All that it does afterwards is charged:
+`join`'s listing of the heap, loading the state, and catching up. The first fleet's joining is not scored. Other stand-ins are scored as before.
+
+## That it opens no way to a wrong model
+CHECKS
