@@ -6,7 +6,24 @@ A profile had no single cause: reading the state (11%), the guard (8%), checksum
 `benchmarks/adapter/ddp.py` has the models that are named below. `instep drill --stand-in torch` puts the adapter into the main job.
 
 ## Results
-RESULTS
+**Two of the aims were missed:** the step is still slower than DDP's, and the main job has 0.83 where 0.92 was wanted.
+These are three runs of commit c507b974 on a quiet machine with 32 cores (AMD EPYC). Up to five comparisons with DDP ran side by side there, which widens their spread. The drill ran beside the test of joins.
+
+| what | 759261fb | now | aim |
+| --- | --- | --- | --- |
+| 400 small tensors, the step over DDP's (the model is `blocks`) | 2.97, 2.92, 2.22 | 1.23, 1.19, 1.11 | 1.0 |
+| the same with fused AdamW | | 1.31, 1.59, 1.53 | |
+| `llama` | | 1.02, 0.93; one run was cut off by its time limit | |
+| `convolutions` | | 1.08, 1.11, 1.02 | |
+| `wide` | | 1.12, 1.38, 1.34 | |
+| `tiny` | | 1.38; two runs were cut off | |
+| `distilgpt2` | 1.3 to 1.8, measured earlier | All three runs were cut off. **Under a load of 70:** 1.44, 1.40, 1.00 | 1.0 |
+| goodput of lumenfold-s3.toml, with 24 hosts of one PyTorch worker, for 90 s | | 0.833, 0.819, 0.828 | 0.92 |
+| a small Llama's pace with a join every 12 s, over its calm pace | a third, measured earlier | 0.98, 0.98, 0.98 | 0.85 |
+
+The drills broke no promise, and removed or reloaded no healthy worker. Their mean step was 307 ms of compute, 16 of stragglers, 26 of commit and 11 of delivery, and a fault's median stall was 15 to 113 ms.
+So the loss is in the calm step, and not in the churn. To reach 0.92, those 53 ms must become about 20. A stand-in's loop spends some 45 ms of CPU outside its compute on a loaded machine:
+18 in autograd's engine and the hooks, and the rest in the work that is listed [below](#what-stands-in-the-way-of-10). It was not profiled on the quiet one.
 
 ## Each change by itself
 These are CPU times of the loop's thread, for two workers, on a machine of 32 cores with a load of 60 to 190. They are larger than on a quiet one, and a difference below 1 ms is near the noise.
@@ -24,7 +41,7 @@ A change was switched off in alternate steps of one run where that is possible, 
 | Buffers are copied by `_foreach_copy_`. | 150 buffers | 0.03 ms a copy, alone, and none that shows in a step. It is meant to save kernels on a GPU. |
 | A result of 32 MiB or more takes the memory of the worker's own gradient, if nothing else refers to that. | distilgpt2 | from 247,000 page faults a step to 193,000, as many as under DDP; about 7% |
 
-The first row needs PyTorch 2.10. The figures of its parts by themselves were lost with a machine. Other tensors, such as subclasses and sparse ones, take the Python path as before.
+The first row needs PyTorch 2.10. Its parts have no figures by themselves. Other tensors, such as subclasses and sparse ones, take the Python path as before.
 
 ## What failed
 - **Taking over a gradient's memory from 1 MiB on** had been meant as a gain, and was a large loss on a model that it had not been tried on. With tensors of 4 MiB a step had 32,000 page faults and took 186 ms,
@@ -36,7 +53,7 @@ The first row needs PyTorch 2.10. The figures of its parts by themselves were lo
 - **The garbage collector** had 7% of one profile. A count of its runs showed one full collection in 500 steps, and 0.2 ms a step of the rest.
 
 ## What stands in the way of 1.0
-With many small tensors, DDP adds little to a plain loop, and it checks nothing. The adapter's profile is now flat. These are the shares of the step of `blocks`, before the last two changes to the state's reading:
+With many small tensors, DDP adds little to a plain loop, and it checks nothing. The adapter's profile is now flat. These are the shares of the step of `blocks`, before the state's names and the dicts' versions were used:
 
 | work | share | why it stays |
 | --- | --- | --- |
@@ -59,4 +76,14 @@ With PyTorch stand-ins, the schedule now begins once the whole first fleet has j
 `join`'s listing of the heap, loading the state, and catching up. The first fleet's joining is not scored. Other stand-ins are scored as before.
 
 ## That it opens no way to a wrong model
-CHECKS
+These ran on commit a4e43bc4, with all of the changes above.
+
+| check | result |
+| --- | --- |
+| Optimizers, schedulers and averages of seven libraries, through a snapshot, a kill and a replay | 209 of 212 resume to the bit, as before, and none differs. Kron and a dummy of transformers are refused. `SafeFP16Optimizer` has no `param_groups`, and fails with an `AttributeError`. |
+| 500 random programs with aliases, on fresh seeds | none wrong, 207 refused |
+| 200 random programs that freeze layers, on fresh seeds | none wrong, 31 refused, none of which runs every epoch's loop |
+| Five known ways to a wrong model: Accelerate's dropped steps, changed settings, a mean over tokens, one worker's NaN, and samplers that differ | each is right, or is refused by name |
+| Seven jobs that 759261fb saved | all go on |
+
+An earlier run, on other seeds and before the last two changes, had none wrong either.
