@@ -21,10 +21,13 @@ its line every 2 s, so a new leader changes nothing. It comes back at once if th
 - **The simulator's first thin line was a queue of whole packets.** Links behind it looked dead, and were removed as broken. TCP shares a line out, so now every waiting payload trickles.
 
 ## Results
-Twelve hosts of two workers in network namespaces, 1 MB a step, on a busy machine, one run: 3.00 steps a second when calm, 3.09 from 15 s after the line was throttled, and all 24 workers back 20 s after it had healed.
+Twelve hosts of two workers in network namespaces, 1 MB a step, on a busy machine. From 15 s after the line was throttled, three runs had 2.87, 2.96 and 2.93 steps a second,
+against 3.00, 2.80 and 2.90 when calm. Each had all 24 workers back 20 s after the line had healed.
 `crates/sim/tests/scripts/thin_lines.rs` has a change of leader, a job that needs the host, and a fleet whose lines are all thin.
 
 ## Limits
 - A job needs four hosts, and at most a quarter of them can be removed.
 - An echo uses one connection, so it finds a line only if that is eight times slower than one connection between the others. A fall from 25 to 5 Gbit/s goes unnoticed.
 - A job that is bound by its network for good pays for a survey after 10 s, 20 s and so on, up to one in five minutes. Each costs a host up to three handshakes and three steps' bytes, of 32 MiB at most.
+- A host whose processor is starved echoes slowly too. In two of twelve [wide runs](thousand-hosts.md), 8 of 1,000 and 2 of 512 hosts were removed, all on a machine that had lost 37 to 58% of its processor time.
+  Those runs also had two surveys in their first minute, so the first pause is now 10 s for each 64 hosts. That change has not run on a wide fleet.

@@ -81,6 +81,9 @@ pub struct CommitRecord {
     /// What the job was forked from.
     #[serde(default)]
     pub origin: Option<Origin>,
+    /// The step of its initial state, which may be from a checkpoint. A fork counts the old job's steps as its own.
+    #[serde(default)]
+    pub began_at: Step,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -314,6 +317,13 @@ impl CommitRecord {
         (snapshot.owner.generation == self.id.generation).then_some(self.keep_from)
     }
 
+    /// Whether the newest state rests on a piece from before a change of the store or an accepted loss, or on none. A
+    /// snapshot that was saved since may be of an earlier step, and so leave part of the old log in use.
+    pub fn has_inherited_pieces(&self) -> bool {
+        self.releases_before().is_none()
+            || self.log_since_snapshot().next().is_some_and(|oldest| oldest.owner.generation != self.id.generation)
+    }
+
     /// Whether the snapshot is of `step`, but may be missing from the store, since it was saved before a change of the
     /// store or an accepted loss. Only the leader knows whether it is there.
     pub fn may_store_lack_snapshot_of(&self, step: Step) -> bool {
@@ -324,7 +334,7 @@ impl CommitRecord {
     /// Whether this term began with an agreed step that workers have applied, on top of a snapshot from before a change of
     /// the store. What was checked when the step was agreed may then have been a store that the job no longer has.
     pub fn inherits_unchecked(&self, step: &AgreedStep) -> bool {
-        step.finishes.advance && Some(step.step) <= self.lineage.current().kept && self.releases_before().is_none()
+        step.finishes.advance && Some(step.step) <= self.lineage.current().kept && self.has_inherited_pieces()
     }
 
     /// Whether this is a fence in a store that the job has moved to from none, so that the hosts may not know of the
@@ -378,6 +388,7 @@ impl CommitRecord {
         }
         if let Some(NewSnapshot { manifest, keep_from }) = &update.snapshot {
             next.snapshot = Some(manifest.clone());
+            next.began_at = if self.snapshot.is_some() { self.began_at } else { manifest.step };
             next.keep_from = *keep_from;
             if manifest.step > next.step {
                 // The older log leads to no state that is kept.
@@ -431,7 +442,7 @@ impl CommitRecord {
     pub fn truncate(&mut self, last: Option<Step>) {
         self.confirmed = self.confirmed.min(last);
         let Some(last) = last else {
-            (self.step, self.keep_from) = Default::default();
+            (self.step, self.keep_from, self.began_at) = Default::default();
             // Every initial state has the same attempt, so the next one would be judged by this one's hash.
             (self.snapshot, self.result_hash, self.changed_after) = (None, None, None);
             return self.log.clear();

@@ -32,7 +32,7 @@ use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
 use crate::piece::Replicas;
-use crate::{HostId, Step, encoded_len};
+use crate::{HostId, encoded_len};
 
 /// If snapshots keep failing, steps wait once the log's description has grown to this. No message's limit is near.
 const MOST_LOG_DESCRIPTION: usize = 4 << 20;
@@ -158,13 +158,13 @@ impl Protection {
     pub fn of(cx: &Context) -> Self {
         let commit = &cx.job.commit;
         let log_description = commit.log_since_snapshot().map(encoded_len).sum();
-        let Some(snapshot) = &commit.snapshot else {
+        if commit.snapshot.is_none() {
             return Self { copies: 0, lacks_copies: false, stored: false, log_description };
-        };
+        }
         let is_in_doubt = || cx.store_health.suspect().is_some() || cx.store_calls.listing_trouble(cx.now).is_some();
         let stored = commit.store.is_some() && cx.store_health.is_sound() && !is_in_doubt();
         // What was saved before an operator's decision may have been only a cache, or found by luck.
-        if snapshot.owner.generation != commit.id.generation {
+        if commit.has_inherited_pieces() {
             return Self { copies: 0, lacks_copies: true, stored, log_description };
         }
         let pieces = PieceMap::of(cx, Counting::Protecting);
@@ -188,7 +188,7 @@ impl Protection {
         let is_safe = match cx.job.commit.store {
             // One failed read is no reason to wait.
             Some(_) => cx.job.commit.snapshot.is_some() && cx.store_health.is_sound(),
-            None => self.copies > 0 && !(self.lacks_copies && cx.job.commit.step == Step(0)),
+            None => self.copies > 0 && !(self.lacks_copies && cx.job.commit.step == cx.job.commit.began_at),
         };
         is_safe && !self.is_log_too_long()
     }
