@@ -36,5 +36,7 @@ The message could gain the 0.7 ms that the closing hash takes there, which these
 If all but one of twelve or more hosts are lost in one step, and the survivor drifts in that very step, it gets the error for a changed state and is not healed.
 [That limit](bugs/drift-taken-for-a-change.md) used to apply only to states above 32 MiB. No wrong step is committed.
 
+After a loss of many hosts at once, one healthy member may replay, and [the drill then fails the run](bugs/drill-fails-for-a-replay-of-lost-hashers.md).
+
 ## Tests
 `crates/sim/tests/scripts/uncovered_results.rs`.

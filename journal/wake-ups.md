@@ -59,3 +59,25 @@ A learner's early hash is the one that its next replay checks first. A change to
 ## What a fault costs
 Survivors wait 19 to 114 ms for the abort, which [the failure detector](failure-detector.md) decides. The next attempt then takes about 60 ms: the ledger's write, waking every worker, and the whole all-reduce at once.
 A host that is lost early in a step costs nothing, since it is removed while the others still compute.
+
+## The result
+d05ed687 in turns with 759261fb, on seeds 23007 to 23009, which were drawn at random. Every run passed the checker, and no healthy worker was removed or reloaded. The runs are shorter than the workload files say.
+Other tenants disturbed the machine: the last row has the time for which its cores waited for the host's, in each turn of about 118 s. That hurt both versions on the first seed, and mostly 759261fb on the others.
+Its figure on a quiet machine is 0.875, so these runs overstate the gain.
+
+| | 759261fb | d05ed687 | target |
+| --- | --- | --- | --- |
+| lumenfold-s3.toml, 72 s: goodput | 0.752, 0.823, 0.827 | 0.844, 0.924, 0.915 | 0.94 |
+| commit lag at the 99th percentile, s | 1.23, 1.21, 1.34 | 1.02, 0.95, 0.95 | 1.1 |
+| the runtime's cores | 5.7, 6.0, 6.1 | 6.2, 6.3, 6.4 | no more |
+| the median stall of all 16 losses, s | 0.29 | 0.12 | 0.13 |
+| the stall of the one pause, whose window has other faults too, s | 0.32, 0.23, 0.24 | 0.20, 0.08, 0.19 | 0.15 |
+| medium.toml, 8 s, before its first fault: goodput | 0.64, 0.71, 0.68 | 0.71, 0.79, 0.75 | 0.90 |
+| the runtime's cores | 5.9, 7.5, 7.0 | 8.0, 8.1, 8.6 | no more |
+| negotiation.toml, 5 s: million reports a second | 4.5, 8.0, 7.7 | 4.5, 7.9, 7.1 | 10 |
+| cores waiting for the host, core-seconds | 347, 106, 82 | 400, 2, 32 | |
+
+The three targets of throughput are missed. In the main job the runtime takes more cores because it takes more steps: for each step it takes 3 to 6% less. In medium.toml it takes about a tenth more for each step.
+Negotiation has gained nothing, and may have lost: it had 8.2 million before the lanes and the control threads' priority, in one run, and 7.1 to 7.9 since. The cause was not traced.
+
+The drill gives a join a median stall of 0.10 s, since it takes the longest gap within 6 s, and most of those windows have a loss too. By the marks, a join's own step takes 2 to 5 ms more than a calm one.

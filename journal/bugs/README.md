@@ -8,6 +8,8 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
+- [The drill fails a run in which a member replays for lost hashers](drill-fails-for-a-replay-of-lost-hashers.md)
+- [A job of one worker replays twice after its ledger has gone back](lone-replay-of-a-forgotten-epoch.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
 - [L16: A replay of the very last step is not checked](l16-result-of-the-last-step.md)
 - [Hosts exited with 0 although the store had lost the last snapshot](last-snapshot-lost-by-the-store.md)
