@@ -9,19 +9,15 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
 - [The drill fails a run in which a member replays for lost hashers](drill-fails-for-a-replay-of-lost-hashers.md)
-- [A job of one worker replays twice after its ledger has gone back](lone-replay-of-a-forgotten-epoch.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
-- [L16: A replay of the very last step is not checked](l16-result-of-the-last-step.md)
-- [Hosts exited with 0 although the store had lost the last snapshot](last-snapshot-lost-by-the-store.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
+- [A job of one worker replays twice after its ledger has gone back](lone-replay-of-a-forgotten-epoch.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
 - [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md)
-- [A survivor that was removed and admitted again replays a result that a spare could confirm](readmitted-survivor-gets-no-second-opinion.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
-- [Tied or disputed members drop their states although the saved data is lost](tied-members-drop-their-states.md)
 
 ## What is left is a limit of the promises, or of the checks on a program
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
@@ -36,6 +32,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md)
 - [K23: Steps that a minority committed are committed again after the ledger is restored](k23-minority-and-a-restored-ledger.md)
 - [L11: A step that an absent host has refused is committed](l11-refused-step-and-a-lost-fence.md)
+- [L16: A replay of the very last step is not checked](l16-result-of-the-last-step.md)
 - [L3, L7, L8: Without a store, a restored or copied ledger lets steps be committed twice](l3-l7-l8-minority-and-another-ledger.md)
 - [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md)
 - [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md)
@@ -192,6 +189,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A leaving host was held for a handover that could not happen](host-held-for-a-hopeless-handover.md)
 - [A host with notice stayed another 10 s for each new leader](host-with-notice-stays-for-each-leader.md)
 - [Without a store, hosts that were lost after the loop took the model along](hosts-lost-during-the-evaluation.md)
+- [After a store was given up, a step was committed on top of a log that no disk had](inherited-log-counts-as-copied.md)
 - [A job was created in a store that had lost another job's commit records and not its data](init-beside-a-jobs-data.md)
 - [One Ctrl-C during a replay made `instep recover` offer to give up sound steps](interrupted-replay.md)
 - [A restarted worker froze a layer again that the job had thawed](joiner-freezes-again.md)
@@ -209,12 +207,12 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
 - [K7: A finished job's result hung on one commit record](k7-one-record-names-the-last-snapshot.md)
 - [After two ledgers, a job waited for ever for steps that its host had dropped, and named no command](kept-steps-that-a-rival-has-committed.md)
-- [After a store was given up, a step was committed on top of a log that no disk had](inherited-log-counts-as-copied.md)
 - [L13: A damaged newest record was passed over although it had receipts](l13-damaged-newest-record.md)
 - [A large disk hid that the small ones beside it were filling](large-disk-hides-small-ones.md)
 - [The last host left while another was still fetching the only copy of the state from it](last-host-leaves-during-a-copy.md)
 - [The last members left with every copy, although their replacements' hosts were connected](last-members-leave-with-every-copy.md)
 - [After a job's end, a damaged snapshot and a lost log were not repaired in the store](last-snapshot-damaged-by-the-store.md)
+- [Hosts exited with 0 although the store had lost the last snapshot](last-snapshot-lost-by-the-store.md)
 - [A member that hashed a result in the others' place was removed as late](late-for-hashing-in-the-others-place.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
 - [A worker that has left its loop is asked to check a later step, and is never released](leaver-is-asked-about-a-later-step.md)
@@ -226,16 +224,19 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [The status of a full store advised accepting a loss while transfers were moving](loss-advised-while-bytes-move.md)
 - [`instep recover` reported no loss if its leader restarted just after carrying it out](loss-that-is-not-reported.md)
 - [A mean over tokens was weighted by samples](mean-over-tokens.md)
+- [A member that can fetch no copy has every snapshot given up](member-that-fetches-no-copy.md)
 - [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md)
 - [The adapter misread an optimizer's source](misread-optimizer-source.md)
 - [The tracebacks of two workers were mixed until neither could be read](mixed-tracebacks.md)
 - [`instep store` reported a move that differed only by having no options as done](move-that-drops-the-options.md)
+- [A host beside the coordinator advertised loopback](name-that-is-loopback.md)
 - [Trouble with name servers broke up a fleet whose hosts knew each other](names-that-were-forgotten.md)
 - [A healthy newcomer was removed for the time that it hashes a large state](newcomer-late-for-its-hashes.md)
 - [A spare's snapshot did not survive a restart of its host](no-reserve-after-a-lone-member.md)
 - [The last host saved no reserve after a restart of the leader, or if it was a spare with a notice](no-reserve-after-a-restart-or-a-notice.md)
 - [The last host of a wave saved no reserve in four cases](no-reserve-in-four-cases.md)
 - [Every user got into a job that ran as "nobody" in a user namespace](nobody-in-a-user-namespace.md)
+- [A notice to every process crashed the loop](notice-to-every-process.md)
 - [A snapshot of an older step displaced the reserve](older-snapshot-displaces-the-reserve.md)
 - [An older state replaced the reserve while its host was away](older-state-replaces-the-reserve.md)
 - [One file that could not be deleted kept all later ones in a directory store](one-file-stops-all-deletions.md)
@@ -254,6 +255,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A spare that was paused after its loop held up every try at the last snapshot](paused-spare-holds-up-the-last-snapshot.md)
 - [Steps that pruned in `on_apply` could not be replayed](pruning-cannot-be-replayed.md)
 - [A load replaced a read-only array, and left the program's own behind](read-only-array-is-replaced.md)
+- [A survivor that was removed and admitted again replays a result that a spare could confirm](readmitted-survivor-gets-no-second-opinion.md)
 - [`instep recover` could take more than 20 s to answer after a lost ledger](recover-after-a-lost-ledger-is-slow.md)
 - [`instep recover` passes over the reserve for a state that is only in memory](recover-passes-over-the-reserve.md)
 - [`instep recover` made the reserve useless while a worker had the only other state](recover-voids-the-reserve.md)
@@ -273,6 +275,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A scheduler that was made after `join` was not saved, and got no error](scheduler-made-after-join.md)
 - [A scheduler whose wrapper saved only a part of it was resumed wrongly](scheduler-saved-in-part.md)
 - [The search for averages crashed other threads](search-crashes-another-thread.md)
+- [A job that had skipped nearly every step finished when it was run again](second-run-excuses-skipped-steps.md)
 - [A dict or a list in two places of the state was not restored as one, or not as two](shared-dicts-and-lists.md)
 - [A load parted a list that an optimizer's entry held in two places](shared-list-in-an-optimizers-entry.md)
 - [A coordinator crawled if the name of etcd was slow to look up](slow-lookup-of-etcd.md)
@@ -296,8 +299,10 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A drifted survivor was believed although the other hosts came back before its state was committed](survivor-believed-although-the-hosts-return.md)
 - [A tensor that a step had made lost its class, and a late parametrization made a job unloadable](tensor-subclasses-and-parametrizations.md)
 - [A restart undid a thaw between two loops, if the program skips finished epochs](thaw-between-loops-is-undone.md)
+- [Tied or disputed members drop their states although the saved data is lost](tied-members-drop-their-states.md)
 - [`instep timeline` fails after a takeover](timeline-after-a-takeover.md)
 - [A job below `--min-workers` doesn't name the command that ends its wait](too-few-workers-and-no-command.md)
 - [Three wrong PyTorch loops look like sound ones](torch-loops-that-look-sound.md)
 - [A sample that crashed every worker was never named](unreadable-sample.md)
+- [A wake-up was taken for bytes](wake-up-taken-for-bytes.md)
 - [An optimizer from Accelerate skipped committed steps](wrapped-optimizer-skips-steps.md)
