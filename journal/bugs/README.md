@@ -250,6 +250,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [Overload made a wide job redial, remove hosts and change its leader](overload-feeds-itself.md)
 - [The padding of an array's elements was hashed and saved](padding-in-an-array.md)
 - [A parameter that moved to other memory was taken for a changed one](parameter-that-moves.md)
+- [Agreed steps were given up because a removed host woke just before the one that had them](paused-hosts-wake-in-the-wrong-order.md)
 - [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md)
 - [A paused spare holds up the last snapshot once the members have died](paused-spare-and-no-members.md)
 - [A spare that was paused after its loop held up every try at the last snapshot](paused-spare-holds-up-the-last-snapshot.md)

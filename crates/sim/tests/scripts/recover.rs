@@ -520,3 +520,24 @@ fn a_job_that_has_gone_back_to_step_0_and_then_lost_that_state_takes_a_new_one()
         job.settle();
     });
 }
+
+#[test]
+fn nothing_is_given_up_if_a_removed_host_wakes_just_before_the_one_that_has_the_steps() {
+    Setup { hosts: 2, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_until_committed(3);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        let (members, removed) = (job.ledger().membership.clone(), job.pause_host(0));
+        job.run_until("the host is removed", |job| job.ledger().membership != members);
+        let agreed = job.ledger().agreed;
+        job.run_until("the other goes on alone", |job| job.ledger().agreed > agreed);
+        let holder = job.pause_host(1);
+        job.discard(puts);
+        job.run_for(secs(6));
+        job.end(removed);
+        job.run_for(ms(700));
+        job.end(holder);
+        job.run_steps(10);
+        assert!(!job.has_logged("every host that had it is gone"));
+        job.settle();
+    });
+}

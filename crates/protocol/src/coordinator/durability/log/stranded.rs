@@ -16,7 +16,11 @@ pub const STRANDED: Duration = ms(1_000);
 pub struct StrandedSteps {
     /// Since when other hosts have been waiting for a step whose holders are all silent, members or not.
     unreachable_since: Option<Time>,
-    stranded_since: Option<Time>,
+    /// For how long other hosts have been here while a step had no holder. Time in which all were away does not count, since
+    /// hosts that were paused together wake in any order.
+    stranded_for: Duration,
+    /// The last tick, if the time since then counts.
+    counted_until: Option<Time>,
 }
 
 impl StrandedSteps {
@@ -39,9 +43,11 @@ impl StrandedSteps {
         let unreachable = segments.first_stranded(is_held_back, |host| cx.fleet.is_heard(cx.now, *host));
         self.unreachable_since =
             (has_others && unreachable.is_some()).then(|| self.unreachable_since.unwrap_or(cx.now));
-        self.stranded_since = stranded.map(|_| self.stranded_since.unwrap_or(cx.now));
-        let (step, since) = stranded.zip(self.stranded_since)?;
-        let is_due = has_others && !may_be_last_copy(cx) && cx.since(since) >= STRANDED && cx.now >= REDIAL;
+        let elapsed = self.counted_until.map_or(Duration::ZERO, |tick| cx.since(tick));
+        self.counted_until = (has_others && stranded.is_some()).then_some(cx.now);
+        self.stranded_for = stranded.map_or(Duration::ZERO, |_| self.stranded_for + elapsed);
+        let step = stranded?;
+        let is_due = has_others && !may_be_last_copy(cx) && self.stranded_for >= STRANDED && cx.now >= REDIAL;
         let why = format!("step {step} is not saved, and every host that had it is gone");
         is_due.then_some(Restart { why, is_trusted: true })
     }
