@@ -90,7 +90,7 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals, scala
     registry.register("drifted_workers", "Members that had to reload because the states differed", drifted);
     registry.register("removals", "Members that this coordinator has removed", removals(status));
     registry.register("samples", "Samples in committed steps", ConstCounter::new(status.samples));
-    registry.register("step_seconds", "From one commit to the next", totals.steps.clone());
+    registry.register("step_seconds", "From one agreed step to the next", totals.steps.clone());
     registry.register("step_part_seconds", "Where the steps' time went", totals.parts.clone());
     let mut text = String::new();
     // Writing to a string can't fail.
