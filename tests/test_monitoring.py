@@ -99,9 +99,11 @@ def test_metrics_agree_with_the_job_and_blame_the_straggler(cluster):
 
     wait_until(lambda: scrape()["instep_committed_step"] >= 20, "twenty steps")
     metrics = scrape()
-    steps = metrics["instep_committed_step"]
+    # A step is timed when it is agreed, and its samples count when it is committed. A scrape may fall in between.
+    steps, committed = metrics["instep_agreed_step"], metrics["instep_committed_step"]
+    assert steps - committed == metrics["instep_commit_lag_steps"] <= 1
     assert (metrics["instep_leader"], metrics["instep_members"], metrics["instep_hosts"]) == (1, 4, 2)
-    assert (metrics["instep_step_seconds_count"], metrics["instep_samples_total"]) == (steps, 4 * steps)
+    assert (metrics["instep_step_seconds_count"], metrics["instep_samples_total"]) == (steps, 4 * committed)
     assert sum(value for name, value in metrics.items() if name.startswith("instep_workers{")) == 4
     assert 0.05 < metrics['instep_step_part_seconds_total{part="stragglers"}'] / steps < 0.2
     # Half of every step is spent waiting for host-1, and a busy machine only adds to the rest.
