@@ -41,6 +41,38 @@ A profile with 128 MiB a step, on a busy Zen 5, without the heap's first growth:
 | 7%; 3% | the sums; the hash and the copy to the heap |
 | 6% | the workers' copy, and the rest of their library |
 
+## Results
+A quiet Zen 3 with 32 cores, over loopback, with TLS and the log on a tmpfs. A step has 400 f32 tensors and no compute. These are mean milliseconds in three runs of 05b4345a, with switches added for the next table.
+The machine's own host was busy at times, most of all in the first run. The peer is the best single run of Gloo or Open MPI with four ranks, on 8 cores, of which they used at most 5.3. At 1 GiB only Gloo ran. The floor ran once.
+
+| MiB; hosts of workers; cores | instep | peer | floor | median over the peer | over the floor |
+| --- | --- | --- | --- | --- | --- |
+| 16; 2 of 2; 32 | 16.7, 18.8, 17.7 | 23.3 | 7.7 | 0.76 | 2.3 |
+| 256; 2 of 2; 32 | 129, 142, 117 | 301 | 79 | 0.43 | 1.6 |
+| 1,024; 2 of 2; 32 | 1,110, 507, 447 | 1,307 | 301 | 0.39 | 1.7 |
+| 16; 4 of 1; 32 | 24.1, 21.3, 20.3 | 23.3 | | 0.91 | |
+| 256; 4 of 1; 32 | 283, 241, 255 | 301 | 151 | 0.85 | 1.7 |
+| 256; 2 of 2; 8 | 238, 209, 213 | 301 | 149, earlier | 0.71 | 1.4 |
+| 256; 4 of 1; 8 | 500, one run | 301 | 302, earlier | 1.66 | 1.7 |
+
+The aims were 0.5 of the peer on two hosts, 0.9 on four, and 1.4 times the floor. So instep wins by using more cores. On the same 8, four hosts of one lose to Gloo, and even the floor only draws.
+With twelve cores a host in place of three, a step took 123 and 124 ms in place of 249 and 279. That is 2.0 and 2.3 times the rate, for an aim of 2.5. The floor gains 1.9 times, which points to memory, but no counter was read.
+
+**Small steps without compute got slower.** 4 MiB among eight hosts of two took 30.4, 28.2 and 27.0 ms, against 27.8, 23.8 and 24.7 for 759261fb, with 14% less CPU time. It was found last, and its cause is not isolated.
+Such a step has one lane where it had two threads, so try a second lane when cores are idle (`LanePlan::lanes_for`).
+
+Each change by itself, on 2 hosts of 2, with one run without it:
+
+| change | without | with | verdict |
+| --- | --- | --- | --- |
+| All since 759261fb; 256 MiB, 8 cores | 396 | 209 to 238 | 1.9 times as quick |
+| Up to four threads write the log; 256 MiB, 32 cores | 170 | 117 to 142 | about a quarter |
+| No bounce copy on a tmpfs; 256 MiB, 8 cores | 220 | 209 to 238 | within the noise |
+| Huge pages for arenas and the heap; the same | 206 | 209 to 238 | **none here.** Alone on a busy Zen 5, copying and summing were 1.3 to 1.5 times as quick |
+| A worker tells its agent of every 8 MiB; 64 MiB, 32 cores | 38.1 | 38.1 | **none,** though we expected 15% |
+| AVX in place of SSE2 for copies past the cache, alone on a busy Zen 5 | 12 GB/s | 14 to 17 | not timed in a step |
+| Kernels for AVX-512 | | | not timed by itself, and a Zen 3 has none |
+
 ## Every type and operation
 `cargo run --release -p instep-reduce --example kernels` has random inputs, and `benchmarks/every_type.py` times whole steps from Python. On a busy Zen 5, six workers' floats are summed at 14 to 26 GB/s for every operation, which is the speed of memory.
 
@@ -51,6 +83,8 @@ A profile with 128 MiB a step, on a busy Zen 5, without the heap's first growth:
 | Means of i64s, and `sample_mean` of i32s, are summed and divided in 128 bits. ms for 256 KiB, where f32 takes 0.009 | 0.14 to 0.27 | the same |
 
 A host of several workers still sends 16-bit floats as f32, since a result is rounded only once.
+From Python, on the quiet Zen 3 with 2 hosts of 2, a step of 4 KiB took 1.6 to 2.5 ms for every type and operation, and one of 1 MiB 3.1 to 8.6. One of 16 MiB took 10 to 16 ms in f32 and f64,
+12 to 18 in 16-bit floats, and 10 to 21 in integers. The worst was the `sample_mean` of i32s.
 
 ## What lost
 The first four are in commit 7ee83d6e. Times are for 256 MiB on 8 cores of the quiet Zen 3, where the same code took 195 to 218 ms, one run each.
