@@ -16,6 +16,7 @@ An independent review, which wrote none of these changes, read them. The rule is
 | `0814aac8`, the worker is paused when the leader agrees the step | Yes. Under early release, the pause could come after the `apply` that it was to precede. | Yes. Only the trigger has moved. |
 | `e8c7ca58`, loading a frozen state reports no commit | Yes. It took every load for a report of a commit, which held only while none but committed states could be loaded. | Yes. The exception needs a frozen state that no record names and whose successor is agreed. Receipts are judged as before. Its successor may also be one that was released early, which follows from `84875b51`. |
 | `9a61f58f`, a host holds no results of the steps in a frozen state | **No.** docs/promises.md says that every member's host has all uncommitted steps, and that no healthy survivor reloads while one is left. | **No, so it was rejected.** It also excuses a joiner that has become a member. On real processes such a member dropped 34 agreed steps ([R8](runs/promises.md#findings)). |
+| `a1ef0918`, each fence of two fixtures has a ballot of its own | Yes. Their fences shared a ballot, which real terms never do. | Yes. No assertion has changed. |
 | `76e0059d`, a joiner is admitted only once its frozen step is committed | The oracle was, since `9a61f58f`. The script demanded the early admission that was the bug. | The oracle is as strict for members as before `9a61f58f`, and excuses only learners, to which nothing is promised. **The script no longer bounds the whole time until admission.** It bounds the copy by the same 1.5 s, and admission by 0.5 s after the commit. |
 | `156c7d76`, a frozen state reports no commit, also if a record on its way names that step | Yes. It took the load of a frozen state for that of a snapshot of the same step. | Nearly. It can't tell the two loads apart, so the early load of a snapshot goes unseen if that very step is also frozen and settled. Receipts are judged as before. |
 

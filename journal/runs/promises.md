@@ -55,6 +55,9 @@ The three seeds were fixed beforehand, and each ran once. The machine had 32 cor
 - **In the second,** R8 broke D7, in `joiner_is_left_alone`.
 - **In both of those,** `joins_from_memory` did not take its path. It read its store as files, past the thin line that was to make the log slow. `joins_without_a_log` did take it.
 
+The third run lacks `ffcb9048`, which changed a rule for commits after a store is given up. So on `c5bd5d01`, 14 short jobs for stores, recovery and the migration ran with the same seed, and so did `small` and `disks`, with `--minutes 2`.
+They had 104 faults, and broke nothing. Neither did `large_pytorch`, run once with a tensor of 36 MB. Its usual 12 MB are too few for a result to reuse a gradient's memory.
+
 **D7 now yields in four cases, where 759261fb had two.** The replay for lost hashers and the repeat of a lone replay each cost one worker a reload, and no data. The third run needed each once. No run lost a committed step or gave a wrong answer.
 
 On `4aaa721f`, all 155 scenarios of `make attacks` passed. On `f9ac9d8b`, the six reproductions of lost steps passed, and three of the four for fleets. The fourth, a host with a thin line, failed at 0.58 steps a second.
