@@ -26,3 +26,8 @@ The reader confirmed that the tie is by design, and found the excuse **too wide*
 
 **The repeat of a lone replay** (`3be90dc5`). The author of the joins from memory read it, and accepted it: the judge lacked the rule that docs/promises.md states and that `f3a9f993` gave the simulator.
 The excuse is slightly wider than the rule, since a record can't show whether a hash was saved. PROMISES.md says so. With it, the second run's record of R8 still breaks D7.
+
+## Two tests that failed in the last run of CI
+A reader who had not written the changes accepted both.
+- 41012266: the old test compared a count of agreed steps with the committed step. Both counts are still compared exactly, and the two steps may differ by one.
+- 465bb55f: the program's sabotage no longer hit the slices. It now asserts that it does, so the test is stricter.
