@@ -21,6 +21,14 @@ Only moving `next` would allow a single range, right at the cursor. Samples that
 Opening a host's directory checksummed all of it, so an export of 2 GiB read 6 GiB ([streaming-export.md](streaming-export.md)). Both commands now follow the headers alone, since each slice is verified when it is read.
 A damaged header hides the pieces behind it, so if a slice is missing, the directories are read in full and the command tries again.
 
+`benchmarks/saving/large_state.py` with a state of 4 GB, on a quiet machine with 32 cores, in two runs. The page cache was not dropped, and 15.8 GB was not run.
+
+| | seconds | peak memory, MiB |
+| --- | --- | --- |
+| export | 1.5, 1.4 | 193 |
+| fork | 3.0, 2.6 | 182 |
+| `cat` into `dd`, with a sync | 6.6, 7.0 | 41 |
+
 ## Starting from a checkpoint
 The program loads its checkpoint as it always has, and gives `join` the two numbers that the state doesn't hold: `start_step` and `start_cursor`. The founder's snapshot is then of that step. A job that exists ignores both, so a restart needs no other program.
 
