@@ -88,7 +88,9 @@ class Drill:
     def leftovers(self):
         """Processes, mounts, loop devices and disks that mention this drill's folder."""
         found = list(self.folder.glob("*/instep-disks"))
-        lists = [*Path("/proc").glob("[0-9]*/cmdline"), *Path("/sys/block").glob("loop*/loop/backing_file")]
+        # A glob would look at each file, and raise if its process had just ended.
+        commands = [process / "cmdline" for process in Path("/proc").iterdir() if process.name.isdigit()]
+        lists = [*commands, *Path("/sys/block").glob("loop*/loop/backing_file")]
         for path in [*lists, Path("/proc/self/mounts")]:
             with contextlib.suppress(OSError):
                 found += [path] * (f"{self.folder}/".encode() in path.read_bytes())
