@@ -8,7 +8,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
-- [A drill on a starved machine destroyed etcd's quorum](drill-destroys-etcds-quorum.md)
 - [The drill fails a run in which a member replays for lost hashers](drill-fails-for-a-replay-of-lost-hashers.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
@@ -308,3 +307,4 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A sample that crashed every worker was never named](unreadable-sample.md)
 - [A wake-up was taken for bytes](wake-up-taken-for-bytes.md)
 - [An optimizer from Accelerate skipped committed steps](wrapped-optimizer-skips-steps.md)
+- [A drill destroyed etcd's quorum](drill-destroys-etcds-quorum.md)

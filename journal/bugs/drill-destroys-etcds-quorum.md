@@ -1,10 +1,13 @@
-# A drill on a starved machine destroyed etcd's quorum
+# A drill destroyed etcd's quorum
 
-**Status:** open, in the drill. No step was lost.
+**Status:** fixed, in the drill. No step was lost.
 
-**How it showed.** `test_faults_on_control_machines` failed once at a load of about 140 on 32 cores: nothing was committed for 50 s. All three coordinators said that etcd was unavailable, and etcd never elected a leader again.
+**How it showed.** `test_faults_on_control_machines` failed in two of five runs of CI: nothing was committed for 50 s. All three coordinators said that etcd was unavailable, and etcd never elected a leader again.
+The first failure was put down to a load of 140, and left. The second came with nothing running but CI.
 
-**Cause, as far as the logs show.** The drill replaced one control machine at 1.5 s, and destroyed a second at 4 s. The first one's new etcd member was still applying the log then, so it had probably not been promoted from learner.
-That leaves one voter of two, and etcd can't recover from it. The job was right to wait, but the checker counted the wait as a hang. The logs are at level `warn`, so the missing promotion is inferred.
+**Cause.** The drill wiped the etcd member of every control machine that came back, even after a mere kill, and added it again as a learner. In this test another machine vanishes 2.5 s later.
+If the learner had not been promoted by then, one voter of two was left, and etcd can't recover from that. The logs are at level `warn`, so the missing promotion is inferred.
 
-**What would fix it.** The drill could hold a fault on a control machine back until etcd has all its voters. That changes the timing of fault tests, and was not tried.
+**Fix.** A member whose disk has not been rewound starts on that disk, and keeps its vote. The test is unchanged, and `vanish` and `old_disk` still come back as learners.
+
+**What is left.** A workload that destroys two of three control disks in quick succession still ends etcd, and the checker counts the job's wait as a hang.

@@ -130,6 +130,11 @@ impl Cluster {
         block_on(retry(patience, async || quorum(self.members.iter()).await.map(drop)))
     }
 
+    /// The command for a member whose disk is known to be as it left it, so that it keeps its vote. `None` if it has no disk.
+    pub fn resume(&self, index: usize) -> Option<Command> {
+        self.members[index].has_disk().then(|| self.command(index, "existing", self.members.iter()))
+    }
+
     /// Prepares the return of a member that is not running, and gives its command. Spawn it, then call [`Self::admit`].
     ///
     /// If the others have a quorum, it is wiped, removed and added as a learner. If not, it starts on its disk, since

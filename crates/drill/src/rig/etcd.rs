@@ -36,17 +36,20 @@ impl Rejoiner {
     }
 
     /// Calls `ready` with the command once the member may be started, and then sees to it that it gets a vote.
+    /// A sound disk is kept, since wiping it would add the loss of a disk to the workload's faults.
     pub fn begin(
         &self,
         cluster: Cluster,
         index: usize,
+        is_disk_sound: bool,
         ready: impl FnOnce(u64, Command) + Send + 'static,
     ) -> io::Result<()> {
         self.cancel();
         let (this, life) = (self.clone(), self.life.load(Ordering::SeqCst));
         let rejoin = move || {
             let _alone = this.busy.lock().unwrap_or_else(PoisonError::into_inner);
-            let command = this.persist(life, || cluster.restart(index, TRY).ok())?;
+            let resumed = cluster.resume(index).filter(|_| is_disk_sound);
+            let command = resumed.or_else(|| this.persist(life, || cluster.restart(index, TRY).ok()))?;
             ready(life, command);
             this.persist(life, || cluster.admit(index, TRY).ok())
         };

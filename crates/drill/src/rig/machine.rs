@@ -59,6 +59,8 @@ pub struct Machine {
     rejoiner: Rejoiner,
     /// Whether its etcd member has been part of the cluster before.
     veteran: bool,
+    /// Its disk has never been rewound, and etcd has never ended on it by itself.
+    is_disk_sound: bool,
     paused: bool,
     throttle: Option<Throttle>,
     fate: Fate,
@@ -77,6 +79,7 @@ impl Machine {
             disk: None,
             rejoiner,
             veteran,
+            is_disk_sound: !veteran,
             paused: false,
             throttle: None,
             fate: Fate::Staying,
@@ -193,7 +196,7 @@ impl Machine {
             return self.spawn(Part::Etcd, None, cluster.fresh(index as usize));
         }
         let mailbox = self.mailbox.clone();
-        self.rejoiner.begin(cluster, index as usize, move |life, command| {
+        self.rejoiner.begin(cluster, index as usize, self.is_disk_sound, move |life, command| {
             mailbox.send(Message::Etcd(life, Box::new(command))).ok();
         })
     }
@@ -246,7 +249,10 @@ impl Machine {
                 self.stop_or_continue();
                 outcome
             }
-            Order::Rewind(turn) => disk.rewind(turn),
+            Order::Rewind(turn) => {
+                self.is_disk_sound = false;
+                disk.rewind(turn)
+            }
             Order::Forget(turn) => disk.forget(turn),
             Order::DiskFull(full) => disk.set_full(full),
             _ => Ok(()),
@@ -337,7 +343,10 @@ impl Machine {
         for (process, how) in self.group.reap().into_iter().filter(|(process, _)| !process.leaving) {
             match process.part {
                 // A member that rejoins while it can't reach the others gives up. A service manager would try again.
-                Part::Etcd if self.rejoiner.has_begun() => self.start_etcd()?,
+                Part::Etcd if self.rejoiner.has_begun() => {
+                    self.is_disk_sound = false;
+                    self.start_etcd()?;
+                }
                 Part::Etcd => self.shared.recorder.record(Event::Exited { name: format!("{}'s etcd", self.node), how }),
                 _ => self.shared.recorder.record(Event::Exited { name: process.name, how }),
             }
