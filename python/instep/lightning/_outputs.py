@@ -12,6 +12,18 @@ from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 from lightning.pytorch.loggers.utilities import _log_hyperparams
 from lightning_utilities.core.apply_func import apply_to_collection
 
+from ..torch._plain import plain_model
+
+
+def note_for_export(module: torch.nn.Module) -> dict[str, str]:
+    """Tells `instep export --weights` which submodules `from_pretrained` can load."""
+    paths: list[str] = []
+    for path, each in plain_model(module).named_modules():
+        is_pretrained = hasattr(each, "from_pretrained") and hasattr(each, "save_pretrained")
+        if is_pretrained and not any(path.startswith(f"{outer}.") for outer in paths):
+            paths.append(path)
+    return {"pretrained": json.dumps([] if "" in paths else paths)}
+
 
 class Outputs:
     def __init__(self, trainer: Any) -> None:

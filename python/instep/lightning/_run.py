@@ -17,7 +17,7 @@ from .._trainers.run import KNOWN_LOCAL, Run
 from ..torch import Job, Step, join
 from ._metrics import TrainingMetrics
 from ._optimizing import AfterOptimizer
-from ._outputs import Outputs
+from ._outputs import Outputs, note_for_export
 
 _BEFORE_STEP = "on_before_optimizer_step"
 
@@ -41,6 +41,7 @@ class FitRun(Run):
         self._accumulation = accumulation
         self._metrics = TrainingMetrics(self._loop._results)
         self._outputs = Outputs(trainer)
+        self.notes.latest = self._note_for_export = note_for_export(trainer.lightning_module)
         self._epoch: int | None = None
         self._last_batch: tuple[int, tuple[Any, Any, int]] | None = None
         """A step, and the arguments of the `on_train_batch_end` that is due after it."""
@@ -230,9 +231,9 @@ class FitRun(Run):
         del self._loop.update_lr_schedulers
 
     def write_notes(self) -> tuple[dict[str, str], Sequence[object]]:
-        return self._outputs.to_notes() | {"metrics": self._metrics.to_text()}, ()
+        return self._outputs.to_notes() | self._note_for_export | {"metrics": self._metrics.to_text()}, ()
 
     def read_notes(self) -> None:
-        if self.notes.latest:
+        if "metrics" in self.notes.latest:
             self._outputs.load_notes(self.notes.latest)
             self._metrics.load_text(self.notes.latest["metrics"])

@@ -29,12 +29,12 @@ impl<'a> Contents<'a> {
         Self::new(outline, arrays, ("meta", outline.meta))
     }
 
-    pub fn weights(outline: &'a Outline<'a>) -> anyhow::Result<Self> {
+    pub fn weights(outline: &'a Outline<'a>, module: Option<&str>) -> anyhow::Result<Self> {
         let array = |(name, index): (String, usize)| match outline.arrays.get(index) {
             Some(array) => Ok((name, array)),
             None => Err(anyhow!("the snapshot lacks the array {name:?}")),
         };
-        let arrays = weights::find(outline.meta)?.into_iter().map(array).collect::<anyhow::Result<_>>()?;
+        let arrays = weights::find(outline.meta, module)?.into_iter().map(array).collect::<anyhow::Result<_>>()?;
         // Version 4 of transformers refuses a file whose metadata lacks this.
         let format = if weights::has_torch_tensors(outline.meta) { "pt" } else { "np" };
         Ok(Self::new(outline, arrays, ("format", format)))

@@ -38,6 +38,9 @@ pub struct Args {
     /// Write only the model's tensors, under the model's own names, as `from_pretrained` and `load_state_dict` take them.
     #[arg(long, conflicts_with = "all")]
     weights: bool,
+    /// With --weights, the submodule to write, such as `student`, or `.` for the whole model. By default it is the pretrained model that a LightningModule wraps, or else the whole model.
+    #[arg(long, value_name = "PATH", requires = "weights", conflicts_with = "all")]
+    module: Option<String>,
     /// Write the whole state, with its nesting and scalars as `meta` in the metadata. This is the default, unless a PyTorch job's file is named model.safetensors.
     #[arg(long)]
     all: bool,
@@ -142,7 +145,7 @@ fn lay_out(args: &Args, header: &[u8], manifest: &Manifest) -> anyhow::Result<La
     let outline =
         Outline::parse(header, manifest.bytes).context("the snapshot is in a form that this version doesn't know")?;
     let contents = match (args.weights, args.all) {
-        (true, _) => Contents::weights(&outline)?,
+        (true, _) => Contents::weights(&outline, args.module.as_deref())?,
         (_, true) => Contents::all(&outline),
         _ => Contents::by_default(&outline, &args.out)?,
     };

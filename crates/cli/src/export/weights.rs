@@ -2,20 +2,66 @@
 //!
 //! The state's tree is described in `crates/python/src/flatten.rs`.
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use serde_json::Value;
 
 /// `torch.compile` wraps a module in another, and so adds this to every name inside it.
 const COMPILED: &str = "_orig_mod";
+/// The keys that lead to the paths of a `LightningModule`'s pretrained models, which are a JSON list in a string.
+/// `python/instep/lightning/_outputs.py` writes it.
+const PRETRAINED: [&str; 3] = ["extra/trainer", "latest", "pretrained"];
+/// What `--module` calls the whole model.
+const WHOLE: &str = ".";
 
-/// The model's tensors: the name that the model has for each, and its index among the state's arrays.
+/// The name of each tensor, and its index among the state's arrays.
+type Weights = Vec<(String, usize)>;
+
+/// The tensors of a submodule, under its own names. By default that is the pretrained model that a `LightningModule`
+/// wraps, or else the whole model.
+pub fn find(meta: &str, module: Option<&str>) -> anyhow::Result<Weights> {
+    let tree: Value = serde_json::from_str(meta).unwrap_or_default();
+    let all = of_model(&tree)?;
+    match (module, pretrained_modules(&tree).as_slice()) {
+        (Some(WHOLE), _) | (None, []) => Ok(all),
+        (Some(module), _) => {
+            let part = of_module(&all, module);
+            ensure!(
+                !part.is_empty(),
+                "the model has no tensors in a submodule {module:?}\nhint: give the beginning of a name such as {:?}",
+                all[0].0
+            );
+            Ok(part)
+        }
+        (None, modules @ [first, ..]) => {
+            let part = of_module(&all, first);
+            ensure!(
+                part.len() == all.len(),
+                "the LightningModule has tensors outside its pretrained model {first:?}\n\
+                 hint: add `--module {}` for `from_pretrained`, or `--module {WHOLE}` for the module's own `load_state_dict`",
+                modules.join("` or `--module ")
+            );
+            Ok(part)
+        }
+    }
+}
+
+fn pretrained_modules(tree: &Value) -> Vec<String> {
+    let note = PRETRAINED.iter().try_fold(tree, |node, key| Some(entries(node, 0).find(|it| it.key == key)?.node));
+    note.and_then(|text| serde_json::from_str(text.as_str()?).ok()).unwrap_or_default()
+}
+
+fn of_module(weights: &Weights, module: &str) -> Weights {
+    let prefix = format!("{module}.");
+    weights.iter().filter_map(|(name, index)| Some((name.strip_prefix(&prefix)?.into(), *index))).collect()
+}
+
+/// All of the model's tensors, which are at least one.
 ///
 /// The model is the state's entry `"model"`, as the PyTorch adapter saves it. Without one, it is the state itself if
 /// all arrays are directly in that, as they are if a module is the state.
-pub fn find(meta: &str) -> anyhow::Result<Vec<(String, usize)>> {
-    let tree: Value = serde_json::from_str(meta).unwrap_or_default();
-    let model = entries(&tree, 0).find(|entry| entry.key == "model" && entry.node["dict"].is_array());
-    let (holder, first) = model.as_ref().map_or((&tree, 0), |entry| (entry.node, entry.first));
+fn of_model(tree: &Value) -> anyhow::Result<Weights> {
+    let model = entries(tree, 0).find(|entry| entry.key == "model" && entry.node["dict"].is_array());
+    let (holder, first) = model.as_ref().map_or((tree, 0), |entry| (entry.node, entry.first));
     let tensors = entries(holder, first).filter(|entry| entry.node["array"].is_string());
     let weights: Vec<_> = tensors.filter_map(|entry| Some((own_name(entry.key.as_str()?), entry.first))).collect();
     // A module's `get_extra_state` may return a container of tensors. Those are no weights.
@@ -69,7 +115,24 @@ mod tests {
     use super::find;
 
     fn weights(tree: &str) -> Option<Vec<(String, usize)>> {
-        find(&tree.replace('T', r#"{"array":"torch"}"#)).ok()
+        find(&tree.replace('T', r#"{"array":"torch"}"#), None).ok()
+    }
+
+    #[test]
+    fn a_wrapped_model_is_chosen_only_if_it_has_all_tensors() {
+        let names = |second: &str, module| {
+            let notes = r#"["extra/trainer",{"dict":[["latest",{"dict":[["pretrained","[\"net\"]"]]}]]}]"#;
+            let tree = format!(r#"{{"dict":[{notes},["model",{{"dict":[["net.a",T],["{second}",T]]}}]]}}"#);
+            match find(&tree.replace('T', r#"{"array":"torch"}"#), module) {
+                Ok(weights) => Vec::from_iter(weights.into_iter().map(|(name, _)| name)).join(" "),
+                Err(error) => error.to_string(),
+            }
+        };
+        assert_eq!(names("net.b", None), "a b");
+        assert_eq!(names("net.b", Some(".")), "net.a net.b");
+        assert_eq!(names("network.b", Some("net")), "a");
+        assert!(names("network.b", None).contains("add `--module net`"));
+        assert!(names("net.b", Some("ne")).contains("no tensors in a submodule"));
     }
 
     #[test]
