@@ -76,9 +76,9 @@ NO_FENCING = [
 ]
 # Hosts remember how far the job has got, and a leader that they find behind steps down.
 HOSTS_OBEY_ANYONE = [
-    never("protocol/src/host/mod.rs", "!self.witness.accepts(&record.commit)"),
+    never("protocol/src/host/following.rs", "!self.witness.accepts(&record.commit)"),
     Edit(
-        "protocol/src/host/mod.rs",
+        "protocol/src/host/following.rs",
         "(self.cx.leader, self.inquiry) = (None, Some((link, inquiry)));",
         "self.inquiry = Some((link, inquiry));",
     ),

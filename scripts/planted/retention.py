@@ -9,7 +9,7 @@ WANTED = "protocol/src/coordinator/durability/retention/wanted.rs"
 FALLBACK = "protocol/src/coordinator/durability/retention/fallback.rs"
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
 WITNESS = "protocol/src/host/persist/witness.rs"
-HOST = "protocol/src/host/mod.rs"
+TRIMMING = "protocol/src/host/persist/trimming.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 
 RETENTION = [
@@ -121,12 +121,12 @@ RETENTION = [
     ),
     scripted(
         "full-disk-trims-without-leader",
-        [Edit(HOST, "is_in_use = self.has_live_leader() &&", "is_in_use =")],
+        [Edit(TRIMMING, "is_in_use = self.has_live_leader() &&", "is_in_use =")],
         "a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapshot",
     ),
     scripted(
         "full-disk-trims-after-decision",
-        [Edit(HOST, "committed.id.generation == self.cx.job", "committed.id.generation <= self.cx.job")],
+        [Edit(TRIMMING, "committed.id.generation == self.cx.job", "committed.id.generation <= self.cx.job")],
         "a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapshot",
     ),
     # The oracle's excuse for a deletion across a rollback does not hide this.

@@ -10,7 +10,7 @@ STEP_PATH = [
     ),
     scripted(
         "voter-follows-an-undecided-term",
-        [Edit("protocol/src/host/mod.rs", "|| self.can_decide_attempt(&record)", "")],
+        [Edit("protocol/src/host/following.rs", "|| self.can_decide_attempt(&record)", "")],
         "whichever_voter_returns_first_decides_an_undecided_attempt",
     ),
     scripted(
@@ -27,7 +27,7 @@ STEP_PATH = [
         "tie-forgotten-at-a-takeover",
         [
             Edit(
-                "protocol/src/host/mod.rs",
+                "protocol/src/host/following.rs",
                 "self.cx.has_answered_inquiry = false;",
                 "self.cx.has_answered_inquiry = false; if is_new_leader { self.forget_ties(); }",
             )

@@ -1,14 +1,22 @@
-//! The host's events that concern joiners: the leader's orders, shards that are passed on, and followers' requests.
+//! The host's events that concern joiners: the leader's orders, fetches, shards that are passed on, and followers' requests.
 
-use crate::host::Host;
+use crate::host::{Host, Wanted};
 use crate::message::{JoinMessage, Ticket};
 use crate::piece::PieceKey;
+use crate::transfer::FetchFailure;
 use crate::{AttemptId, Time};
 
 impl Host {
     /// Learners ask the members for the state however short the log is. This is for the simulator, whose steps are a few bytes.
     pub fn prefer_frozen_states(&mut self) {
         self.supply.prefer_frozen_states();
+    }
+
+    /// After a failure, the buffers keep the pieces that have arrived.
+    pub fn handle_fetched(&mut self, now: Time, what: &Wanted, outcome: Result<(), FetchFailure>) {
+        self.cx.now = self.clock.advance(now);
+        self.supply.handle_fetched(&mut self.cx, what, outcome);
+        self.tend_workers();
     }
 
     /// A member has passed on a shard of so many bytes, which is now in its buffer.
