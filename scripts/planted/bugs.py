@@ -163,8 +163,8 @@ NO_SENIORITY = [never("protocol/src/mismatch/seniority.rs", "hosts.len() == 1 &&
 ENDLESS_RELOADS = [
     Edit(
         WORKERS,
-        "(worker.is_flushing, worker.is_away) = (false, false);",
-        "(worker.is_flushing, worker.is_away) = (false, false);"
+        "(worker.flush, worker.is_away) = (Flush::None, false);",
+        "(worker.flush, worker.is_away) = (Flush::None, false);"
         "if worker.checks.has_drifted() && worker.tenure.is_none() && step.0 % 4 == 3 && cx.now.as_millis() % 2 == 0 "
         "{ worker.forget_state(); }",
     ),

@@ -286,7 +286,7 @@ SCRIPTED = [
     ),
     scripted(
         "evicted-worker-not-told",
-        [Edit(WORKERS, "is told again.\n                worker.ended = false;", "\nworker.ended &= worker.going;")],
+        [Edit(WORKERS, "is told again.\n                worker.dismissal.forget_telling();", "\nif !worker.is_leaving() { worker.dismissal.forget_telling(); }")],
         "an_evicted_worker_that_has_ignored_the_end_is_told_again",
     ),
     scripted(

@@ -13,6 +13,7 @@
 
 use std::time::Duration;
 
+use super::workers::Worker;
 use super::{Action, Exit, Host};
 use crate::clock::ms;
 use crate::departure::{COPY_STANDSTILL, KeepReason, LINGER};
@@ -124,7 +125,7 @@ impl Host {
     /// All of the host's workers leave at the next boundary.
     pub fn handle_leaving(&mut self) {
         self.leaving = true;
-        self.workers.values_mut().for_each(|worker| worker.going = true);
+        self.workers.values_mut().for_each(Worker::give_notice);
     }
 
     /// No worker is left, or to come. [`Action::Exit`] follows once the job can do without this host.
@@ -138,7 +139,7 @@ impl Host {
 
     pub(super) fn follow_workers_notices(&mut self) {
         if !self.workers.is_empty() && !self.leaving {
-            let do_all_go = self.starting == 0 && self.workers.values().all(|worker| worker.going);
+            let do_all_go = self.starting == 0 && self.workers.values().all(Worker::is_leaving);
             self.departure.workers_noticed = do_all_go.then_some(self.cx.now);
         }
     }

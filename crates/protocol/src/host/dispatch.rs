@@ -167,7 +167,7 @@ impl Host {
                 let after = self.cx.job.agreed;
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged { after }));
             }
-            ToHost::Faulty(serial, why) => self.for_workers(&[serial], |worker| worker.fault = Some(why.clone())),
+            ToHost::Faulty(serial, why) => self.for_workers(&[serial], |worker| worker.handle_faulty(&why)),
             ToHost::FailingSamples(samples) => {
                 let now = self.cx.now;
                 for (serial, _) in self.workers.iter().filter(|(_, worker)| worker.is_in_a_loop(now)) {
@@ -192,7 +192,7 @@ impl Host {
                     self.cx.tell(serial, ToWorker::Evaluation(id, reply));
                 }
             }
-            ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
+            ToHost::Evict(serials) => self.for_workers(&serials, Worker::give_notice),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
                 self.must_reach.push(peer);

@@ -62,7 +62,7 @@ impl Host {
             held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
             applied: self.workers.values().filter_map(Worker::applied).max(),
             has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
-            has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.given_up),
+            has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.is_given_up()),
             is_resuming: self.workers.values().any(Worker::is_resuming),
             reserve: self.reserve_status(),
             archived_hashes: inquiry.sought_hashes.iter().map(|it| (*it, self.archive.hashes_of(*it))).collect(),

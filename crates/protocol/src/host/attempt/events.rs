@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Attempt, Schedule};
-use crate::host::{Host, NonFinitePart};
+use crate::host::{Host, NonFinitePart, Worker};
 use crate::message::{LinkReport, Report, ToLeader, Trouble};
 use crate::tensor::Signature;
 use crate::{AttemptId, HostId, Serial, WorkerId};
@@ -20,7 +20,7 @@ impl Host {
         let (record, host) = (&self.cx.job, self.cx.id());
         let is_evicted = |&serial: &Serial| record.is_evicted(WorkerId { host, serial });
         let evicted: Vec<Serial> = self.workers.keys().copied().filter(is_evicted).collect();
-        self.for_workers(&evicted, |worker| worker.going = true);
+        self.for_workers(&evicted, Worker::give_notice);
         self.forget_unchecked_states();
         self.supply.follow_record(&self.cx);
         self.catalogue.next_attempt();

@@ -89,7 +89,7 @@ impl Host {
     pub(in crate::host) fn save_reserve_if_cut_off(&mut self) {
         let cx = &self.cx;
         let is_cut_off = cx.since(self.last_heard.max(self.last_holdup)) >= LEADER_SILENT;
-        let is_leaving = |worker: &Worker| worker.going && worker.has_state_that_the_disk_lacks(cx);
+        let is_leaving = |worker: &Worker| worker.is_leaving() && worker.has_state_that_the_disk_lacks(cx);
         if is_cut_off
             && self.workers.values().any(is_leaving)
             && matches!(self.reserve_status(), ReserveStatus::Able(_))

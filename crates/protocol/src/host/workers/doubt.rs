@@ -72,7 +72,10 @@ impl Worker {
                 attempt != job.last_agreed || job.hash_after(job.agreed).is_some()
             }
         });
-        if self.doubt.is_none() && self.opened.is_none() && (dropped_replay.is_some() || self.must_replay(cx, serial)) {
+        if self.doubt.is_none()
+            && !self.offer.is_pending()
+            && (dropped_replay.is_some() || self.must_replay(cx, serial))
+        {
             self.doubt = Some(Doubt::Disputed);
         }
         let Some(doubt) = self.doubt.filter(|_| read.poll_complete(cx)) else { return };
@@ -126,7 +129,8 @@ impl Host {
         let is_contested = holdup.awaited == Awaited::Arbiter || job.contest.is_some();
         let undecided = (is_contested && job.hash_after(job.agreed).is_none()).then_some(job.agreed);
         let has_candidate = |worker: &Worker| worker.is_in_doubt() || (undecided.is_some() && worker.sent == undecided);
-        for (serial, worker) in self.workers.iter().filter(|(_, worker)| has_candidate(worker) && !worker.going) {
+        for (serial, worker) in self.workers.iter().filter(|(_, worker)| has_candidate(worker) && !worker.is_leaving())
+        {
             if worker.reads_messages(self.cx.now) {
                 self.cx.tell(*serial, ToWorker::Progress);
             }

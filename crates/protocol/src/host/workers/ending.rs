@@ -1,7 +1,9 @@
 //! The end of a worker's loop: when it is told to end, and when it may leave. See journal/end-of-a-loop.md.
 
 use super::missed_end::MissedEnd;
+use super::offer::Offer;
 use super::phase::Phase;
+use super::states::Flush;
 use super::{Worker, missed_end};
 use crate::host::integrity::state_checks::LastCheck;
 use crate::host::persist::saving::Saving;
@@ -18,7 +20,7 @@ impl Worker {
     pub(super) fn stays_for_snapshot(&self, cx: &Context) -> bool {
         let has_ended = self.phase.rest() == Some(Rest::Ended)
             && !self.phase.is_released()
-            && !self.going
+            && !self.is_leaving()
             && self.reached == cx.job.agreed;
         let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached)
             || cx.committed.may_store_lack_snapshot_of(self.reached)
@@ -41,7 +43,7 @@ impl Worker {
     /// Whether its loop has ended short of the newest step of a job that has taken none since the worker came. Nobody else
     /// may be there to save that step, and the worker would hand on a state that the job has left behind.
     fn must_catch_up(&self, cx: &Context) -> bool {
-        let has_ended = self.phase.has_result() && !self.phase.is_released() && !self.going;
+        let has_ended = self.phase.has_result() && !self.phase.is_released() && !self.is_leaving();
         let is_job_idle = self.agreed_at_start >= Some(cx.job.agreed);
         // The program may give `apply` other settings for its next loop, and only a saved hash would show that.
         let is_checked = self.reached < cx.job.agreed && cx.job.hash_after(self.reached.next()).is_some();
@@ -68,9 +70,9 @@ impl Worker {
         let has_result = self.phase.has_result() && self.sent.is_some();
         match LastCheck::of(&cx.job, self.reached) {
             _ if self.stays_for_snapshot(cx) || self.last_copy.stay().is_some() => false,
-            _ if self.is_in_doubt() => self.going,
+            _ if self.is_in_doubt() => self.is_leaving(),
             LastCheck::Compare(hash) if has_result => self.checks.verify(cx, serial, self.reached, hash),
-            LastCheck::Wait if has_result => self.going,
+            LastCheck::Wait if has_result => self.is_leaving(),
             _ => true,
         }
     }
@@ -80,7 +82,7 @@ impl Worker {
         let has_ended_last = self.phase.rest() == Some(Rest::Ended) && self.reached == cx.job.agreed;
         let awaits_others = has_ended_last && (cx.job.had_several_members() || self.checks.has_replayed());
         let is_unchecked = awaits_others || !self.checks.is_checked_at(self.reached);
-        self.going && is_unchecked && cx.job.hash_after(self.reached).is_none()
+        self.is_leaving() && is_unchecked && cx.job.hash_after(self.reached).is_none()
     }
 
     /// A worker that was started after an early stop may be the first of another run. The others get nearly all of its
@@ -109,22 +111,22 @@ impl Worker {
     /// The worker is in a loop again, if it was resting.
     pub(super) fn stop_resting(&mut self) {
         if self.phase.rest().is_some() {
-            (self.phase, self.ended, self.finished_by) = (Phase::Running, false, None);
+            (self.phase, self.finished_by) = (Phase::Running, None);
+            self.dismissal.forget_telling();
             self.last_copy.end_stay();
         }
     }
 
     /// A worker that is due to leave doesn't wait for ever for a commit record. See [`crate::notice`].
     pub(super) fn release_if_detained(&mut self, cx: &mut Context, serial: Serial) {
-        let awaited = self.awaited.as_ref().map(|awaited| awaited.step.attempt);
-        let attempt = awaited.or(self.dropped.and(self.opened)).filter(|_| self.going);
+        let attempt = self.offer.decided().filter(|_| self.is_leaving());
         self.detained_since = attempt.map(|_| self.detained_since.unwrap_or(cx.now));
         if let Some((attempt, since)) = attempt.zip(self.detained_since)
             && cx.since(since) >= self.commit_patience(cx)
         {
-            (self.opened, self.awaited, self.dropped) = (None, None, None);
+            self.offer = Offer::None;
             self.presence.leave_loop();
-            self.ended = true;
+            self.dismissal.tell();
             cx.tell(serial, ToWorker::End(Ending::Preempted));
             cx.tell(serial, ToWorker::Forgotten(attempt));
         }
@@ -132,16 +134,16 @@ impl Worker {
 
     /// Nor does it wait for ever for the steps that it has applied with `advance`.
     pub(super) fn end_stalled_flush(&mut self, cx: &mut Context, serial: Serial) {
-        let is_detained = self.going && self.waits_for_commit();
-        self.flush_stalled_since = is_detained.then(|| self.flush_stalled_since.unwrap_or(cx.now));
-        if self.flush_stalled_since.is_some_and(|since| cx.since(since) >= self.commit_patience(cx)) {
-            self.is_flushing = false;
+        if !self.is_leaving() || !self.waits_for_commit() {
+            self.flush.handle_progress();
+        } else if self.flush.stall(cx.now) >= self.commit_patience(cx) {
+            self.flush = Flush::None;
             cx.tell(serial, ToWorker::StopWaiting);
         }
     }
 
     pub(super) fn end(&mut self, cx: &mut Context, serial: Serial, ending: Ending) {
-        if !std::mem::replace(&mut self.ended, true) {
+        if self.dismissal.tell() {
             cx.tell(serial, ToWorker::End(ending));
         }
     }
@@ -157,7 +159,7 @@ fn is_inside_a_loop(job: &JobState, step: Step) -> bool {
 impl Host {
     /// The leader says that the bytes which the job waits for are moving.
     pub(in crate::host) fn handle_progress(&mut self) {
-        self.workers.values_mut().for_each(|worker| worker.flush_stalled_since = None);
+        self.workers.values_mut().for_each(|worker| worker.flush.handle_progress());
         self.pass_on(&ToWorker::Progress, |_| true);
     }
 
@@ -199,13 +201,17 @@ impl Host {
     pub(super) fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let cx = &mut self.cx;
         let is_saving = self.saving.as_ref().is_some_and(Saving::is_under_way);
-        if member || !worker.ended {
+        if member || !worker.dismissal.is_told() {
             worker.was_removed = !member;
         }
         worker.remember_hash(cx);
         let has_left_behind =
             worker.phase.rest() == Some(Rest::Left) && !worker.phase.is_released() && worker.reached < cx.job.agreed;
-        if !member && !worker.ended && (worker.phase.rest().is_none() || has_left_behind) && worker.opened.is_none() {
+        if !member
+            && !worker.dismissal.is_told()
+            && (worker.phase.rest().is_none() || has_left_behind)
+            && !worker.offer.is_pending()
+        {
             worker.begin_stay(cx);
         }
         worker.update_stay(cx, member, is_saving);
@@ -228,15 +234,15 @@ impl Host {
                 let is_unchecked = worker.leaves_unchecked(cx);
                 cx.tell(serial, if is_unchecked { ToWorker::ReleasedUnchecked } else { ToWorker::Released });
             }
-        } else if worker.going
-            && worker.opened.is_none()
+        } else if worker.is_leaving()
+            && !worker.offer.is_pending()
             && worker.last_copy.stay().is_none()
             && !(member && (cx.job.can_step() || worker.is_behind_with_last_copy(cx)))
         {
             worker.end(cx, serial, Ending::Preempted);
         } else if current && cx.job.cursor.is_exhausted(worker.introduction.pace) {
             worker.end(cx, serial, Ending::Finished);
-        } else if current && cx.job.stopped && !worker.ended && worker.poll_checked(cx, serial) {
+        } else if current && cx.job.stopped && !worker.dismissal.is_told() && worker.poll_checked(cx, serial) {
             // A stop may come after the last step, when a spare has already replayed that without hashing.
             worker.end(cx, serial, Ending::Stopped);
         }

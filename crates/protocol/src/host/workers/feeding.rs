@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use super::Worker;
+use super::offer::{Awaited, Offer};
 use super::phase::Presence;
 use super::second_opinion::Opinion;
-use super::{Awaited, Worker};
+use super::states::{Fitness, Flush, Judgement, Readiness};
 use crate::audit::SavedHash;
 use crate::host::attempt::aborts::Aborts;
 use crate::host::learning::supply;
@@ -25,8 +27,10 @@ impl Worker {
         let step = step.min(cx.committed.step);
         if self.confirmed < step {
             self.confirmed = step;
-            self.flush_stalled_since = None;
-            self.is_flushing &= self.given > Some(self.confirmed);
+            self.flush.handle_progress();
+            if self.given <= Some(step) {
+                self.flush = Flush::None;
+            }
             cx.tell(serial, ToWorker::Committed(self.confirmed));
         }
     }
@@ -55,7 +59,7 @@ impl Worker {
 
     /// A reason for the host's log, and the worker's own error.
     fn reason_to_give_up(&self, cx: &Context) -> Option<(&'static str, ToWorker<Buffer>)> {
-        if let Some(why) = &self.fault {
+        if let Fitness::Faulty(why) = &self.fitness {
             return Some(("a worker's gradients were not finite again and again", ToWorker::Faulty(why.clone())));
         }
         let why = self.checks.verdict()? + cx.job.format.way_back();
@@ -69,7 +73,7 @@ impl Worker {
 
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
         let AgreedStep { attempt, step, epoch, state_hash, format, non_finite, .. } = *commit;
-        let took_part = self.opened.take() == Some(attempt);
+        let took_part = std::mem::take(&mut self.offer).attempt() == Some(attempt);
         let saved = cx.job.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
         let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
         let reports = !took_part && (self.must_report == Some(attempt) || (!is_member && is_hash_wanted(cx, step)));
@@ -106,18 +110,21 @@ impl Host {
         let Self { cx, supply, result_hashes, trial_read, .. } = self;
         worker.confirm(cx, serial, worker.given.unwrap_or_default());
         worker.checks.settle_tie(&cx.job);
-        if let Some((reason, error)) = worker.reason_to_give_up(cx) {
-            if !std::mem::replace(&mut worker.given_up, true) {
-                cx.out.push_back(Action::GiveUp { reason, launch: worker.introduction.launch });
-                cx.tell(serial, error);
-            }
-            worker.ended = true;
+        if !worker.is_given_up()
+            && let Some((reason, error)) = worker.reason_to_give_up(cx)
+        {
+            worker.fitness = Fitness::GivenUp;
+            cx.out.push_back(Action::GiveUp { reason, launch: worker.introduction.launch });
+            cx.tell(serial, error);
+        }
+        if worker.is_given_up() {
+            worker.dismissal.tell();
             return;
         }
-        let is_due = |awaited: &mut Awaited| awaited.advances || awaited.step.step <= cx.committed.step;
-        if let Some(Awaited { step, is_last, .. }) = worker.awaited.take_if(is_due) {
+        let is_due = |awaited: &&Awaited| awaited.advances || awaited.step.step <= cx.committed.step;
+        if let Some(Awaited { step, is_last, .. }) = worker.offer.awaited().filter(is_due).cloned() {
             worker.apply(cx, serial, &step);
-            if worker.going && is_last {
+            if worker.is_leaving() && is_last {
                 worker.end(cx, serial, Ending::Preempted);
             }
         }
@@ -130,8 +137,8 @@ impl Host {
         if worker.catch_up.is_working() && !away {
             supply.note_progress(cx.now);
         }
-        if worker.is_done() || worker.opened.is_some() || worker.is_in_doubt() || (away && !cx.job.finished) {
-            (worker.candidate, worker.is_stranded) = (false, false);
+        if worker.is_done() || worker.offer.is_pending() || worker.is_in_doubt() || (away && !cx.job.finished) {
+            worker.readiness = Readiness::NotReady;
             return;
         }
         // After a finish the other hosts are about to go, so the last snapshot is fetched even for one that is away.
@@ -153,7 +160,7 @@ impl Host {
                 Some(Feed::Apply(commit)) if commit.step > worker.last_to_replay(cx, serial) => break,
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {
-                    let (image, healing) = (Buffer::Snapshot(manifest.id), std::mem::take(&mut worker.healing));
+                    let (image, healing) = (Buffer::Snapshot(manifest.id), worker.judgement.is_wrong());
                     worker.confirm(cx, serial, manifest.step);
                     worker.given = worker.given.max(Some(manifest.step));
                     let (step, model) = (manifest.step, manifest.model);
@@ -164,7 +171,7 @@ impl Host {
                     let Manifest { step, attempt, state_hash, .. } = *manifest;
                     let cursor = manifest.cursor.clone();
                     worker.last_sent = Some(AppliedStep { step, attempt, cursor, hash: Some(state_hash) });
-                    worker.is_unjudged = true;
+                    worker.judgement = Judgement::Reloaded;
                     worker.checks.handle_loaded();
                     supply.handle_load(&manifest);
                     worker.catch_up.handle_load(cx.now, &manifest);
@@ -180,21 +187,29 @@ impl Host {
             // It may not be given the later steps yet, but its host may be the only one that can save them.
             supply.fetch_unsaved(cx, released);
         }
-        worker.is_stranded = supply.strands(cx, worker.sent) && !member && !away;
+        let is_stranded = supply.strands(cx, worker.sent) && !member && !away;
         // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
         let behind = worker.last_to_replay(cx, serial).0.saturating_sub(worker.reached.0);
-        let keeps_up =
-            worker.presence.is_in_loop() && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
+        let keeps_up = worker.presence.is_in_loop()
+            && worker.sent.is_some()
+            && (behind == 0 || (worker.readiness.is_candidate() && behind <= 2));
         // As a member of a job that stands still, it could neither take a step nor save its state.
-        let must_save = worker.is_stranded && !cx.job.can_step() && cx.job.commit.store.is_none();
+        let must_save = is_stranded && !cx.job.can_step() && cx.job.commit.store.is_none();
         let keeps_up = keeps_up && !worker.catch_up.awaits_commit(cx);
-        worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended && !must_save;
+        let is_candidate =
+            keeps_up && !member && !away && !worker.is_leaving() && !worker.dismissal.is_told() && !must_save;
+        worker.readiness = match (is_candidate, is_stranded) {
+            (false, false) => Readiness::NotReady,
+            (false, true) => Readiness::Stranded,
+            (true, false) => Readiness::Candidate,
+            (true, true) => Readiness::StrandedCandidate,
+        };
     }
 
     pub(super) fn offer(&mut self, serial: Serial, worker: &mut Worker, crews: &mut Option<Arc<Crews>>) {
         let cx = &mut self.cx;
         let Some(attempt) =
-            self.attempt.as_ref().filter(|_| worker.sent == Some(cx.job.agreed) && worker.opened.is_none())
+            self.attempt.as_ref().filter(|_| worker.sent == Some(cx.job.agreed) && !worker.offer.is_pending())
         else {
             return;
         };
@@ -213,7 +228,8 @@ impl Host {
                 .map(|crew| (crew.host.id, crew.members.iter().map(|member| member.serial).collect()));
             opening.members = Some(crews.get_or_insert_with(|| Arc::new(all.collect())).clone());
         }
-        (worker.opened, worker.candidate) = (Some(attempt.id), false);
+        worker.offer = Offer::Open(attempt.id);
+        worker.readiness.end_candidacy();
         cx.tell(serial, ToWorker::Open(opening));
     }
 }

@@ -11,6 +11,8 @@
 //!
 //! Other hosts load the state only while the job has members, and their workers get an error if no host is exempt.
 
+use std::collections::BTreeSet;
+
 use super::Worker;
 use crate::host::Host;
 use crate::local::ToWorker;
@@ -25,11 +27,17 @@ const REFUSAL: &str = "a worker has failed or was stopped before this job's firs
 pub struct FirstTry {
     /// The host has followed the job while it had no failed first try.
     is_of_first_try: bool,
+    /// The workers that have been asked to compare their own initial state with the job's.
+    asked: BTreeSet<Serial>,
     /// Whether a worker that was asked has the saved initial state as its own.
     has_saved_state: Option<bool>,
 }
 
 impl FirstTry {
+    pub(super) fn handle_gone(&mut self, serial: Serial) {
+        self.asked.remove(&serial);
+    }
+
     pub(super) fn handle_compared(&mut self, is_same: bool) {
         self.has_saved_state = self.has_saved_state.max(Some(is_same));
     }
@@ -70,7 +78,7 @@ impl Host {
     }
 
     fn accepts_first_state(&self) -> bool {
-        let FirstTry { is_of_first_try, has_saved_state } = self.first_try;
+        let FirstTry { is_of_first_try, has_saved_state, .. } = self.first_try;
         let is_mended = [Step(0), self.cx.job.commit.began_at].map(Some).contains(&self.mended_after);
         is_of_first_try || has_saved_state == Some(true) || is_mended
     }
@@ -82,7 +90,7 @@ impl Host {
             // A worker that has failed may be waiting for its restart.
             self.workers.is_empty() && self.first_slot.is_some() && !self.leaving && !self.departure.is_ready()
         } else {
-            let is_awaited = self.starting > 0 || self.workers.values().any(|worker| worker.is_comparing);
+            let is_awaited = self.starting > 0 || !self.first_try.asked.is_empty();
             self.first_try.has_saved_state.is_none() && is_awaited
         };
         (!is_open).then_some(is_exempt)
@@ -97,7 +105,7 @@ impl Host {
         let has_members = !job.membership.is_empty();
         if let Some(hash) = job.hash_after(job.commit.began_at)
             && self.may_found(worker)
-            && !std::mem::replace(&mut worker.is_comparing, true)
+            && self.first_try.asked.insert(serial)
         {
             self.cx.tell(serial, ToWorker::CompareInitialState(hash));
         }
@@ -105,7 +113,7 @@ impl Host {
     }
 
     pub(in crate::host) fn refuse_first_state(&mut self, serials: Vec<Serial>) {
-        self.for_workers(&serials, |worker| worker.ended = true);
+        self.for_workers(&serials, |worker| _ = worker.dismissal.tell());
         serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Incompatible(REFUSAL.into())));
     }
 }

@@ -11,13 +11,10 @@ impl Host {
             "only the ledger's attempt is open"
         );
         for worker in self.workers.values() {
-            assert!(
-                worker.awaited.is_none() || worker.opened.is_some(),
-                "a worker awaits only a step that it was offered"
-            );
+            assert!(worker.sent.is_none() || worker.last_sent.is_some(), "a state comes from a step that was sent");
             assert!(worker.computed.is_none() || worker.sent.is_some(), "a worker with a result has a state");
-            assert!(!worker.candidate || worker.sent.is_some(), "a candidate has a state");
-            assert!(!worker.candidate || !worker.is_done(), "a candidate is in its loop");
+            assert!(!worker.readiness.is_candidate() || worker.sent.is_some(), "a candidate has a state");
+            assert!(!worker.readiness.is_candidate() || !worker.is_done(), "a candidate is in its loop");
         }
     }
 }

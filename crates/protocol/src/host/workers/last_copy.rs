@@ -62,7 +62,7 @@ pub(super) struct Stay {
 impl Worker {
     /// Begins the stay of a worker outside the membership, if one is due.
     pub(super) fn begin_stay(&mut self, cx: &Context) {
-        if self.going && matches!(self.last_copy, LastCopy::MayStay) && self.may_have_last_copy(cx) {
+        if self.is_leaving() && matches!(self.last_copy, LastCopy::MayStay) && self.may_have_last_copy(cx) {
             let (agreed, snapshot) = (cx.job.agreed, cx.job.commit.snapshot_id());
             self.last_copy = LastCopy::Staying(Stay { since: cx.now, agreed, snapshot, replayed: cx.now });
         }
@@ -71,7 +71,8 @@ impl Worker {
     /// Whether a snapshot may be ordered of its state, although it is no member.
     pub(super) fn offers_last_copy(&self, cx: &Context) -> bool {
         let is_idle = |stay: Stay| self.is_done() || cx.since(stay.replayed) >= IDLE;
-        let is_stranded = self.is_stranded && self.sent == Some(self.reached) && self.may_have_last_copy(cx);
+        let is_stranded =
+            self.readiness.is_stranded() && self.sent == Some(self.reached) && self.may_have_last_copy(cx);
         is_stranded || self.last_copy.stay().is_some_and(is_idle)
     }
 

@@ -10,21 +10,23 @@ pub(super) mod first_try;
 mod invariants;
 mod last_copy;
 pub mod missed_end;
+mod offer;
 mod phase;
 pub mod refusals;
 mod roster;
 mod second_opinion;
+mod states;
 mod verdicts;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use self::doubt::Doubt;
 use self::last_copy::LastCopy;
 use self::missed_end::MissedEnd;
+use self::offer::Offer;
 use self::phase::{Phase, Presence};
-use self::refusals::Dropped;
 use self::second_opinion::Opinion;
+use self::states::{Dismissal, Fitness, Flush, Judgement, Readiness};
 use super::attempt::aborts::Aborts;
 use super::attempt::{Attempt, Scribble};
 use super::integrity::state_checks::StateChecks;
@@ -37,7 +39,6 @@ use crate::message::{Rest, ToLeader, Trouble};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
 use crate::reserve::AppliedStep;
-use crate::saved::AgreedStep;
 use crate::weight::Weight;
 use crate::{AttemptId, Epoch, Serial, Step, Time, WorkerId};
 
@@ -54,17 +55,10 @@ pub struct Worker {
     reached: Step,
     /// The last step that it was sent.
     last_sent: Option<AppliedStep>,
-    /// It has had a state of the job's, so its own initial one is gone.
-    has_lost_initial_state: bool,
-    /// It has been asked to compare its own initial state with the job's.
-    is_comparing: bool,
     presence: Presence,
     /// It has been told that an attempt is void, and has not asked for a step since.
     is_away: bool,
-    healing: bool,
-    /// It has been sent a snapshot to load and has hashed or copied nothing for the leader since, so a verdict that
-    /// arrives now is about the state that it had before.
-    is_unjudged: bool,
+    judgement: Judgement,
     /// Its state is the result of this attempt, in which it took part.
     computed: Option<AttemptId>,
     opinion: Opinion,
@@ -79,21 +73,13 @@ pub struct Worker {
     checks: StateChecks,
     catch_up: CatchUp,
     aborts: Aborts,
-    candidate: bool,
-    /// The attempt that it was offered and has had no verdict on.
-    opened: Option<AttemptId>,
-    /// That attempt is agreed, and the worker has yet to be given its results.
-    awaited: Option<Awaited>,
-    /// A new leader has dropped that attempt, and the worker may not be told so yet.
-    dropped: Option<Dropped>,
-    /// It has been told that this attempt is void before any leader said so.
-    refused: Option<AttemptId>,
+    readiness: Readiness,
+    offer: Offer,
     /// The newest step that it has been given, even if its state has since been found wrong.
     given: Option<Step>,
     /// The last step that it has been told is committed.
     confirmed: Step,
-    /// It waits for the commit of what it has been given.
-    is_flushing: bool,
+    flush: Flush,
     knows_members_of: Option<Epoch>,
     tenure: Option<Tenure>,
     phase: Phase,
@@ -101,18 +87,12 @@ pub struct Worker {
     finished_by: Option<AttemptId>,
     /// It has left its loop early as a member, with the result of this attempt.
     left_by: Option<AttemptId>,
-    /// It is to leave at the next boundary; and has been told to end its loop.
-    pub going: bool,
-    ended: bool,
+    dismissal: Dismissal,
     /// Since when it has been due to leave, and held by a verdict that waits for a commit record.
     detained_since: Option<Time>,
-    /// Since when it has been due to leave, and in a flush in which nothing has been committed or saved.
-    flush_stalled_since: Option<Time>,
     last_copy: LastCopy,
     /// It has been outside the membership since before it was told to end its loop.
     was_removed: bool,
-    /// It is a learner whose next step can be fetched from nowhere.
-    is_stranded: bool,
     missed_end: MissedEnd,
     /// When the leader last gave it a reason to wait for a state that it lacks.
     kept_waiting: Option<Time>,
@@ -122,19 +102,7 @@ pub struct Worker {
     agreed_at_start: Option<Step>,
     /// It has been told to replay up to this step, beyond the end of its loop. That is tried only once.
     catch_up_to: Option<Step>,
-    /// The error from [`crate::message::ToHost::Faulty`].
-    pub fault: Option<String>,
-    /// It has been told that it has drifted too often, or is faulty.
-    pub given_up: bool,
-}
-
-#[derive(Clone, Debug)]
-struct Awaited {
-    step: Arc<AgreedStep>,
-    /// The leader was told that the worker leaves after this step.
-    is_last: bool,
-    /// The worker applies it without waiting for its commit.
-    advances: bool,
+    fitness: Fitness,
 }
 
 impl Worker {
@@ -149,7 +117,7 @@ impl Worker {
 
     /// Whether it has the result of this agreed attempt from taking part in it, or is about to.
     pub fn has_taken_part_in(&self, attempt: AttemptId) -> bool {
-        [self.computed, self.opened].contains(&Some(attempt))
+        [self.computed, self.offer.attempt()].contains(&Some(attempt))
     }
 
     /// Whether it is awake, and neither rests nor has ended.
@@ -159,11 +127,30 @@ impl Worker {
 
     /// Whether a verdict of the leader can be about its present state.
     pub fn may_be_judged(&self) -> bool {
-        !self.is_unjudged
+        self.judgement.has_shown_state()
+    }
+
+    /// Whether it has had a notice or is evicted.
+    pub fn is_leaving(&self) -> bool {
+        self.dismissal.is_leaving()
+    }
+
+    pub fn give_notice(&mut self) {
+        self.dismissal.give_notice();
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.fitness == Fitness::GivenUp
+    }
+
+    pub fn handle_faulty(&mut self, why: &str) {
+        if !self.is_given_up() {
+            self.fitness = Fitness::Faulty(why.into());
+        }
     }
 
     pub fn heal(&mut self) {
-        if !std::mem::replace(&mut self.healing, true) {
+        if self.judgement.find_wrong() {
             self.checks.handle_drifted();
         }
         self.reload();
@@ -171,7 +158,7 @@ impl Worker {
 
     /// Without the `hash` of its whole state, nothing can show later whether this worker had drifted.
     pub fn handle_tie(&mut self, step: Step, hash: Option<u64>) {
-        if !std::mem::replace(&mut self.healing, true)
+        if self.judgement.find_wrong()
             && let Some(hash) = hash
         {
             self.checks.handle_tied(step, hash);
@@ -181,13 +168,15 @@ impl Worker {
 
     /// A worker whose state is wrong ignores any word that the job is over, and is told again once it has the job's.
     fn reload(&mut self) {
-        self.ended &= self.going || self.given_up;
+        if !self.is_leaving() && !self.is_given_up() {
+            self.dismissal.forget_telling();
+        }
         self.forget_state();
     }
 
     pub fn forget_state(&mut self) {
-        self.has_lost_initial_state |= self.sent.is_some();
-        (self.sent, self.candidate, self.computed, self.opinion) = (None, false, None, Opinion::NotAsked);
+        self.readiness.end_candidacy();
+        (self.sent, self.computed, self.opinion) = (None, None, Opinion::NotAsked);
         (self.outlived_members, self.doubt) = (None, None);
     }
 
@@ -207,18 +196,18 @@ impl Worker {
 
     /// Whether it is in a flush that has yet to return.
     pub fn waits_for_commit(&self) -> bool {
-        self.is_flushing && self.reached > self.confirmed
+        self.flush.is_waiting() && self.reached > self.confirmed
     }
 
     /// Whether it is in a `flush`, or in a `commit` whose step is agreed. Either way, its wait is the job's.
     pub(super) fn is_held_by_saving(&self) -> bool {
-        self.waits_for_commit() || self.awaited.is_some()
+        self.waits_for_commit() || self.offer.awaited().is_some()
     }
 
     /// The last step in its state, if it has handled all that it was sent, and is there to copy that state.
     pub(super) fn steady_step(&self, cx: &Context) -> Option<Step> {
         // A member that has left its loop on a notice of its own waits for its release.
-        let has_left = self.going && self.phase.rest() == Some(Rest::Left) && !self.phase.is_released();
+        let has_left = self.is_leaving() && self.phase.rest() == Some(Rest::Left) && !self.phase.is_released();
         let is_there =
             (self.presence.is_in_loop() || has_left || self.waits_at(cx).is_some()) && self.silence(cx.now).is_none();
         self.sent.filter(|sent| *sent == self.reached && is_there)
@@ -226,7 +215,7 @@ impl Worker {
 
     /// Whether it has been offered this attempt, and has had no verdict on it.
     pub(super) fn has_opened(&self, attempt: AttemptId) -> bool {
-        self.opened == Some(attempt) && self.refused != Some(attempt)
+        matches!(self.offer, Offer::Open(open) if open == attempt)
     }
 
     pub(super) fn is_sound(&self) -> bool {
@@ -255,16 +244,18 @@ impl Host {
     pub fn handle_attached(&mut self, now: Time, serial: Serial, introduction: Introduction) {
         self.cx.now = self.clock.advance(now);
         let now = self.cx.now;
-        let going = self.leaving || self.cx.job.is_evicted(WorkerId { host: self.cx.id(), serial });
-        self.workers.insert(serial, Worker { introduction, attached: now, heard: now, going, ..Worker::default() });
+        let is_leaving = self.leaving || self.cx.job.is_evicted(WorkerId { host: self.cx.id(), serial });
+        let dismissal = if is_leaving { Dismissal::DueToLeave } else { Dismissal::Stays };
+        self.workers.insert(serial, Worker { introduction, attached: now, heard: now, dismissal, ..Worker::default() });
         self.tend_workers();
     }
 
     pub fn handle_gone(&mut self, serial: Serial) {
+        self.first_try.handle_gone(serial);
         if let Some(worker) = self.workers.remove(&serial) {
             self.finished_by = worker.finished_by.or(self.finished_by);
-            let had_no_state = !worker.phase.is_released() || worker.healing;
-            self.left_by = worker.left_by.filter(|_| had_no_state && !worker.going).or(self.left_by);
+            let had_no_state = !worker.phase.is_released() || worker.judgement.is_wrong();
+            self.left_by = worker.left_by.filter(|_| had_no_state && !worker.is_leaving()).or(self.left_by);
             if let Some(tenure) = worker.tenure.filter(|_| self.crew.0.contains(&serial)) {
                 self.last_tenures.insert(serial, tenure);
             }
@@ -312,7 +303,9 @@ impl Host {
         let Self { cx, workers, attempt, .. } = self;
         let Some(worker) = workers.get_mut(&serial) else { return };
         worker.heard = cx.now;
-        worker.is_unjudged &= !shows_state(&message);
+        if shows_state(&message) {
+            worker.judgement.handle_shown();
+        }
         let seated = |id: AttemptId| attempt.as_ref().filter(|attempt| attempt.id == id)?.seat_of(serial);
         match message {
             ToAgent::Wait(id, key) => {
@@ -329,7 +322,7 @@ impl Host {
                         attempt.handle_end_of_loop(seat);
                     }
                     attempt.handle_close(cx, seat, hashes, last, finish, |serial| {
-                        workers.get(&serial).is_some_and(|worker| worker.going)
+                        workers.get(&serial).is_some_and(Worker::is_leaving)
                     });
                 }
                 return;
@@ -362,7 +355,7 @@ impl Host {
             ToAgent::Reached(step) => {
                 worker.stop_resting();
                 (worker.reached, worker.presence) = (step, Presence::InLoop);
-                (worker.is_flushing, worker.is_away) = (false, false);
+                (worker.flush, worker.is_away) = (Flush::None, false);
                 worker.catch_up.handle_reached(cx, step);
                 self.failed_replays.handle_reached(step);
             }
@@ -386,20 +379,24 @@ impl Host {
             }
             ToAgent::Scalars(scalars) => cx.send(ToLeader::Scalars(scalars)),
             ToAgent::Flush => {
-                worker.is_flushing = worker.given > Some(worker.confirmed);
+                if worker.given <= Some(worker.confirmed) {
+                    worker.flush = Flush::None;
+                } else if !worker.flush.is_waiting() {
+                    worker.flush = Flush::Waiting;
+                }
                 cx.send(ToLeader::Flush);
             }
             ToAgent::ComparedInitialState { is_same } => self.first_try.handle_compared(is_same),
             ToAgent::Evaluate(request) => return self.evaluations.handle_request(cx, serial, request),
             ToAgent::Excuse(time) => return self.evaluations.handle_excuse(cx, serial, time),
-            ToAgent::Noticed => worker.going = true,
-            ToAgent::Closed => self.closed_by = worker.finished_by.filter(|_| !worker.going).or(self.closed_by),
+            ToAgent::Noticed => worker.give_notice(),
+            ToAgent::Closed => self.closed_by = worker.finished_by.filter(|_| !worker.is_leaving()).or(self.closed_by),
             ToAgent::Drifted { passed } => {
                 worker.checks.handle_failed_replay(&cx.committed, passed);
                 worker.heal();
-                (worker.opened, worker.awaited) = (None, None);
+                worker.offer = Offer::None;
                 // It has ignored any word that the job is over, and is told again.
-                worker.ended = false;
+                worker.dismissal.forget_telling();
             }
             ToAgent::Verified { request, passed } => {
                 if worker.checks.handle_verified(request, passed) {
@@ -424,7 +421,7 @@ impl Host {
                 worker.checks.handle_rest();
                 worker.phase.begin_rest(cx.now, rest, has_result);
                 worker.presence.leave_loop();
-                worker.candidate = false;
+                worker.readiness.end_candidacy();
             }
         }
         self.tend_workers();
@@ -440,7 +437,10 @@ impl Host {
         for (serial, worker) in &self.workers {
             if concerns(worker)
                 && worker.reads_messages(self.cx.now)
-                && (!busy.contains(serial) || worker.awaited.is_some() || worker.is_flushing || worker.is_in_doubt())
+                && (!busy.contains(serial)
+                    || worker.offer.awaited().is_some()
+                    || worker.flush.is_waiting()
+                    || worker.is_in_doubt())
             {
                 self.cx.tell(*serial, news.clone());
             }
@@ -471,7 +471,7 @@ impl Host {
                 let has_ended = worker.phase.has_result();
                 if (has_ended || (ends_loop && worker.phase.rest().is_none()))
                     && !worker.phase.is_released()
-                    && !worker.going
+                    && !worker.is_leaving()
                 {
                     worker.handle_tie(cx.job.agreed, None);
                     cx.tell(*serial, ToWorker::Unconfirmed);
@@ -484,10 +484,12 @@ impl Host {
     /// An agreed step shows that there are live members, whose way of counting samples is the job's.
     pub(super) fn check_paces(&mut self) {
         let pace = self.cx.job.pace;
-        for (serial, worker) in
-            self.workers.iter_mut().filter(|(_, worker)| worker.introduction.pace != pace && !worker.ended)
+        for (serial, worker) in self
+            .workers
+            .iter_mut()
+            .filter(|(_, worker)| worker.introduction.pace != pace && !worker.dismissal.is_told())
         {
-            worker.ended = true;
+            worker.dismissal.tell();
             let why = format!("this worker counts samples by {:?}, and the job by {pace:?}", worker.introduction.pace);
             self.cx.tell(*serial, ToWorker::Incompatible(why));
         }
@@ -511,7 +513,9 @@ impl Host {
             }
             worker.ask_for_opinion(&mut self.cx, serial, member);
             // A lone host saves only one snapshot, which must be of its newest state.
-            worker.is_stranded &= worker.sent >= newest;
+            if worker.sent < newest {
+                worker.readiness.end_stranding();
+            }
             worker.release_if_detained(&mut self.cx, serial);
             worker.end_stalled_flush(&mut self.cx, serial);
             if !is_held {

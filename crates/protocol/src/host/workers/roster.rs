@@ -69,7 +69,10 @@ impl Host {
     pub(super) fn roster(&mut self) -> Roster {
         let (cx, crew) = (&self.cx, &self.crew.0);
         let active = |worker: &Worker| {
-            worker.phase.rest().is_none() && !worker.going && !worker.ended && worker.silence(cx.now).is_none()
+            worker.phase.rest().is_none()
+                && !worker.is_leaving()
+                && !worker.dismissal.is_told()
+                && worker.silence(cx.now).is_none()
         };
         let stalled = self.workers.iter().filter(|(_, worker)| worker.catch_up.has_stalled(cx));
         let stalled: Vec<Serial> = stalled.map(|(serial, _)| *serial).collect();
@@ -77,7 +80,8 @@ impl Host {
         let learners = || self.workers.iter().filter(|(serial, worker)| is_learner(serial) && active(worker));
         let pace = learners().next().map_or(cx.job.pace, |(_, worker)| worker.introduction.pace);
         let finished_at = cx.job.has_ended().then_some(cx.job.agreed);
-        let is_ready = |worker: &Worker| worker.candidate && finished_at.is_none_or(|last| worker.reached == last);
+        let is_ready =
+            |worker: &Worker| worker.readiness.is_candidate() && finished_at.is_none_or(|last| worker.reached == last);
         let ready = learners().filter(|(_, worker)| is_ready(worker) && worker.introduction.pace == pace);
         let member = |(&serial, worker): (&Serial, &Worker)| Member {
             serial,
@@ -90,7 +94,8 @@ impl Host {
             !crew.contains(serial) && worker.silence(cx.now).is_some_and(|silence| silence < 2 * SILENT)
         });
         // The commit that a worker waits for may need a snapshot from the others, once those are admitted.
-        let catching_up = learners().filter(|(_, worker)| !worker.candidate && worker.awaited.is_none());
+        let catching_up =
+            learners().filter(|(_, worker)| !worker.readiness.is_candidate() && worker.offer.awaited().is_none());
         let coming = self.starting + (catching_up.count() + waking.count()) as u32;
         self.gathering = (!candidates.is_empty()).then(|| self.gathering.unwrap_or(cx.now));
         let gathering = coming > 0 && self.gathering.is_some_and(|since| cx.since(since) < GATHERING);
@@ -120,7 +125,9 @@ impl Host {
         };
         let is_returning = |worker: &Worker| {
             let has_served = worker.tenure.is_some() && worker.introduction.pace == cx.job.pace;
-            has_served && !worker.going && (worker.phase.rest() == Some(Rest::Aside) || worker.candidate)
+            has_served
+                && !worker.is_leaving()
+                && (worker.phase.rest() == Some(Rest::Aside) || worker.readiness.is_candidate())
         };
         let members = || self.workers.iter().filter(|(serial, _)| crew.contains(serial));
         let leavers = members().filter(|(_, worker)| worker.phase.rest() == Some(Rest::Left));
@@ -152,7 +159,11 @@ impl Host {
                 .collect(),
             is_end_overdue: crew.iter().filter_map(|serial| self.workers.get(serial)).any(|it| it.is_end_overdue(cx)),
             has_notice: self.departure.has_notice(self.cx.now),
-            going: crew.iter().copied().filter(|serial| self.workers.get(serial).is_some_and(|it| it.going)).collect(),
+            going: crew
+                .iter()
+                .copied()
+                .filter(|serial| self.workers.get(serial).is_some_and(|it| it.is_leaving()))
+                .collect(),
             candidates,
             finished_at,
             pace,

@@ -37,9 +37,9 @@ impl Worker {
     /// Whether it can be expected to replay the newest step and to answer. One that took part in it would confirm itself.
     fn may_give_opinion(&self, cx: &Context) -> bool {
         let job = &cx.job;
-        let is_in_step = self.opened.is_some() || self.presence == Presence::RemovedInStep;
+        let is_in_step = self.offer.is_pending() || self.presence == Presence::RemovedInStep;
         let is_listening = match self.phase.rest() {
-            None => !self.going && !self.given_up && !self.waits_for_commit(),
+            None => !self.is_leaving() && !self.is_given_up() && !self.waits_for_commit(),
             Some(Rest::Ended) => self.phase.has_result() && !self.phase.is_released() && self.reached == job.agreed,
             Some(Rest::Aside | Rest::Left) => false,
         };
@@ -62,7 +62,7 @@ impl Worker {
 
     fn second_opinion(&self, cx: &Context) -> Option<SecondOpinion> {
         let has_answered = self.opinion == Opinion::Given(cx.job.last_agreed);
-        let is_stuck = self.is_stranded || self.silence(cx.now).is_some() || self.catch_up.has_stalled(cx);
+        let is_stuck = self.readiness.is_stranded() || self.silence(cx.now).is_some() || self.catch_up.has_stalled(cx);
         if has_answered || is_stuck || !self.may_give_opinion(cx) {
             return None;
         }

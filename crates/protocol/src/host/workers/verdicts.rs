@@ -1,7 +1,9 @@
 //! Telling workers what became of their attempts, and of the steps that a new leader has given up.
 
+use super::offer::{Awaited, Offer};
 use super::refusals::{Dropped, Outcome};
-use super::{Awaited, Worker, refusals};
+use super::states::Flush;
+use super::{Worker, refusals};
 use crate::host::attempt::Attempt;
 use crate::host::{Action, Context, Host};
 use crate::job_state::{Cause, JobState, Verdict};
@@ -43,12 +45,12 @@ impl Host {
         let agreed = over.results().filter(|_| verdict == Verdict::Agreed);
         let agreed = agreed.map(|own| cx.job.step(over.step).unwrap_or(own).clone());
         agreed.iter().for_each(|step| supply.hold(step.clone()));
-        let is_due = |worker: &Worker| worker.opened == Some(over.id) && worker.dropped.is_none();
+        let is_due = |worker: &Worker| worker.offer.undecided() == Some(over.id);
         for (&serial, worker) in workers.iter_mut().filter(|(_, worker)| is_due(worker)) {
             let goes_on = next.as_ref().is_some_and(|next| next.step == over.step && next.seat_of(serial).is_some());
             match (verdict, &agreed) {
                 (_, Some(step)) => {
-                    worker.awaited = Some(Awaited {
+                    worker.offer = Offer::Agreed(Awaited {
                         step: step.clone(),
                         is_last: over.was_last(serial),
                         advances: over.advances(serial),
@@ -65,30 +67,25 @@ impl Host {
             }
             // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.
             worker.presence.handle_aborted(cx.job.membership.contains(WorkerId { host: cx.id(), serial }));
-            worker.opened = None;
+            worker.offer = Offer::None;
         }
     }
 
     /// Tells a member that has not ended the open attempt that it is void, so that its loop puts the state back. No step is
-    /// agreed without this host's vote. The attempt stays its `opened` one, and so is not offered again.
+    /// agreed without this host's vote.
     pub(in crate::host) fn refuse_open_attempt(&mut self, serial: Serial) {
         let Some((attempt, worker)) = self.attempt.as_mut().zip(self.workers.get_mut(&serial)) else { return };
         attempt.refuse();
-        worker.refused = Some(attempt.id);
+        worker.offer = Offer::Refused(attempt.id);
         worker.presence.leave_loop();
         self.cx.tell(serial, ToWorker::Void { attempt: attempt.id, mismatch: None });
     }
 
     /// Tells the worker what became of an attempt that a new leader dropped, once that is certain.
     pub(super) fn settle_dropped(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
-        let Some((dropped, outcome)) = worker.dropped.and_then(|it| Some((it, it.outcome(&self.cx, &self.witness)?)))
-        else {
-            return;
-        };
-        worker.dropped = None;
-        if worker.opened.take_if(|opened| *opened == dropped.attempt).is_none() {
-            return;
-        }
+        let Offer::Dropped(dropped) = worker.offer else { return };
+        let Some(outcome) = dropped.outcome(&self.cx, &self.witness) else { return };
+        worker.offer = Offer::None;
         if !member {
             worker.presence.leave_loop();
         }
@@ -109,13 +106,14 @@ impl Host {
         given_up.into_iter().for_each(Attempt::forget_vote);
         let cx = &mut self.cx;
         for (&serial, worker) in &mut self.workers {
+            let awaited = worker.offer.awaited().map(|it| it.step.clone()).filter(|it| !shared.includes(Some(it.step)));
             if shared != Shared::Unknown && !refusals::is_fence_saved(cx, &self.witness) {
-                let awaited = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))).map(|it| it.step);
-                let step = awaited.or(voted.clone().filter(|step| worker.opened == Some(step.attempt)));
-                worker.dropped = worker.dropped.or(step.map(|it| Dropped { attempt: it.attempt, step: it.step }));
-            }
-            if let Some(Awaited { step, .. }) = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))) {
-                worker.opened = None;
+                let voted = voted.clone().filter(|step| worker.offer.undecided() == Some(step.attempt));
+                if let Some(step) = awaited.or(voted) {
+                    worker.offer = Offer::Dropped(Dropped { attempt: step.attempt, step: step.step });
+                }
+            } else if let Some(step) = awaited {
+                worker.offer = Offer::None;
                 worker.presence.leave_loop();
                 match shared {
                     Shared::Unknown => cx.tell(serial, ToWorker::Forgotten(step.attempt)),
@@ -127,11 +125,12 @@ impl Host {
                 cx.held.begin(serial);
                 cx.tell(serial, ToWorker::GivenUp(kept));
                 (worker.given, worker.confirmed) = (kept, worker.confirmed.min(kept.unwrap_or_default()));
-                (worker.is_flushing, worker.ended) = (false, false);
+                worker.flush = Flush::None;
+                worker.dismissal.forget_telling();
             }
             // If not even a snapshot is left, the job needs an initial state again, which only a new process has.
-            let changed = worker.sent.is_some() || worker.has_lost_initial_state;
-            if changed && cx.job.commit.snapshot.is_none() && !std::mem::replace(&mut worker.ended, true) {
+            let changed = worker.last_sent.is_some();
+            if changed && cx.job.commit.snapshot.is_none() && worker.dismissal.tell() {
                 let why = "the job has gone back to its very beginning, so this worker must be started again";
                 cx.tell(serial, ToWorker::Incompatible(why.into()));
             }
