@@ -5,8 +5,9 @@ from .edits import Edit, scripted
 AGREED = "protocol/src/coordinator/recovery/agreed.rs"
 COPIES = "protocol/src/coordinator/durability/replication/copies.rs"
 DISMISSAL = "protocol/src/coordinator/ending/dismissal.rs"
-LIVENESS = "protocol/src/coordinator/membership/failure_detector.rs"
+LATENESS = "protocol/src/coordinator/membership/failure_detector/lateness.rs"
 MOVING = "protocol/src/coordinator/shared/moving.rs"
+REPUTATION = "protocol/src/coordinator/membership/failure_detector/reputation.rs"
 SUPPLY = "protocol/src/host/learning/supply.rs"
 TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
 WORKER = "protocol/src/worker/mod.rs"
@@ -71,12 +72,12 @@ LEARNERS = [
     ),
     scripted(
         "straggler-for-committing",
-        [Edit(LIVENESS, "&& !began_apart", "&& (true || !began_apart)")],
+        [Edit(LATENESS, "&& !began_apart", "&& (true || !began_apart)")],
         "members_that_begin_each_long_step_after_its_commit_are_no_stragglers",
     ),
     scripted(
         "straggler-for-one-hiccup",
-        [Edit(LIVENESS, " && self.steps_served == if self.slow_returns == 0 { 1 } else { 2 }", "")],
+        [Edit(REPUTATION, " && self.steps_served == if self.slow_returns == 0 { 1 } else { 2 }", "")],
         "a_member_that_has_kept_up_since_its_return_is_not_removed_for_one_slow_step",
     ),
 ]

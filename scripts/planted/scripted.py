@@ -245,7 +245,7 @@ SCRIPTED = [
     ),
     scripted(
         "flush-counts-as-late",
-        [Edit("protocol/src/coordinator/membership/failure_detector.rs", "self.note_flushes(cx);", "")],
+        [Edit("protocol/src/coordinator/membership/failure_detector/lateness.rs", "self.note_flushes(cx);", "")],
         "a_member_that_waits_in_a_slow_flush_is_not_late",
     ),
     scripted(
