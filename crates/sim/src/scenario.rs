@@ -35,6 +35,10 @@ pub enum Rarity {
     Snapshots,
     /// Coordinators with `--keep-every`. Otherwise no run.
     Kept,
+    /// Four to nine machines, which reach the leader through delegates. Otherwise 1 run in 6.
+    Delegates,
+    /// Twelve to sixteen machines of one worker, so that a job with a store defers its audit. Otherwise no run.
+    Wide,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -150,8 +154,18 @@ impl Scenario {
         let huge = (one_in(500) || mix.always_has(Rarity::HugeState)) && !marathon;
         let (renames, ballast, reckless, sliced) = (one_in(3), one_in(80), one_in(4), one_in(2));
         let reckless = reckless || mix.always_has(Rarity::Reckless);
-        let machines = if embedded { 1 } else { pick(rng, &[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]) };
-        let crews: Vec<u32> = (0..machines).map(|_| pick(rng, &[1, 1, 2, 2, 3])).collect();
+        let (is_wide, has_delegates) = (mix.always_has(Rarity::Wide), mix.always_has(Rarity::Delegates));
+        let embedded = embedded && !is_wide && !has_delegates;
+        let machines = if is_wide {
+            pick(rng, &[12, 14, 16])
+        } else if has_delegates {
+            pick(rng, &[4, 5, 7, 9])
+        } else if embedded {
+            1
+        } else {
+            pick(rng, &[1, 2, 2, 3, 3, 3, 4, 4, 5, 7])
+        };
+        let crews: Vec<u32> = (0..machines).map(|_| if is_wide { 1 } else { pick(rng, &[1, 1, 2, 2, 3]) }).collect();
         let workers: u32 = crews.iter().sum();
         let min_workers = if rng.u32(..4) == 0 { rng.u32(1..=workers) } else { 1 };
         let max_workers = if rng.u32(..6) == 0 { rng.u32(min_workers..=workers) } else { u32::MAX };
@@ -189,7 +203,7 @@ impl Scenario {
             compute,
             latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
             zones: if steps % 7 < 5 { 1 } else { steps as usize % 7 - 3 },
-            grouping: match steps % 4 {
+            grouping: match if has_delegates { 1 } else { steps % 4 } {
                 1 => Grouping { from_hosts: 3, group_size: 3, relays_from: 2 },
                 2 => Grouping { relays_from: 3, ..Grouping::default() },
                 _ => Grouping::default(),
