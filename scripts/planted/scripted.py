@@ -44,7 +44,11 @@ SCRIPTED = [
     ),
     scripted(
         "dispute-forgotten",
-        [Edit("protocol/src/job_state.rs", "Unconfirmed => self.veteran_count() < 2,", "Unconfirmed => false,")],
+        [
+            Edit(
+                "protocol/src/job_state/results.rs", "Unconfirmed => self.veteran_count() < 2,", "Unconfirmed => false,"
+            )
+        ],
         "a_member_whose_result_another_has_disputed_is_not_believed_when_that_other_dies",
     ),
     scripted(
