@@ -12,7 +12,7 @@ import tomllib
 FAULTS = {("kill", "host"), ("vanish", "host"), ("pause", "host"), ("pause", "worker")}
 KEYS = {
     "": {"about", "seed", "duration_s", "fleet", "model", "step", "fault"},
-    "fleet": {"hosts", "workers_per_host", "coordinators", "store"},
+    "fleet": {"hosts", "workers_per_host", "coordinators", "store", "store_ms"},
     "model": {"tensors", "bytes", "sizes", "dtypes", "state_ratio"},
     "step": {"compute_ms", "jitter", "order", "samples_per_worker", "skip"},
 }
