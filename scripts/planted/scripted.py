@@ -44,7 +44,11 @@ SCRIPTED = [
     ),
     scripted(
         "dispute-forgotten",
-        [Edit("protocol/src/job_state.rs", "Unconfirmed => self.veteran_count() < 2,", "Unconfirmed => false,")],
+        [
+            Edit(
+                "protocol/src/job_state/results.rs", "Unconfirmed => self.veteran_count() < 2,", "Unconfirmed => false,"
+            )
+        ],
         "a_member_whose_result_another_has_disputed_is_not_believed_when_that_other_dies",
     ),
     scripted(
@@ -245,7 +249,7 @@ SCRIPTED = [
     ),
     scripted(
         "flush-counts-as-late",
-        [Edit("protocol/src/coordinator/membership/failure_detector.rs", "self.note_flushes(cx);", "")],
+        [Edit("protocol/src/coordinator/membership/failure_detector/lateness.rs", "self.note_flushes(cx);", "")],
         "a_member_that_waits_in_a_slow_flush_is_not_late",
     ),
     scripted(
