@@ -290,7 +290,13 @@ SCRIPTED = [
     ),
     scripted(
         "evicted-worker-not-told",
-        [Edit(WORKERS, "is told again.\n                worker.dismissal.forget_telling();", "\nif !worker.is_leaving() { worker.dismissal.forget_telling(); }")],
+        [
+            Edit(
+                WORKERS,
+                "is told again.\n                worker.dismissal.forget_telling();",
+                "\nif !worker.is_leaving() { worker.dismissal.forget_telling(); }",
+            )
+        ],
         "an_evicted_worker_that_has_ignored_the_end_is_told_again",
     ),
     scripted(
