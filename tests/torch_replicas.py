@@ -5,6 +5,7 @@ import numpy as np
 from instep import _native
 from instep._replica import Replica
 from instep._tensors import from_torch
+from instep.torch._stepping import Stepping
 from instep.torch._training import Training
 from instep.torch._wire import GRADIENT, LEFT, LOOP, USED
 
@@ -15,8 +16,9 @@ class _Update(dict):
 
 class Worker:
     def __init__(self, model, optimizers, extra_state=None, local=()):
-        options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"]) | {"schedulers": [], "local": local}
-        self._training = Training(model, optimizers, extra_state=extra_state or {}, **options)
+        self._training = Training(
+            model, Stepping(optimizers), extra_state=extra_state or {}, on_apply=None, local=local
+        )
         self._replica = Replica(self._training, self._training.apply)
         self._applied = 0
         self.snapshot()

@@ -8,13 +8,12 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.amp.grad_scaler import GradScaler
-from torch.optim.lr_scheduler import LRScheduler
 
 from .._errors import UsageError
 from .._step import Op
 from ._job import Step
 from ._optimizers import check_can_step, optimized
+from ._stepping import Stepping
 from ._wrappers import unwrapped
 
 
@@ -25,20 +24,13 @@ def _stepped_by_the_loop(what: str) -> UsageError:
 class LocalTraining:
     """The program's model, optimizers and schedulers, and the outer copy of the model."""
 
-    def __init__(
-        self,
-        model: torch.nn.Module,
-        optimizers: Sequence[torch.optim.Optimizer],
-        schedulers: Sequence[LRScheduler],
-        scaler: GradScaler | None,
-        clip_grad_norm: float | None,
-    ) -> None:
+    def __init__(self, model: torch.nn.Module, stepping: Stepping) -> None:
         self.model = model
-        self.optimizers = list(map(unwrapped, optimizers))
-        self._schedulers = list(map(unwrapped, schedulers))
-        check_can_step(self.optimizers, self._schedulers, scaler)
-        self._scaler = scaler
-        self._clip_grad_norm = clip_grad_norm
+        self.optimizers = list(map(unwrapped, stepping.optimizers))
+        self._schedulers = list(map(unwrapped, stepping.schedulers))
+        check_can_step(self.optimizers, self._schedulers, stepping.scaler)
+        self._scaler = stepping.scaler
+        self._clip_grad_norm = stepping.clip_grad_norm
         self.outer = copy.deepcopy(model)
         self.outer.register_load_state_dict_post_hook(self._note_load)  # type: ignore[no-untyped-call]
         self.outer_of: dict[Any, Any] = {
