@@ -133,6 +133,30 @@ def test_a_stream_gives_its_own_items_or_is_refused():
         from_huggingface(single.shuffle())
 
 
+def test_a_resumed_stream_of_parquet_files_reads_only_its_present_row_group(tmp_path):
+    from datasets.io.parquet import ParquetDatasetReader
+    from pyarrow import parquet, table
+
+    def is_kept(row):
+        read.append(row["n"])
+        return row["n"] % 3 and not 20 <= row["n"] < 30
+
+    for start in 0, 100:
+        parquet.write_table(table({"n": range(start, start + 100)}), tmp_path / f"{start}.parquet", row_group_size=10)
+    files = sorted(map(str, tmp_path.iterdir()))
+    rows = ParquetDatasetReader(files, cache_dir=tmp_path / "cache", streaming=True).read()
+    read, stream = [], rows.filter(is_kept)
+    items = list(stream)
+    assert list(from_huggingface(stream, lengths=tmp_path / "lengths", shuffle=False)) == items
+    for position, item in enumerate(items):
+        read.clear()
+        assert from_huggingface(stream, lengths=tmp_path / "lengths", shuffle=False)[position] == item
+        assert {number // 10 for number in read} == {item["n"] // 10}
+    # A batch spans row groups, so these items come only from a file that is read from its beginning.
+    packed = rows.map(lambda batch: {"n": [sum(batch["n"])]}, batched=True, batch_size=7)
+    assert from_huggingface(packed, shuffle=False)[20] == {"n": sum(range(135, 142))}
+
+
 def load_batches(folder, seed, until):
     import torch
 
