@@ -14,8 +14,13 @@ This entry was written after the code. The options that were not chosen were rej
 A worker has the same micro-batches in every step until a resize. In `tests/test_data.py`, one that resumes in a corpus of 10^9 items opens two shards, reads only its own 800 items, and takes under 10 MB.
 
 ## What it costs
-The shards' lengths must be known. A Hugging Face stream is read once to count them, and since it can't seek, a resume reads each open shard from its beginning. That misses the aim that a resume reads nothing again.
-`from_parquet` reads one row group again, and `from_tokens` nothing.
+The shards' lengths must be known. A Hugging Face stream is read once to count them. On a resume, `from_tokens` reads nothing again, and `from_parquet` one row group for each run.
+
+A stream at first read each open shard from its beginning. Now its row groups are counted too, and a resume opens the present one. In the test, that is at most 10 rows in place of up to 100.
+The files stay the shards, so the order is what it was, and a saved job goes on. To make each row group a shard would have been shorter, and would have changed that order in silence.
+
+**The aim that a resume reads nothing again is still missed** in two cases. `datasets` can't split JSON, CSV or text, and its own `load_state_dict` reads such a file from the start too. And a batched `map` may join rows of two groups,
+so it is split only if the program calls `reshard()` itself.
 
 ## What failed
 An independent review split a stream with `take(40)` and `skip(40)`, and 30 of the 40 held-out items were trained on. `datasets` divides the number among the shards when a stream is sharded.

@@ -48,7 +48,7 @@ Known metrics are now updated directly, which the table includes. That change wa
 
 ## A real model
 The examples fine-tuned distilgpt2 on two workers for 30 steps. Under the Trainer the held-out loss fell to 3.70, and `instep export --weights` gave `from_pretrained` the same bits as `save_model`.
-Lightning's export has the module's `model.` before each name, so `from_pretrained` finds none of its weights there. The example's own `save_pretrained` loads.
+Lightning's export [at first did not load](bugs/lightning-export-has-the-modules-names.md). Its [metrics](bugs/lightning-metrics-of-one-worker.md) and [counts of batches](bugs/lightning-counts-all-workers-batches.md) were mended later too.
 
 ## Forks
 An independent review forked a job with a range of samples that cut a batch. Every later step then had pieces of batches, each weighted as a whole one. Such a range is now refused.

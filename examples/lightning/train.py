@@ -42,7 +42,7 @@ module = LanguageModel()
 trainer = lightning.Trainer(
     strategy=InstepStrategy(global_batch=8),  # In place of "ddp".
     max_steps=30,
-    val_check_interval=40,
+    val_check_interval=10,
     log_every_n_steps=10,
     gradient_clip_val=1.0,
 )

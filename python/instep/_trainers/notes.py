@@ -6,7 +6,7 @@ Callbacks run in the loop, which a replay skips. So the worker of rank 0 submits
 import json
 import zlib
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -18,6 +18,7 @@ from ..torch import Step
 _CHANGES = "trainer/notes"
 """The length of the compressed changes, and then their bytes if they fit."""
 _SUMS = "trainer/sums"
+_MAXIMA = "trainer/maxima"
 _FIRST_WORDS = 1024
 _MOST_BYTES = 1 << 20
 
@@ -26,11 +27,18 @@ def to_json(value: object) -> str:
     return json.dumps(value, default=lambda other: other.tolist() if hasattr(other, "tolist") else str(other))
 
 
+class Numbers(NamedTuple):
+    """One member's part of what is reduced over all in a step."""
+
+    sums: Sequence[float]
+    maxima: Sequence[float] = ()
+
+
 class Notes:
     def __init__(self) -> None:
         self.latest: dict[str, str] = {}
         self.sums: Array = np.zeros(0)
-        """The sums over all members of the numbers that were submitted with the last step."""
+        """The last step's reduced `Numbers`: the sums, and then the maxima."""
         self.grad_norm: float | None = None
         self.is_complete = True
         """Whether the last step had room for all changes. If not, the next has."""
@@ -47,9 +55,7 @@ class Notes:
     def __len__(self) -> int:
         return self._entries
 
-    def submit(
-        self, step: Step, numbers: Sequence[float], latest: Mapping[str, str] | None, history: Sequence[object]
-    ) -> None:
+    def submit(self, step: Step, numbers: Numbers, latest: Mapping[str, str] | None, history: Sequence[object]) -> None:
         """Exactly one member gives `latest` and `history`."""
         words = np.zeros(self._words, np.int32)
         if latest is not None:
@@ -64,11 +70,13 @@ class Notes:
             if len(data) <= words[1:].nbytes:
                 words[1:].view(np.uint8)[: len(data)] = np.frombuffer(data, np.uint8)
         step.submit(_CHANGES, words, "sum")
-        step.submit(_SUMS, np.array(numbers, np.float64), "sum")
+        step.submit(_SUMS, np.array(numbers.sums, np.float64), "sum")
+        if numbers.maxima:
+            step.submit(_MAXIMA, np.array(numbers.maxima, np.float64), "max")
 
     def apply(self, update: Update) -> None:
         words = update[_CHANGES]
-        self.sums = update[_SUMS].copy()
+        self.sums = np.concatenate([update[name] for name in (_SUMS, _MAXIMA) if name in update])
         self.is_complete = int(words[0]) <= words[1:].nbytes
         if not self.is_complete:
             self._words = int(words[0]) // 2

@@ -18,7 +18,7 @@ import torch
 from .._errors import Refused
 from ..torch import Job, Step
 from .loader import MicroBatch, StepLoader, unsupported
-from .notes import Notes, to_json
+from .notes import Notes, Numbers, to_json
 
 EXCUSE_SECONDS = 600
 """How long the others wait for a worker's callbacks, or for its next batch of a validation."""
@@ -65,8 +65,8 @@ class Run(abc.ABC):
         """This worker has begun without being the writer, and is that for the first time."""
 
     @abc.abstractmethod
-    def compute(self, step: Step, batches: list[MicroBatch]) -> Sequence[float]:
-        """Computes the gradients. Returns numbers to be summed over all members for `end_step`."""
+    def compute(self, step: Step, batches: list[MicroBatch]) -> Numbers:
+        """Computes the gradients. Returns numbers to be reduced over all members for `end_step`."""
 
     @abc.abstractmethod
     def end_step(self, step: int, sums: list[float], *, must_stop: bool) -> bool:
@@ -97,9 +97,10 @@ class Run(abc.ABC):
             if not step.samples:
                 warnings.warn("this worker is idle, since global_batch has too few batches for all", stacklevel=1)
             try:
-                numbers = [self._wants_to_stop, *self.compute(step, batches or [])]
+                sums, maxima = self.compute(step, batches or [])
             except Refused:
                 continue
+            numbers = Numbers([self._wants_to_stop, *sums], maxima)
             self.notes.submit(step, numbers, *(self.write_notes() if self.is_writer else (None, ())))
             self._is_advancing = True
             step.advance()

@@ -1,6 +1,5 @@
 """The loop that takes the place of Lightning's `_FitLoop.run`."""
 
-import math
 import os
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
@@ -13,11 +12,14 @@ from lightning.pytorch.utilities import rank_zero_only
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from .._trainers.loader import MicroBatch, StepLoader, unsupported
+from .._trainers.notes import Numbers
 from .._trainers.run import KNOWN_LOCAL, Run
 from ..torch import Job, Step, join
-from ._metrics import TrainingMetrics
+from ._counts import RankCounts
+from ._metrics import MAXIMA, SUMS, TrainingMetrics
 from ._optimizing import AfterOptimizer
 from ._outputs import Outputs, note_for_export
+from ._torchmetrics import MetricStates
 
 _BEFORE_STEP = "on_before_optimizer_step"
 
@@ -28,18 +30,19 @@ def _is_collective(callback: object) -> bool:
 
 
 class FitRun(Run):
-    def __init__(self, trainer: Any, global_batch: int, accumulation: int) -> None:
-        """`accumulation` is the script's own `accumulate_grad_batches`."""
+    def __init__(self, trainer: Any, counts: RankCounts) -> None:
         seed = int(os.environ.get("PL_GLOBAL_SEED", 0))
-        loader = StepLoader(trainer.train_dataloader, global_batch, seed, trainer.num_training_batches)
+        batches = min(counts.count_on_all(trainer.num_training_batches), len(trainer.train_dataloader.batch_sampler))
+        loader = StepLoader(trainer.train_dataloader, counts.global_batch, seed, batches)
         limits = trainer.max_steps, trainer.max_epochs * loader.steps_in_epoch
         super().__init__(loader, min((limit for limit in limits if limit >= 0), default=None), seed)
         self.loss_scale = 1.0
         self._trainer = trainer
         self._loop = trainer.fit_loop.epoch_loop
         self._logs = trainer._logger_connector
-        self._accumulation = accumulation
-        self._metrics = TrainingMetrics(self._loop._results)
+        self._counts = counts
+        self._metrics = TrainingMetrics(self._loop._results, trainer.lightning_module)
+        self._states = MetricStates(trainer)
         self._outputs = Outputs(trainer)
         self.notes.latest = self._note_for_export = note_for_export(trainer.lightning_module)
         self._epoch: int | None = None
@@ -62,7 +65,8 @@ class FitRun(Run):
         # Lightning's handler would keep the job from seeing a notice.
         trainer._signal_connector.teardown()
         torch.set_grad_enabled(True)
-        batches = loader.global_batch // loader.batch_size, loader.batches_in_epoch
+        batches = self._counts.of_rank, self._counts.count_on_rank(loader.batches_in_epoch)
+        own = self._before_optimizer, self, trainer, "_current_fx_name", *self._states.modules
         job = trainer.strategy.job = join(
             trainer.lightning_module,
             optimizer,
@@ -73,7 +77,7 @@ class FitRun(Run):
             micro_batch=loader.micro_batch,
             extra_state={"trainer": self.notes} | {f"scheduler {index}": it.scheduler for index, it in enumerate(rare)},
             on_apply=AfterOptimizer(self.notes, rare, loader.steps_in_epoch, batches),
-            local=[self._before_optimizer, self, trainer, "_current_fx_name", *KNOWN_LOCAL, *trainer.strategy.local],
+            local=[*own, *KNOWN_LOCAL, *trainer.strategy.local],
         )
         return job
 
@@ -121,10 +125,11 @@ class FitRun(Run):
     def _move_to(self, steps: int, epoch: int, batches: int) -> None:
         """Sets Lightning's counters, which a joiner would begin at zero, to so many steps and batches of the epoch."""
         loop, epochs = self._loop, self._trainer.fit_loop.epoch_progress
+        in_epoch, done = map(self._counts.count_on_rank, (self.loader.batches_in_epoch, batches))
         for tracker, count in (
             (loop.automatic_optimization.optim_progress.optimizer.step.total, steps),
-            (loop.batch_progress.current, batches),
-            (loop.batch_progress.total, epoch * self.loader.batches_in_epoch + batches),
+            (loop.batch_progress.current, done),
+            (loop.batch_progress.total, epoch * in_epoch + done),
         ):
             vars(tracker).update(dict.fromkeys(vars(tracker), count))
         for tracker in epochs.current, epochs.total:
@@ -142,32 +147,36 @@ class FitRun(Run):
         (earlier, start), (epoch, stop) = self.loader.position_after(step - 1), self.loader.position_after(step)
         return epoch, range(start if earlier == epoch else 0, stop)
 
-    def compute(self, step: Step, batches: list[MicroBatch]) -> Sequence[float]:
+    def compute(self, step: Step, batches: list[MicroBatch]) -> Numbers:
         epoch, indices = self._batches_of(step.number)
         self._move_to(step.number - 1, epoch, indices.start)
         self._enter_epoch(epoch)
         self._metrics.begin_step()
-        weights, full = self.weights(batches), self._trainer.accumulate_grad_batches
+        with self._states.attempt():
+            self._train_on_all(step, epoch, batches)
+        logged, states = self._metrics.numbers(), self._states.numbers(is_writer=self.is_writer)
+        return Numbers([self._trainer.should_stop, *logged.sums, *states.sums], [*states.maxima, *logged.maxima])
+
+    def _train_on_all(self, step: Step, epoch: int, batches: list[MicroBatch]) -> None:
+        weights, counts = self.weights(batches), self._counts
         step.weight = sum(weights)
         self._last_batch = None
         for batch, weight in zip(batches, weights, strict=True):
             index = self.loader.index_in_epoch(batch)
             self._move_to(step.number - 1, epoch, index + 1)
             # Lightning divides a loss by the script's accumulation also in an epoch's last step, which may have less.
-            filled = math.ceil(self.loader.batches_beside(batch) * self._accumulation / full) / self._accumulation
-            self.loss_scale = full * filled * weight / sum(weights)
+            self.loss_scale = counts.count_on_rank(self.loader.batches_beside(batch)) * weight / sum(weights)
             self.seed_for(batch, self._trainer.strategy.root_device)
             # Callbacks that act once a step ask this, and the writer may not have the step's last batch.
             self._loop._should_accumulate = lambda batch=batch: batch is not batches[-1]
-            self._last_batch = step.number, self._train_on(batch.data, index)
+            self._last_batch = step.number, self._train_on(batch.data, counts.index_on_rank(index), batch is batches[0])
             if batch is not batches[-1]:
                 self._call("on_train_batch_end", *self._last_batch[1], only=lambda each: not _is_collective(each))
                 self._logs.on_batch_end()
             del self._loop._should_accumulate
             self._metrics.take_batch(batch.size)
-        return [self._trainer.should_stop, *self._metrics.numbers()]
 
-    def _train_on(self, batch: Any, index: int) -> tuple[Any, Any, int]:
+    def _train_on(self, batch: Any, index: int, is_first: bool) -> tuple[Any, Any, int]:
         trainer = self._trainer
         batch = trainer.precision_plugin.convert_input(batch)
         batch = trainer.lightning_module._on_before_batch_transfer(batch, dataloader_idx=0)
@@ -178,7 +187,9 @@ class FitRun(Run):
                 "ending an epoch from on_train_batch_start", "the job skips no sample. Set limit_train_batches"
             )
         arguments = self._loop._build_kwargs(OrderedDict(), batch, index)
-        closure = self._loop.automatic_optimization._make_closure(arguments, trainer.optimizers[0], index)
+        closure = self._loop.automatic_optimization._make_closure(arguments, trainer.optimizers[0], 0)
+        if not is_first:
+            closure._zero_grad_fn = None
         closure()
         result = closure.consume_result()
         return {} if result.loss is None else result.asdict(), batch, index
@@ -193,18 +204,21 @@ class FitRun(Run):
         self._loop._batches_that_stepped = step - 1
         own = self._last_batch[1] if self._last_batch and self._last_batch[0] == step else None
         self._logs.on_batch_start(own and own[1])
-        self._metrics.end_step(numbers)
+        self._metrics.end_step(numbers[:SUMS], numbers[-MAXIMA:])
+        self._states.end_step(numbers[SUMS:-MAXIMA])
         if own:
-            self._call("on_train_batch_end", *own, only=lambda each: not _is_collective(each))
-        self._call("on_train_batch_end", *(own or ({}, None))[:2], indices[-1], only=_is_collective)
+            with self._states.unchanged_by("on_train_batch_end"):
+                self._call("on_train_batch_end", *own, only=lambda each: not _is_collective(each))
+        last = self._counts.index_on_rank(indices[-1])
+        self._call("on_train_batch_end", *(own or ({}, None))[:2], last, only=_is_collective)
         self._logs.on_batch_end()
         self._logs.update_train_step_metrics()
         if self._is_validation_due(epoch, indices):
             self._validate()
         self._loop._batches_that_stepped = step
         if indices.stop == self.loader.batches_in_epoch or step == trainer.max_steps or self._is_stopping():
-            self._metrics.end_epoch()
-            self._end_epoch()
+            with self._metrics.ending_epoch():
+                self._end_epoch()
         return self._is_stopping()
 
     def _is_stopping(self) -> bool:
@@ -212,8 +226,11 @@ class FitRun(Run):
 
     def _is_validation_due(self, epoch: int, indices: range) -> bool:
         trainer, every = self._trainer, self._trainer.val_check_batch
-        earlier = epoch * self.loader.batches_in_epoch if trainer.check_val_every_n_epoch is None else 0
-        is_due = (earlier + indices.stop) // every > (earlier + indices.start) // every
+        in_epoch, start, stop = map(
+            self._counts.count_on_rank, (self.loader.batches_in_epoch, indices.start, indices.stop)
+        )
+        earlier = epoch * in_epoch if trainer.check_val_every_n_epoch is None else 0
+        is_due = (earlier + stop) // every > (earlier + start) // every
         return bool(self._loop._should_check_val_epoch() and (is_due or self._is_stopping()))
 
     def _validate(self) -> None:

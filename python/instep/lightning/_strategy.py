@@ -11,9 +11,10 @@ from lightning.pytorch.trainer.states import TrainerFn
 from lightning.pytorch.utilities import rank_zero_only
 
 from .._errors import whole_number
-from .._trainers.loader import batch_size_of
+from .._trainers.loader import unsupported
 from .._trainers.run import EXCUSE_SECONDS, is_first_on_host
 from ..torch import Job
+from ._counts import RankCounts
 from ._refusals import check_supported
 from ._run import FitRun
 
@@ -39,6 +40,7 @@ class InstepStrategy(SingleDeviceStrategy):
         """Lightning fills this in from `accelerator=` and `devices=`."""
         self.global_rank = 0 if is_first_on_host() else 1
         self._run: FitRun | None = None
+        self._is_setting_up_training_data = False
         self._data_lock: int | None = None
 
     @property
@@ -76,13 +78,23 @@ class InstepStrategy(SingleDeviceStrategy):
     def setup(self, trainer: Any) -> None:
         if trainer.state.fn == TrainerFn.FITTING:
             check_supported(trainer)
-            trainer.fit_loop.setup_data()
-            size, accumulation = batch_size_of(trainer.train_dataloader), trainer.accumulate_grad_batches
-            global_batch = self.global_batch or size * accumulation
-            # `configure_optimizers` may ask for `estimated_stepping_batches`, which is derived from this.
-            trainer.accumulate_grad_batches = max(1, global_batch // size)
-            trainer.fit_loop.run = lambda: self._fit(FitRun(trainer, global_batch, accumulation))
+            self._is_setting_up_training_data = True
+            try:
+                trainer.fit_loop.setup_data()
+            finally:
+                self._is_setting_up_training_data = False
+            counts = self._counts_for(trainer.train_dataloader)
+            trainer.accumulate_grad_batches = counts.of_rank
+            trainer.fit_loop.run = lambda: self._fit(FitRun(trainer, counts))
         super().setup(trainer)
+
+    def process_dataloader(self, dataloader: object) -> object:
+        if self._is_setting_up_training_data:
+            return self._counts_for(dataloader).with_ranks_length(dataloader)
+        return dataloader
+
+    def _counts_for(self, loader: object) -> RankCounts:
+        return RankCounts.of(loader, self.global_batch, self.lightning_module.trainer.accumulate_grad_batches)
 
     def _fit(self, run: FitRun) -> None:
         self._run = run
@@ -100,6 +112,12 @@ class InstepStrategy(SingleDeviceStrategy):
         if self._run:
             self._run.job.excuse(EXCUSE_SECONDS)
         return super().validation_step(*args, **kwargs)
+
+    def all_gather(self, tensor: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
+        """In a validation each worker has all of the data, and so there is nothing to gather."""
+        if self._run and self.lightning_module.trainer.training:
+            raise unsupported("all_gather in training", "use self.log in training_step, or a metric of torchmetrics")
+        return super().all_gather(tensor, *args, **kwargs)
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
         """Callbacks agree so on whether a file exists or a time is up."""

@@ -13,7 +13,7 @@ from transformers.trainer_callback import ExportableState, TrainerCallback
 
 from .._replica import Update
 from .._trainers.loader import MicroBatch, StepLoader, batch_size_of, unsupported
-from .._trainers.notes import to_json
+from .._trainers.notes import Numbers, to_json
 from .._trainers.run import KNOWN_LOCAL, Run
 from ..torch import Job, Step, join
 from ..torch._optimizers import needs_arguments
@@ -133,7 +133,7 @@ class TrainerRun(Run):
             self._epoch = epoch
             self._call("on_epoch_begin")
 
-    def compute(self, step: Step, batches: list[MicroBatch]) -> Sequence[float]:
+    def compute(self, step: Step, batches: list[MicroBatch]) -> Numbers:
         trainer, state = self._trainer, self._trainer.state
         self._enter_epoch_of(step.number)
         self._call("on_step_begin")
@@ -162,7 +162,7 @@ class TrainerRun(Run):
             flos += float(trainer.floating_point_ops(inputs))
             trainer._track_num_input_tokens(inputs)
         seen, state.num_input_tokens_seen = state.num_input_tokens_seen - seen_before, seen_before
-        return float(sum(losses)) * workers * step.weight if step.weight else 0, step.weight, flos, seen
+        return Numbers([float(sum(losses)) * workers * step.weight if step.weight else 0, step.weight, flos, seen])
 
     def end_step(self, step: int, sums: list[float], *, must_stop: bool) -> bool:
         trainer = self._trainer
