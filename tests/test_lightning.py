@@ -4,10 +4,12 @@ import contextlib
 import csv
 import os
 from pathlib import Path
+from unittest import mock
 
 import lightning
 import pytest
 import torch
+import torchmetrics
 from lightning.pytorch.callbacks import EarlyStopping, LearningRateMonitor, ModelCheckpoint, StochasticWeightAveraging
 from lightning.pytorch.loggers import CSVLogger
 from lightning.pytorch.utilities import rank_zero_only
@@ -86,8 +88,55 @@ def check_same_results(ours, stock):
     assert logged(ours) == pytest.approx(logged(stock), rel=1e-3)
 
 
+class Measured(Regression):
+    """It uses torchmetrics in each common way, and logs with each reduction."""
+
+    def __init__(self):
+        super().__init__()
+        self.error, self.largest, self.total = (
+            torchmetrics.R2Score(),
+            torchmetrics.MaxMetric(),
+            torchmetrics.SumMetric(),
+        )
+        self.signs = torchmetrics.MetricCollection([torchmetrics.Precision("binary"), torchmetrics.Recall("binary")])
+        self.accuracy, self.least = torchmetrics.Accuracy("binary"), torchmetrics.MinMetric()
+        self.curve = torchmetrics.AUROC("binary")
+
+    def training_step(self, batch, batch_idx):
+        self.error.update(self.net(batch)[:, 0], batch.prod(1))
+        self.signs.update(batch[:, 0] > 0, batch[:, 1] > 0)
+        self.accuracy(batch[:, 2] > 0, batch[:, 3] > 0)
+        for metric in self.largest, self.least, self.total:
+            metric.update(batch + self.current_epoch)
+        self.log_dict({"r2": self.error, "max": self.largest, "min": self.least}, on_step=False, on_epoch=True)
+        self.log("accuracy", self.accuracy, on_epoch=True)
+        self.log("high", batch.sum(), reduce_fx="max", on_epoch=True, on_step=False)
+        self.log("low", batch.sum(), reduce_fx="min", on_epoch=True, on_step=False)
+        return super().training_step(batch, batch_idx)
+
+    def on_train_epoch_end(self):
+        self.log_dict(self.signs.compute() | {"never_reset": self.total.compute()})
+        self.signs.reset()
+
+    def validation_step(self, batch, index):
+        self.curve.update(batch[:, 0].sigmoid(), batch[:, 1] > 0)
+        self.log("val_auroc", self.curve)
+        super().validation_step(batch, index)
+
+
+class OnOneDevice(Measured):
+    """Its four batches in a step are those of four ranks, which have one `batch_idx` and one accuracy."""
+
+    def training_step(self, batch, batch_idx):
+        self.batches = [*self.batches, batch] if batch_idx % 4 else [batch]
+        loss, rows = super().training_step(batch, batch_idx // 4), torch.cat(self.batches) > 0
+        self.trainer._results["training_step.accuracy"]._forward_cache = (rows[:, 2] == rows[:, 3]).float().mean()
+        # Only three ranks have a batch in an epoch's last step.
+        return loss * 4 / 3 if batch_idx >= 28 else loss
+
+
 def fit_through_faults():
-    class Faulty(Regression):
+    class Faulty(Measured):
         def on_train_batch_start(self, *_):
             # The first to be killed is the one that logs and saves.
             if self.trainer.is_global_zero or self.global_step + 1 != FAULTS[0]:
@@ -102,10 +151,68 @@ def fit_through_faults():
 @pytest.mark.timeout(900)
 def test_a_run_with_faults_equals_that_on_a_single_device(cluster):
     run_through_faults(cluster, fit_through_faults, {}, FAULTS)
-    stock = fit(Regression(), cluster.dir / "stock", [LearningRateMonitor()])
+    stock = fit(OnOneDevice(), cluster.dir / "stock", [LearningRateMonitor()])
     check_same_results(cluster.dir / "ours", cluster.dir / "stock")
     best = Path(stock.checkpoint_callback.best_model_path).name
     assert sorted((it.is_writer, it.best) for it in cluster.events("end")) == [(False, best), (True, best)]
+
+
+class Counting(Measured):
+    killed_after = None
+
+    def setup(self, stage):
+        """Spawned ranks would share this tensor's memory."""
+        self.total.sum_value = self.total.sum_value.clone()
+
+    def training_step(self, batch, batch_idx):
+        trainer = self.trainer
+        self.log("index", float(batch_idx), on_step=False, on_epoch=True)
+        counts = trainer.num_training_batches, len(trainer.train_dataloader), trainer.accumulate_grad_batches
+        self.log_dict({f"count {index}": float(count) for index, count in enumerate(counts)})
+        return super().training_step(batch, batch_idx)
+
+    def log(self, name, value, **options):
+        """DDP needs `sync_dist`, and its ranks' batches have other rows than the job's, and a part of a validation."""
+        if name not in ("high", "low", "accuracy", "val_auroc"):
+            super().log(name, float(self.global_step) if name == "val_loss" else value, **options | {"sync_dist": True})
+
+    def on_train_batch_start(self, *_):
+        if self.global_step == self.killed_after:
+            self.trainer.strategy.job.flush()
+            raise Killed
+
+
+@pytest.mark.timeout(900)
+def test_batches_are_counted_and_metrics_reduced_as_under_ddp(cluster):
+    def run(name, strategy, killed_after=None, **options):
+        module = Counting()
+        module.killed_after = killed_after
+        options |= {"accumulate_grad_batches": 2, "limit_train_batches": 11, "val_check_interval": 4}
+        fit(module, cluster.dir / name, strategy=strategy, log_every_n_steps=1, enable_progress_bar=False, **options)
+
+    with mock.patch.dict(os.environ, GLOO_SOCKET_IFNAME="lo"):
+        run("stock", "ddp_spawn", devices=2)
+    # The restart is at the end of an epoch, so the new process logs metrics that it has never updated.
+    for killed_after in 6, None:
+        run_here(cluster, lambda step=killed_after: run("ours", InstepStrategy(8), step))
+    assert logged(cluster.dir / "ours") == pytest.approx(logged(cluster.dir / "stock"), rel=1e-3)
+    ours, stock = (torch.load(cluster.dir / name / "final.ckpt")["state_dict"] for name in ("ours", "stock"))
+    torch.testing.assert_close(ours, stock, atol=1e-4, rtol=0)
+
+
+@pytest.mark.parametrize(
+    ("hook", "use", "message"),
+    [
+        ("on_after_backward", lambda it: it.curve(torch.rand(2), torch.arange(2)), r"self.curve \(BinaryAUROC\)"),
+        ("on_train_batch_end", lambda it: it.total(1), "self.total .* in on_train_batch_end"),
+        ("on_after_backward", lambda it: it.global_step and it.total.reset(), "resetting self.total"),
+        ("on_train_epoch_end", lambda it: it.all_gather(torch.ones(1)), "all_gather in training"),
+    ],
+)
+def test_a_metric_that_would_see_one_workers_data_is_refused(cluster, hook, use, message):
+    module = type("Module", (Measured,), {hook: lambda self, *_: use(self)})()
+    with pytest.raises(instep.UsageError, match=message):
+        run_here(cluster, lambda: fit(module, cluster.dir, strategy=InstepStrategy()))
 
 
 class Observed(Regression):
@@ -139,6 +246,9 @@ def test_a_fork_skips_whole_batches_or_is_refused(cluster, skipped, is_whole):
         def training_step(self, batch, _):
             batches.append(batch[:, 0].int().tolist())
             return self.loss(batch / 100)
+
+        def on_before_zero_grad(self, _):
+            assert self.net[0].weight.grad is None, "an earlier batch of this step would be dropped"
 
     def run(steps):
         options = {"logger": False, "enable_checkpointing": False, "limit_val_batches": 0}
