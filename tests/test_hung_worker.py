@@ -38,3 +38,43 @@ def test_a_hung_worker_is_replaced(cluster, min_workers):
 def test_the_only_worker_is_never_killed(cluster):
     cluster.finish(cluster.host(train, args={"seconds": 55, "until": 10}))
     assert len(cluster.events("receipt")) == 10
+
+
+def hang_in_two_slots():
+    state = {"count": 0}
+    with instep.join(state, lambda _: state.update(count=state["count"] + 1), batch=1, timeout=25) as job:
+        for step in job.steps():
+            assert state["count"] == step.number - 1
+            if step.number == 9 and local_rank() < 2 and first_to(f"hang {local_rank()}"):
+                log("hangs")
+                threading.Event().wait()
+            if step.commit() and step.number == 9:
+                log("receipt")
+
+
+def test_a_job_that_needs_all_members_goes_on_after_most_have_hung(cluster):
+    cluster.coordinator(min_workers=3)
+    host = cluster.host(hang_in_two_slots, 3, restarts=8)
+    hung = cluster.wait_events("hangs", 2)
+    cluster.wait_events("receipt", 3, timeout=200)
+    assert all(f"killing the worker with pid {worker.pid}" in host.output() for worker in hung)
+
+
+def hang_in_step_9():
+    with instep.join({}, id, batch=1) as job:
+        for step in job.steps():
+            if step.number == 9 and local_rank() == 0:
+                log("hangs")
+                threading.Event().wait()
+            step.advance()
+
+
+def test_a_hung_worker_does_not_keep_its_host_beyond_25_seconds_of_a_notice(cluster):
+    cluster.coordinator(store=cluster.store(), min_workers=2)
+    host = cluster.host(hang_in_step_9, 2)
+    hung = cluster.wait_events("hangs")[0]
+    noticed = time.monotonic()
+    host.terminate()
+    assert host.wait() == 0 and time.monotonic() - noticed < 25
+    assert f"killing the worker with pid {hung.pid}" in host.output()
+    assert cluster.status()["committed"] == 8

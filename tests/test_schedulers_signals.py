@@ -54,6 +54,37 @@ def test_a_signal_to_every_process_is_a_notice(cluster, name, program):
     assert host.wait() == REQUEUE and outcomes(cluster) == ["preempted"] * 2
 
 
+POOL = """
+import multiprocessing, os, time, instep
+from harness import log
+
+if __name__ == "__main__":
+    context = multiprocessing.get_context(os.environ["START_METHOD"])
+    with context.Pool(1) as pool:
+        first = pool.apply(os.getpid)
+        with instep.join({}, id, batch=1) as job:
+            for step in job.steps():
+                log("step")
+                pool.apply_async(time.sleep, [0.05]).get(30)
+                step.advance()
+        assert pool.apply_async(os.getpid).get(30) == first
+        # The program's own SIGTERM, at the end of this block, must end the child all the same.
+        pool.apply_async(time.sleep, [1000]).wait(0.5)
+    log("ended", outcome=job.outcome)
+"""
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_spawned_processes_outlive_a_notice_to_every_process(cluster, method):
+    (cluster.dir / "train.py").write_text(POOL)
+    host = cluster.host(
+        cluster.dir / "train.py", env={"PYTHONPATH": str(Path(__file__).parent), "START_METHOD": method}
+    )
+    cluster.wait_events("step", 2)
+    os.killpg(host.pid, signal.SIGTERM)
+    assert host.wait() == 0 and outcomes(cluster) == ["preempted"]
+
+
 LOADERS = """
 import time, torch, instep.torch
 from harness import log

@@ -133,6 +133,8 @@ pub struct Child {
     /// Oldest first. One that has exited is forgotten when another attaches, which may be its replacement.
     workers: Vec<AttachedWorker>,
     starting_since_notice: Duration,
+    /// The host has killed it or its worker to obey a notice, which is no failure of the program.
+    is_killed_after_notice: bool,
     /// [`oom_kills`] at its start.
     earlier_oom_kills: Option<u64>,
 }
@@ -148,6 +150,7 @@ impl Child {
             exit: None,
             workers,
             starting_since_notice,
+            is_killed_after_notice: false,
             earlier_oom_kills: oom_kills(),
         }
     }
@@ -185,6 +188,10 @@ impl Child {
         self.workers.iter_mut().filter(|worker| worker.serial == serial).for_each(|worker| worker.has_exited = true);
     }
 
+    pub fn handle_killed_after_notice(&mut self, serial: Serial) {
+        self.is_killed_after_notice |= self.workers.iter().any(|worker| worker.serial == serial);
+    }
+
     /// `None` while the child, or a worker that it has started, is running.
     pub fn verdict(&self, has_notice: bool) -> Option<Verdict> {
         let exit = self.exit?;
@@ -198,10 +205,9 @@ impl Child {
         let hint = if may_lack_memory { ", probably because the machine or its cgroup ran out of memory" } else { "" };
         let failed = Verdict::Failed(format!("failed with {exit}{hint}"));
         if self.workers.is_empty() {
-            let was_ended_by_us = self.starting_since_notice >= LONGEST_START;
             return Some(match exit.success() {
                 true if !has_notice => Verdict::NeverJoined,
-                false if !was_ended_by_us && !has_died_of_notice => failed,
+                false if !self.is_killed_after_notice && !has_died_of_notice => failed,
                 _ => Verdict::Done,
             });
         }
@@ -214,6 +220,8 @@ impl Child {
             Verdict::Done
         } else if let Some(worker) = self.workers.iter().find(|worker| worker.status.has_changed_state()) {
             worker.verdict_on_its_change()
+        } else if self.is_killed_after_notice {
+            Verdict::Done
         } else if let Some(worker) = failed_worker.filter(|_| is_child_fine) {
             let pid = Pid::as_raw(worker.pid);
             Verdict::Failed(format!(
@@ -251,6 +259,7 @@ impl Child {
             if self.starting_since_notice == LONGEST_START {
                 let (pid, seconds) = (Pid::as_raw(self.pid), LONGEST_START.as_secs());
                 tracing::warn!("killing worker {slot} (pid {pid}), which has not joined {seconds} s after the notice");
+                self.is_killed_after_notice = true;
                 self.kill();
             }
         }

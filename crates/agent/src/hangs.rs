@@ -8,8 +8,10 @@ use instep_protocol::host::Host;
 use instep_protocol::host::hang::{HangWatch, LOOK_EVERY};
 use instep_worker::status::LoopPhase;
 use rustix::process::Pid;
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::child::kill_with_descendants;
+use crate::launcher::Tiding;
 use crate::locals::Local;
 
 #[derive(Default)]
@@ -25,7 +27,13 @@ pub struct Hangs {
 }
 
 impl Hangs {
-    pub fn kill_hung(&mut self, now: Instant, host: &Host, locals: &BTreeMap<Serial, Local>) {
+    pub fn kill_hung(
+        &mut self,
+        now: Instant,
+        host: &Host,
+        locals: &BTreeMap<Serial, Local>,
+        tidings: &UnboundedSender<Tiding>,
+    ) {
         if self.last_look.is_some_and(|last| now - last < LOOK_EVERY) {
             return;
         }
@@ -36,11 +44,15 @@ impl Hangs {
             if activity != watched.activity || status.phase() == LoopPhase::Elsewhere {
                 *watched = Watched { activity, watch: HangWatch::default() };
             } else if let Some(idle) = watched.watch.look(host, serial, status.timeout()) {
+                let why = if host.time_since_notice().is_some() {
+                    tidings.send(Tiding::KilledAfterNotice(serial)).ok();
+                    "this host has had a notice. Put long work in `with job.aside():`"
+                } else {
+                    "others have the job's state. Put long work in `with job.aside():`, or give `join` a longer `timeout`"
+                };
+                let (number, seconds) = (Pid::as_raw(*pid), idle.as_secs());
                 tracing::warn!(
-                    "killing the worker with pid {}: it has stayed in one step for {} s, and others have the job's \
-                     state. Put long work in `with job.aside():`, or give `join` a longer `timeout`",
-                    Pid::as_raw(*pid),
-                    idle.as_secs()
+                    "killing the worker with pid {number}: it has stayed in one step for {seconds} s, and {why}"
                 );
                 pid.iter().copied().for_each(kill_with_descendants);
             }

@@ -53,6 +53,8 @@ pub enum Tiding {
     },
     /// The process of a worker that has detached has ended.
     Exited(Serial),
+    /// A worker is being killed, so that the host can obey its notice.
+    KilledAfterNotice(Serial),
     /// The worker of this launch has taken part in committed steps for long enough.
     Healthy(u32),
     Job(JobStage),
@@ -346,6 +348,10 @@ pub async fn supervise(
                     }
                 }
                 Some(Tiding::Exited(serial)) => children.children.values_mut().for_each(|child| child.handle_worker_exited(serial)),
+                Some(Tiding::KilledAfterNotice(serial)) => {
+                    children.is_cut_short = true;
+                    children.children.values_mut().for_each(|child| child.handle_killed_after_notice(serial));
+                }
                 Some(Tiding::Healthy(launch)) => {
                     if let Some(child) = children.children.get_mut(&launch) {
                         child.restarts = 0;

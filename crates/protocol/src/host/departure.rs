@@ -122,6 +122,10 @@ impl Host {
         self.handle_leaving();
     }
 
+    pub fn time_since_notice(&self) -> Option<Duration> {
+        self.departure.notice.map(|at| self.cx.since(at))
+    }
+
     /// All of the host's workers leave at the next boundary.
     pub fn handle_leaving(&mut self) {
         self.leaving = true;

@@ -1,18 +1,25 @@
 //! When a worker that hangs in a running job is killed, so that it can be started again. See journal/schedulers.md.
 //!
-//! It must have stayed in one step for its `timeout`, and for [`SHORTEST_HANG`] at least. For the last [`CONFIRMATION`]
-//! of that, it must have been replaceable. The first row that applies decides that.
+//! It must have stayed in one step for long enough, and have been replaceable for the last part of that time.
+//!
+//! | its host | in one step for | replaceable for |
+//! | --- | --- | --- |
+//! | any | its `timeout`, and [`SHORTEST_HANG`] at least | [`CONFIRMATION`] |
+//! | had a notice [`AFTER_NOTICE`] ago | three steps' time, and [`SHORTEST_HANG_AFTER_NOTICE`] at least | [`CONFIRMATION_AFTER_NOTICE`] |
+//!
+//! The first row that applies decides whether it is replaceable.
 //!
 //! | the worker | replaceable |
 //! | --- | --- |
 //! | is on a host that hears no leader, so the others may be gone | no |
 //! | is in a job whose state is disputed | no |
+//! | is on a host with a notice, and a store has every agreed step | yes, since its machine is about to go anyway |
 //! | is no member | if the job has members |
 //! | is a member, and some agreed step is not committed | no |
-//! | is a member | if half of the members have joined since it began to hang |
+//! | is a member | if another member has joined since it began to hang |
 //!
-//! The last row is for a member that the job can't do without. The others reach their `timeout`, are restarted, and load
-//! the saved state. If all members are in the same long work instead, nobody waits, and nobody is killed.
+//! The last row is for members that the job can't do without. One that waits for them reaches its `timeout`, is restarted,
+//! and shows that the saved state can be loaded. If all members are in the same long work, nobody waits, and nobody is killed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +28,7 @@ use super::Host;
 use crate::clock::ms;
 use crate::job_state::JobState;
 use crate::membership::Membership;
-use crate::{Serial, WorkerId};
+use crate::{Serial, WorkerId, notice};
 
 /// Looks are counted, and not timed, so that a pause of the whole host counts once.
 pub const LOOK_EVERY: Duration = ms(1_000);
@@ -29,6 +36,18 @@ pub const LOOK_EVERY: Duration = ms(1_000);
 const SHORTEST_HANG: Duration = ms(45_000);
 /// Long enough for the leader to have removed members that were lost.
 const CONFIRMATION: Duration = ms(15_000);
+
+/// It leaves the host time to exit within 25 s of its notice.
+const AFTER_NOTICE: Duration = ms(20_000);
+const SHORTEST_HANG_AFTER_NOTICE: Duration = ms(10_000);
+const CONFIRMATION_AFTER_NOTICE: Duration = ms(5_000);
+
+/// What the host knows beside the job's state.
+#[derive(Clone, Copy, Debug)]
+struct Situation {
+    hears_leader: bool,
+    since_notice: Option<Duration>,
+}
 
 /// One worker's stay in one step.
 #[derive(Clone, Debug, Default)]
@@ -42,32 +61,39 @@ impl HangWatch {
     /// To be called every [`LOOK_EVERY`] while the worker has not moved. Returns how long that is, once it is to be killed.
     pub fn look(&mut self, host: &Host, serial: Serial, timeout: Duration) -> Option<Duration> {
         let worker = WorkerId { host: host.cx.id(), serial };
-        self.look_at(&host.cx.job, host.has_live_leader(), worker, timeout)
+        let situation = Situation { hears_leader: host.has_live_leader(), since_notice: host.time_since_notice() };
+        self.look_at(&host.cx.job, situation, worker, timeout)
     }
 
-    fn look_at(&mut self, job: &JobState, hears_leader: bool, worker: WorkerId, timeout: Duration) -> Option<Duration> {
+    fn look_at(&mut self, job: &JobState, host: Situation, worker: WorkerId, timeout: Duration) -> Option<Duration> {
         let members_at_start = self.members_at_start.get_or_insert_with(|| job.membership.clone());
         self.idle += LOOK_EVERY;
-        let is_due = self.idle + CONFIRMATION > timeout.max(SHORTEST_HANG);
-        if is_due && hears_leader && is_replaceable(job, worker, members_at_start) {
+        if host.hears_leader && is_replaceable(job, host, worker, members_at_start) {
             self.replaceable += LOOK_EVERY;
         } else {
             self.replaceable = Duration::ZERO;
         }
-        (self.replaceable >= CONFIRMATION).then(|| std::mem::take(self).idle)
+        let has_timed_out = self.idle >= timeout.max(SHORTEST_HANG) && self.replaceable >= CONFIRMATION;
+        let outstays_notice = host.since_notice >= Some(AFTER_NOTICE)
+            && self.idle >= notice::patience(job).max(SHORTEST_HANG_AFTER_NOTICE)
+            && self.replaceable >= CONFIRMATION_AFTER_NOTICE;
+        (has_timed_out || outstays_notice).then(|| std::mem::take(self).idle)
     }
 }
 
-fn is_replaceable(job: &JobState, worker: WorkerId, members_at_start: &Membership) -> bool {
+fn is_replaceable(job: &JobState, host: Situation, worker: WorkerId, members_at_start: &Membership) -> bool {
     // The launcher has its own rule for a job that has ended.
     if job.recovering || job.has_ended() || job.is_over() || job.dispute.is_open() || job.contest.is_some() {
         return false;
     }
+    if host.since_notice.is_some() && job.commit.store.is_some() && job.pending.is_empty() {
+        return true;
+    }
     if !job.membership.contains(worker) {
         return !job.membership.is_empty();
     }
-    let joined_since = job.membership.workers().filter(|it| *it != worker && !members_at_start.contains(*it));
-    job.pending.is_empty() && 2 * joined_since.count() >= job.membership.len()
+    let has_another_joined = job.membership.workers().any(|it| it != worker && !members_at_start.contains(it));
+    job.pending.is_empty() && has_another_joined
 }
 
 #[cfg(test)]
@@ -80,8 +106,9 @@ mod tests {
     fn killed_at(before: &str, rank: usize, after: &JobState, hears_leader: bool, timeout: u64) -> Option<u64> {
         let (mut watch, before, timeout) = (HangWatch::default(), record(before), Duration::from_secs(timeout));
         let worker = before.membership.workers().nth(rank).expect("it is a member");
-        watch.look_at(&before, true, worker, timeout);
-        (0..2_000).find_map(|_| watch.look_at(after, hears_leader, worker, timeout)).map(|idle| idle.as_secs())
+        let host = Situation { hears_leader, since_notice: None };
+        watch.look_at(&before, host, worker, timeout);
+        (0..2_000).find_map(|_| watch.look_at(after, host, worker, timeout)).map(|idle| idle.as_secs())
     }
 
     #[test]
@@ -99,11 +126,39 @@ mod tests {
     }
 
     #[test]
-    fn a_member_is_killed_only_once_half_have_loaded_the_committed_state() {
+    fn a_member_is_killed_only_once_another_has_loaded_the_committed_state() {
         assert_eq!(killed_at("AA", 0, &record("AA"), true, 60), None);
-        assert_eq!(killed_at("AA", 0, &record("AAa"), true, 60), None);
+        assert_eq!(killed_at("AA", 0, &record("AAa"), true, 60), Some(60));
         assert_eq!(killed_at("AA", 0, &record("AAaa"), true, 60), Some(60));
         let unsaved = JobState { pending: [Arc::default()].into(), ..record("AAaa") };
         assert_eq!(killed_at("AA", 0, &unsaved, true, 60), None);
+    }
+
+    /// How long after its host's notice the second of two members is killed, if it begins to hang at that moment.
+    fn killed_after_notice(job: &JobState, hears_leader: bool) -> Option<u64> {
+        let (mut watch, worker) =
+            (HangWatch::default(), record("AA").membership.workers().nth(1).expect("it is a member"));
+        (1..500).find(|second| {
+            let host = Situation { hears_leader, since_notice: Some(Duration::from_secs(*second)) };
+            watch.look_at(job, host, worker, Duration::from_secs(600)).is_some()
+        })
+    }
+
+    #[test]
+    fn a_notice_ends_a_hang_in_time_unless_the_worker_may_be_needed_or_its_step_is_usual() {
+        let with_store = |members| {
+            let mut job = record(members);
+            Arc::make_mut(&mut job.commit).store = Some("s3://bucket".into());
+            job
+        };
+        assert_eq!(killed_after_notice(&record("A"), true), Some(20));
+        assert_eq!(killed_after_notice(&with_store("AA"), true), Some(20));
+        assert_eq!(killed_after_notice(&with_store(""), true), Some(20));
+        assert_eq!(killed_after_notice(&JobState { typical_ms: 30_000, ..with_store("AA") }, true), Some(90));
+        assert_eq!(killed_after_notice(&record("AA"), true), None);
+        assert_eq!(killed_after_notice(&record(""), true), None);
+        assert_eq!(killed_after_notice(&with_store("AA"), false), None);
+        assert_eq!(killed_after_notice(&JobState { pending: [Arc::default()].into(), ..with_store("AA") }, true), None);
+        assert_eq!(killed_after_notice(&JobState { dispute: Dispute::Open, ..with_store("AA") }, true), None);
     }
 }
