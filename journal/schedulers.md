@@ -12,6 +12,9 @@ Only the chosen options were built. The others were rejected by reasoning, unles
 | Set a `worker_init_fn` in `Sampler.steps`. | It misses every other loader, and the death of an idle evaluation loader raises an error too. |
 | **Children obey SIGTERM only from their own program.** | The handler reads the sender's pid. Forked children inherit it, and `instep.torch` wraps the private function in which a loader sets its handlers. |
 
+A child that `multiprocessing` spawns imports the program, and so installs the handler when it imports instep. The fork server, which is Python's default from 3.14 on, is told to import it, and its children inherit the handler.
+Other commands, such as `curl`, still end. Only an ignored or blocked signal survives `exec`, and either would make the program's own `terminate()` hang.
+
 As pid 1, the command forks and the parent only reaps and forwards. Reaping in the launcher would race with its own waits, and would not help `instep init`, which has no handlers.
 
 ## Exit codes
@@ -20,8 +23,25 @@ since the second loop was cut short. A failure after the notice gets the preempt
 
 ## A worker that hangs
 The table is in `host/hang.rs`. Killing whoever is idle for its `timeout` would kill a lone worker with the only state, and all members during a long evaluation. Killing only non-members would leave a job with
-`--min-workers` equal to its size stuck for ever. So a member is killed once half of the members have joined since it hung, which shows that the others gave up on it and could load the saved state.
-A job that needs more than half of its members, all of which hang, still waits for an operator.
+`--min-workers` equal to its size stuck for ever. So a member is killed once another member has joined since it hung, which shows that somebody waits for it and could load the saved state.
+
+The first rule asked for half of the members. With two of three hung, that could never be met. One joiner proves as much about the saved state as many do.
+
+A job in which **every** member hangs still waits for an operator. Nobody waits for anybody then, so it looks exactly like an evaluation inside the loop. The same holds if the hung members are a majority and reach `--min-workers`
+by themselves, since a joiner is then admitted only at a step boundary.
+
+| option | verdict |
+| --- | --- |
+| Kill all at their `timeout`, if every step is committed. | No step is lost, but a program that evaluates for longer than that works today. It would skip each evaluation in silence, or fail after `--restarts` tries. |
+| Kill only those that use no processor time. | A hung GPU call spins, and a loop that waits for data, a remote evaluation or a debugger does not. It is wrong both ways. |
+
+### After a notice
+Such a worker was killed only at its `timeout`, 600 s by default, so its host outstayed the 25 s. Now it is killed 20 s after the notice, if it has not moved for 10 s and three steps' time. That is no failure, so the exit code is the preemption's.
+With a store that has every agreed step, even the last member is killed, since its machine is about to go. Without one, only a worker that the job has gone on without is.
+A plain deadline for all was rejected: it would abort a healthy step of a minute under a notice of two. The price is that long work inside a step is now cut short by a notice, unless it is in `job.aside()`.
+
+## A sample that crashes its reader
+Each crash uses up one of `--restarts`, and that stays. No sample may be skipped in silence, so the job can't get past this one, and the run must end with its name. Restarts that didn't count would only repeat the crash for ever.
 
 ## Notices
 Polling once a second is the same for all three providers, and needs no long-lived connection. A failing service is never a notice, or one outage would empty the fleet. Azure shows every machine of a scale set all of its events,

@@ -24,6 +24,38 @@ The first five steps were compared with 759261fb on 1,000 seeds of the simulator
 - **One enum for the whole `Worker`** was not built. The flags that are left are independent: a worker can have a notice, be flushing and be stranded at once. Folding them would change behavior.
 - **`debug_assert!` in the machines** was not used for the invariants. The fuzzers send well-formed but impossible messages, which must not panic.
 
+## The host's `Worker`, and `host/mod.rs`
+`host/mod.rs` had grown to 896 lines, and `Worker` still had 13 flags. Four of its optional fields described one attempt, and an assertion had to say which of their combinations were possible.
+
+| change | result |
+| --- | --- |
+| `host/mod.rs` was split by topic. | It has about 300 lines. |
+| `opened`, `awaited`, `dropped` and `refused` became `Offer`. | Five states in place of 16 combinations. The assertion is gone. |
+| Eight flags and two optional fields became `Dismissal`, `Judgement`, `Fitness`, `Readiness` and `Flush`. | Each transition has a name, and no file outside `workers/` writes a field. |
+| `has_lost_initial_state` followed from `last_sent`, and `is_comparing` moved to `FirstTry`, its only reader. | Three flags are left, each a fact about the past: `is_away`, `was_removed` and `has_seen_job_run`. |
+
+`Dismissal`, `Judgement` and `Readiness` each have all four combinations of their two flags, so they exclude no state. Reading the code ruled none out, and dropping one might have changed behavior.
+
+The result was compared with 9261a096. For seeds 0 to 299, the stories with every message (1.06 GB) have the same checksums. For seeds 300 to 1299, the tallies of all events are the same.
+The old fields could express three things that the states can't, and no seed showed any: a dropped attempt outlived the offer of a worker that had drifted, a flush inherited the stall of the one before it,
+and a worker that was given up for its ties was fed again once they were settled.
+
+## A newcomer's change
+A reader who had not seen the code began with ARCHITECTURE.md, and made two trial changes, each in one file and with a new test. Stragglers were let go from 12 members on, and not 16.
+A snapshot was ordered when the log had a third of its room, and not half. Both new tests passed at once. Of the crate's other 299 tests, only the table of the changed saving rule failed, as it should.
+
+| what tripped them | fix |
+| --- | --- |
+| "Lost, late, slow or cut off" named none of the folder's twelve parts, and "late" and "slow" are different rules. | The row names them. |
+| A rule on when to take a snapshot is in `retention`, which the page said only deletes. | The row says so. |
+| Each test that needs a host built its greeting by hand, in 14 places. | `Context::connect`. |
+| The page didn't say what to run after the unit test, or how to list a folder's topics. | It does. |
+
+The trial of saving was the easier one, since the page names that file as its example.
+
+## Duplicates
+A search for runs of six equal lines found no repeated logic in the product's source. What it lists there is signatures, lists of constants, two forwarding properties, the frozen types of format 4, and types that the simulator and the workloads keep apart on purpose.
+
 ## What is left
 Parts still take the whole `Context` mutably, since it has the queue of actions. Some of their state lives there too (`holds`, `room`, `lone_disk`, `store_health` and fields of `Peer`), because it must outlast a
 term or be read by several layers, and more than one part writes it.

@@ -148,6 +148,8 @@ def main():
     parser.add_argument("--only", nargs="+", choices=list(JOBS), metavar="JOB", help=", ".join(JOBS))
     parser.add_argument("--jobs", type=int, default=6, metavar="N", help="how many to run at once (default: 6)")
     parser.add_argument("--out", type=Path, help="keep the records and logs in this new folder")
+    # These two check the checker: that a failure comes from its trigger, and that the judge can fail. They are off
+    # because they test no promise. Turn them on after a change to a job or to the judge. See journal/outside-check.md.
     parser.add_argument("--control", action="store_true", help="leave out each short job's trigger; all should hold")
     parser.add_argument("--self-test", action="store_true", help="show that the judge catches forged records")
     parser.add_argument("--inside", help=argparse.SUPPRESS)

@@ -40,6 +40,8 @@ pub struct Args {
     /// What this host is called in messages.
     #[arg(long)]
     name: Option<String>,
+    // Cuts the bytes between zones to a few times the gradients in each step. It is off because only the user knows the
+    // zones, and each costs a further hop. Turn it on when traffic between zones is billed or slow. See journal/grid.md.
     /// This host's zone. Hosts of one zone sum among themselves first, so that few bytes cross between zones.
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     zone: Option<String>,
@@ -55,6 +57,8 @@ pub struct Args {
     /// Watch for a notice of preemption: from aws, gcp or azure, or with file:PATH, for that file to exist.
     #[arg(long, value_name = "SOURCE")]
     notices: Option<Notices>,
+    // Lets a scheduler tell a preempted run from a finished one. It is 0 because a preemption is no failure to other
+    // supervisors. Set it under Slurm or Kubernetes. See journal/schedulers.md.
     /// The exit code of a host that has left on a notice before the end of the job.
     #[arg(long, value_name = "N", default_value_t = 0)]
     exit_code_on_notice: u8,

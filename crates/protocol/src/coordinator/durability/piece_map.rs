@@ -132,7 +132,7 @@ mod tests {
     use super::*;
     use crate::clock::ms;
     use crate::membership::{HostInfo, HostMembers};
-    use crate::message::{Hello, Roster};
+    use crate::message::Roster;
 
     const WRITER: HostId = HostId { disk: 1, boot: 1 };
 
@@ -152,7 +152,7 @@ mod tests {
         let has_restarted = matches!(state, Host::Restarted | Host::RestartedWithCopies);
         let host = HostInfo { id: HostId { boot: 1 + u32::from(has_restarted), ..WRITER }, ..HostInfo::default() };
         let mut cx = Context::default();
-        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        cx.connect(host.clone());
         let peer = cx.fleet.get_mut(host.id).unwrap();
         match state {
             Host::Sound | Host::Restarted => {}
@@ -167,7 +167,7 @@ mod tests {
         }
         // A failing disk counts while no other could take its copies.
         let other = HostInfo { id: HostId { disk: 2, boot: 1 }, ..HostInfo::default() };
-        cx.fleet.connect(cx.now, Hello { host: other.clone(), job: None, has_unknown_data: false });
+        cx.connect(other.clone());
         cx.fleet.get_mut(other.id).unwrap().roster = Some(Roster { alive: [1].into(), ..Roster::default() });
         cx
     }

@@ -7,7 +7,7 @@ use crate::coordinator::shared::fleet::StoreAccess;
 use crate::coordinator::shared::start::Start;
 use crate::coordinator::{Action, Config, Coordinator, Role};
 use crate::membership::{HostInfo, HostMembers, Member, Membership};
-use crate::message::{Decision, DecisionKind, Hello, Roster, ToHost};
+use crate::message::{Decision, DecisionKind, Roster, ToHost};
 use crate::saved::Extent;
 use crate::{AttemptId, DiskId};
 
@@ -25,7 +25,7 @@ fn job() -> (Context, Durability) {
     let mut cx = Coordinator::new(Config { copies: 1, ..Config::default() }).cx;
     cx.now = ms(10_000);
     for disk in [1, 2] {
-        cx.fleet.connect(cx.now, Hello { host: host(disk), job: None, has_unknown_data: false });
+        cx.connect(host(disk));
         cx.fleet.get_mut(host(disk).id).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
     }
     let crews = vec![HostMembers { host: host(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];

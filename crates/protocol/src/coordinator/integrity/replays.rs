@@ -102,12 +102,11 @@ mod tests {
     use crate::Step;
     use crate::commit::CommitRecord;
     use crate::membership::{HostInfo, Member};
-    use crate::message::Hello;
 
     /// A host with one worker, which has failed after this step, or is still trying.
     fn report(cx: &mut Context, replays: &mut Replays, disk: DiskId, failed_after: Option<u64>) -> HostId {
         let host = HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() };
-        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        cx.connect(host.clone());
         let replay_limit = failed_after.map(|step| ReplayLimit::new(&cx.job.commit, Step(step)));
         let roster = Roster { alive: [1].into(), replay_limit, ..Roster::default() };
         replays.handle_roster(host.id, &roster);

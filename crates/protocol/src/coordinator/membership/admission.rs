@@ -399,7 +399,7 @@ mod tests {
     use crate::coordinator::{Config, Coordinator};
     use crate::job_state::{Body, JobState};
     use crate::membership::Member;
-    use crate::message::{Heartbeat, Hello, Roster};
+    use crate::message::{Heartbeat, Roster};
 
     /// Runs a host of workers that offer to join and then compute for ever, but for those in `healthy`.
     /// Returns the second at which each epoch began, with its members.
@@ -410,7 +410,7 @@ mod tests {
     fn epochs_after(record: JobState, workers: Serial, healthy: &[Serial], seconds: u64) -> Vec<(u64, Vec<Serial>)> {
         let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
         cx.job = record;
-        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        cx.connect(host.clone());
         let (mut admission, mut detector) = (Admission::default(), FailureDetector::default());
         let (mut epochs, mut admitted) = (Vec::new(), BTreeSet::new());
         for tick in 10..seconds * 10 {

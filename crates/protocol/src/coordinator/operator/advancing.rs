@@ -25,13 +25,13 @@ mod tests {
     use super::*;
     use crate::Step;
     use crate::membership::HostInfo;
-    use crate::message::{Advancing, Hello};
+    use crate::message::Advancing;
 
     #[test]
     fn only_bytes_that_the_job_waits_for_are_progress() {
         let is_advancing = |members, agreed, is_taking_snapshot| {
             let mut cx = Context::default();
-            cx.fleet.connect(cx.now, Hello { host: HostInfo::default(), job: None, has_unknown_data: false });
+            cx.connect(HostInfo::default());
             (cx.job.assignment.by_rank, cx.job.agreed) = (vec![Default::default(); members], Step(agreed));
             [(true, false), (false, true)].map(|(downloads, writes)| {
                 cx.fleet.get_mut(HostId::default()).unwrap().beat.advancing = Advancing { downloads, writes };

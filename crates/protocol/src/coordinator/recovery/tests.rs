@@ -10,7 +10,6 @@ use crate::coordinator::{Config, Coordinator};
 use crate::lineage::Fence;
 use crate::local::Finish;
 use crate::membership::{HostInfo, HostMembers, Member, Membership};
-use crate::message::Hello;
 use crate::saved::{AgreedStep, Manifest};
 
 fn host(disk: u32) -> HostInfo {
@@ -35,7 +34,7 @@ fn recovery(is_trusted: bool) -> (Context, Recovery) {
         membership: Arc::new(Membership { hosts: crews.into(), ..Membership::default() }),
         ..JobState::default()
     };
-    cx.fleet.connect(cx.now, Hello { host: host(2), job: None, has_unknown_data: false });
+    cx.connect(host(2));
     let mut recovery = Recovery::begin(&mut cx, None, is_trusted);
     let ballot = recovery.ballot;
     let answer = Inventory { promised: ballot, asked: ballot, promise: Promise::Synced, ..Inventory::default() };
@@ -133,7 +132,7 @@ fn a_move_is_not_finished_from_a_closing_record_that_lacks_committed_steps() {
 #[test]
 fn a_member_that_cannot_get_the_state_does_not_keep_the_operator_from_recovering() {
     let (mut cx, _) = recovery(false);
-    cx.fleet.connect(cx.now, Hello { host: host(1), job: None, has_unknown_data: false });
+    cx.connect(host(1));
     for (stranded, has_state) in [(vec![], true), (vec![1], false)] {
         let roster = crate::message::Roster { alive: [1].into(), stranded, ..Default::default() };
         cx.fleet.get_mut(host(1).id).unwrap().take_roster(cx.now, roster);

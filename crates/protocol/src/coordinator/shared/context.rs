@@ -170,3 +170,13 @@ impl Context {
         self.now.saturating_sub(then)
     }
 }
+
+#[cfg(test)]
+impl Context {
+    /// Connects a host with an empty disk. The test then fills in its heartbeat and its roster.
+    pub fn connect(&mut self, host: crate::membership::HostInfo) -> &mut Peer {
+        let id = host.id;
+        self.fleet.connect(self.now, crate::message::Hello { host, job: None, has_unknown_data: false });
+        self.fleet.get_mut(id).expect("it has just connected")
+    }
+}

@@ -33,7 +33,6 @@ mod tests {
     use crate::commit::CommitRecord;
     use crate::coordinator::{Config, Coordinator};
     use crate::membership::HostInfo;
-    use crate::message::Hello;
     use crate::{JobId, Term};
 
     fn record(term: u64, generation: u32, snapshot: Option<u64>) -> Arc<CommitRecord> {
@@ -49,7 +48,7 @@ mod tests {
     /// The host lists snapshots 1 to 4, of which 3 is in a record in flight.
     fn abandoned(committed: Arc<CommitRecord>, newest: Arc<CommitRecord>) -> Vec<u64> {
         let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
-        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        cx.connect(host.clone());
         cx.fleet.get_mut(host.id).unwrap().beat.unrecorded_snapshots = vec![1, 2, 3, 4];
         cx.committed = committed;
         cx.job.commit = newest;

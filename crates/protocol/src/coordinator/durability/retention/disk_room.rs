@@ -70,7 +70,6 @@ mod tests {
     use crate::HostId;
     use crate::coordinator::{Config, Coordinator};
     use crate::membership::HostInfo;
-    use crate::message::Hello;
     use crate::saved::{AgreedStep, Extent, Manifest};
 
     /// A state of 300 bytes, and two unsaved steps of 100 each.
@@ -78,8 +77,7 @@ mod tests {
         let mut cx = Coordinator::new(Config { copies, ..Config::default() }).cx;
         for (room, disk) in rooms.iter().zip(0..) {
             let host = HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() };
-            cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
-            cx.fleet.get_mut(host.id).unwrap().beat.disk_room = Some(*room);
+            cx.connect(host).beat.disk_room = Some(*room);
         }
         Arc::make_mut(&mut cx.job.commit).snapshot = Some(Arc::new(Manifest { bytes: 300, ..Manifest::default() }));
         let step = |step| AgreedStep { step: Step(step), rounds: vec![Extent::new(100, 0)], ..AgreedStep::default() };

@@ -144,12 +144,12 @@ mod tests {
     use crate::coordinator::shared::start::Start;
     use crate::coordinator::{Config, Coordinator};
     use crate::membership::{HostInfo, HostMembers, Member};
-    use crate::message::{Hello, ToLeader};
+    use crate::message::ToLeader;
 
     #[test]
     fn a_sleeper_that_is_admitted_between_two_heartbeats_is_not_removed_for_its_old_silence() {
         let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
-        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        cx.connect(host.clone());
         let mut leader = Leader::new(&cx, &Start::default(), cx.now);
         let member = |serial| Member { serial, pid: 0, batch: 1 };
         let beat = Heartbeat { silent: vec![(1, ms(30_000)), (2, ms(30_000))], ..Heartbeat::default() };

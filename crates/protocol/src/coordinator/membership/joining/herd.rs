@@ -96,7 +96,6 @@ fn is_here(cx: &Context, host: HostId) -> bool {
 mod tests {
     use super::*;
     use crate::membership::HostInfo;
-    use crate::message::Hello;
 
     #[test]
     fn a_thousand_hosts_have_one_root_and_are_at_most_twelve_hops_from_it() {
@@ -104,7 +103,7 @@ mod tests {
         let (mut hops, mut followers) = (Vec::<u32>::new(), [0; 1_000]);
         for disk in 0..1_000 {
             let host = HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() };
-            cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+            cx.connect(host.clone());
             let relays = herd.add(&cx, &mut tickets, host.id, 1).hosts;
             assert_eq!(relays.len(), RELAYS.min(disk as usize));
             relays.iter().for_each(|relay| followers[relay.id.disk as usize] += 1);

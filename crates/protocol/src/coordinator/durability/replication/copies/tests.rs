@@ -6,7 +6,7 @@ use crate::Step;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::{Config, Coordinator};
 use crate::membership::{HostInfo, HostMembers, Member, Membership};
-use crate::message::{Hello, Roster};
+use crate::message::Roster;
 use crate::saved::{Manifest, Segment};
 use crate::transfer::{Flow, Moved};
 
@@ -20,7 +20,7 @@ fn job(hosts: DiskId) -> Context {
     cx.now = ms(10_000);
     let info = |disk| HostInfo { id: host(disk), ..HostInfo::default() };
     for disk in 1..=hosts {
-        cx.fleet.connect(cx.now, Hello { host: info(disk), job: None, has_unknown_data: false });
+        cx.connect(info(disk));
         cx.fleet.get_mut(host(disk)).unwrap().in_touch_since = ms(0);
         cx.fleet.get_mut(host(disk)).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
     }
