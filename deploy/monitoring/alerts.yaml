@@ -1,4 +1,6 @@
 # Prometheus alert rules. Scrape each training job's coordinators under one `job` label.
+# With no hosts, the lead passes round about once a minute. So each rule combines the coordinators, and looks back two
+# minutes for what only a leader reports.
 groups:
   - name: instep
     rules:
@@ -10,37 +12,40 @@ groups:
         annotations:
           summary: "The job does not have exactly one leader."
       - alert: InstepDataIsMissing
-        expr: instep_data_lost == 1
-        for: 1m
+        expr: max by (job) (max_over_time(instep_data_lost[2m])) == 1
+        for: 3m
         labels: {severity: critical}
         annotations:
           summary: "A committed step can't be rebuilt. See docs/recovery.md."
       - alert: InstepIsStalled
-        expr: instep_since_commit_seconds > 300 and instep_finished == 0
+        expr: (max by (job) (instep_since_commit_seconds) > 300
+          or max by (job) (max_over_time(instep_agreed_step[2m])) == max by (job) (max_over_time(instep_agreed_step[2m] offset 5m)))
+          and max by (job) (instep_finished) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No step has run for five minutes. `instep status` says why."
       - alert: InstepRecoveryIsStuck
-        expr: instep_recovering == 1
+        expr: max by (job) (instep_recovering) == 1
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "A new leader can't find out where the job stands. `instep status` says why."
       - alert: InstepCommitsLag
-        expr: instep_commit_lag_seconds > 90
+        expr: max by (job) (instep_commit_lag_seconds) > 90
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "Agreed steps are not being saved."
       - alert: InstepStoreIsIncomplete
-        expr: instep_stored == 0 and instep_committed_step > 0
-        for: 5m
+        expr: min by (job) (min_over_time(instep_stored[2m])) == 0
+          and max by (job) (max_over_time(instep_committed_step[2m])) > 0
+        for: 7m
         labels: {severity: warning}
         annotations:
           summary: "The store alone could not rebuild the committed steps."
       - alert: InstepSnapshotsFail
-        expr: instep_failed_snapshots >= 2
+        expr: max by (job) (instep_failed_snapshots) >= 2
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -56,20 +61,20 @@ groups:
         annotations:
           summary: "Workers have submitted different tensors. `instep status` names them."
       - alert: InstepGoodputIsLow
-        expr: avg_over_time(instep_goodput[15m]) < 0.5 and instep_finished == 0
+        expr: max by (job) (avg_over_time(instep_goodput[15m])) < 0.5 and max by (job) (instep_finished) == 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "Less than half of the workers' time goes into steps."
       - alert: InstepScalarIsNotFinite
-        expr: instep_scalar * 0 != 0
+        expr: count by (job, name) (instep_scalar * 0 != 0)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The loop's {{ $labels.name }} is NaN or infinite."
       - alert: InstepHasAWarning
-        expr: instep_warnings > 0
-        for: 2m
+        expr: max by (job) (max_over_time(instep_warnings[2m])) > 0
+        for: 4m
         labels: {severity: warning}
         annotations:
           summary: "`instep status` has a warning, such as samples that crash their readers."

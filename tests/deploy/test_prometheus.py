@@ -19,6 +19,7 @@ RULES = MONITORING / "alerts.yaml"
 
 HEALTHY = dict.fromkeys(re.findall(r"instep_(\w+)", RULES.read_text()), "0x40")
 HEALTHY |= dict.fromkeys(["leader", "stored", "goodput", "committed_step", "scalar"], "1x40")
+HEALTHY["agreed_step"] = "0+100x40"
 
 
 @pytest.mark.parametrize(
@@ -45,6 +46,28 @@ HEALTHY |= dict.fromkeys(["leader", "stored", "goodput", "committed_step", "scal
 )
 def test_each_fault_sets_off_its_own_alert_and_no_other(tmp_path, series, alert):
     inputs = [{"series": f'instep_{name}{{job="a"}}', "values": values} for name, values in (HEALTHY | series).items()]
+    check_firing(tmp_path, inputs, alert)
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "alert"),
+    [
+        ("agreed_step", "7", "IsStalled"),
+        ("data_lost", "1", "DataIsMissing"),
+        ("stored", "0", "StoreIsIncomplete"),
+        ("warnings", "1", "HasAWarning"),
+    ],
+)
+def test_an_alert_fires_while_the_lead_passes_round(tmp_path, name, value, alert):
+    inputs = [{"series": f'instep_{it}{{job="a"}}', "values": values} for it, values in HEALTHY.items() if it != name]
+    # Three coordinators lead for a minute each, and then none does for a minute.
+    for turn in range(3):
+        values = " ".join(value if minute % 4 == turn else "stale" for minute in range(41))
+        inputs.append({"series": f'instep_{name}{{job="a", instance="{turn}"}}', "values": values})
+    check_firing(tmp_path, inputs, alert)
+
+
+def check_firing(tmp_path, inputs, alert):
     firing = {
         "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
         "eval_time": "40m",

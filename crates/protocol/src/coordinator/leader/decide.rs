@@ -191,8 +191,12 @@ impl Leader {
         // When all leave together they stay members, to save the last snapshot.
         let ending = negotiation.leaving.len() == cx.job.assignment.by_rank.len();
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
-        if !ending && !negotiation.leaving.is_empty() {
-            proposal.because(format!("{} left as announced", negotiation.leaving.len()));
+        if !ending && let Some(first) = negotiation.leaving.first() {
+            let (count, first) = (negotiation.leaving.len(), cx.job.membership.whereabouts(*first));
+            proposal.because(match count {
+                1 => format!("{first} left as announced"),
+                _ => format!("{count} left as announced, among them {first}"),
+            });
             proposal.remove_all(negotiation.take_leaving(), RemovalCause::Left);
         }
         if let Some(warning) = self.non_finite.handle_step(cx.now, &cx.job, &negotiation.gradients) {

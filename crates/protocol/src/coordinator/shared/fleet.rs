@@ -77,6 +77,18 @@ pub enum StoreAccess {
 }
 
 impl StoreAccess {
+    /// It is checked again after a pause.
+    pub fn handle_failed_put(&mut self, at: Time, why: String) {
+        *self = Self::Failed { at, why };
+    }
+
+    /// It is checked again at once, unless a check is due already.
+    pub fn doubt(&mut self) {
+        if matches!(self, Self::Verified) {
+            *self = Self::Unchecked;
+        }
+    }
+
     pub fn is_checking(&self, object: ObjectName) -> bool {
         matches!(self, Self::Checking { probe, .. } if *probe == object)
     }
@@ -108,6 +120,15 @@ impl Peer {
     /// Its disk or its way to the store has held the job up.
     pub fn shun(&mut self, now: Time) {
         self.shunned_until = now + SHUNNED;
+    }
+
+    pub fn stop_shunning(&mut self) {
+        self.shunned_until = Time::ZERO;
+    }
+
+    /// Its disk counts as failing until its next heartbeat.
+    pub fn handle_failed_write(&mut self) {
+        self.beat.disk_failing = true;
     }
 
     pub fn can_write(&self, sink: Sink) -> bool {

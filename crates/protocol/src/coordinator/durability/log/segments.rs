@@ -12,7 +12,7 @@ use crate::clock::ms;
 use crate::coordinator::durability::replication::copies;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::durability::replication::placement::Ring;
-use crate::coordinator::shared::fleet::{Peer, StoreAccess};
+use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::format::Format;
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, SaveOrder, Sink, ToHost};
@@ -253,7 +253,7 @@ impl SegmentWriter {
         writing.failed.insert(host, cx.now);
         self.last_error = Some(format!("{}: {error}", cx.fleet.name(host)));
         if let Some(peer) = cx.fleet.get_mut(host) {
-            peer.store = StoreAccess::Failed { at: cx.now, why: error.message };
+            peer.store.handle_failed_put(cx.now, error.message);
         }
     }
 

@@ -134,7 +134,7 @@ impl DiskCopies {
         copies.retain(|copy| copy.host != host || copy.synced.is_some());
         self.failed.insert(host, cx.now);
         if let (CopyError::Write(_), Some(peer)) = (error, cx.fleet.get_mut(host)) {
-            peer.beat.disk_failing = true;
+            peer.handle_failed_write();
         }
     }
 

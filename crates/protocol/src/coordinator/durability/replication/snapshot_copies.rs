@@ -144,7 +144,7 @@ impl SnapshotCopies {
             spreading.damage = Some(format!("{} could not copy {missing}", cx.fleet.name(host)));
             // Its late copies have had it shunned, so it would have to fetch the next snapshot too. A member has the state.
             if let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.job.membership.host(host).is_some()) {
-                peer.shunned_until = Time::ZERO;
+                peer.stop_shunning();
             }
         }
     }

@@ -13,7 +13,6 @@ use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
 use crate::coordinator::durability::replication::placement::Ring;
-use crate::coordinator::shared::fleet::StoreAccess;
 use crate::coordinator::shared::members::is_leaving;
 use crate::coordinator::{Context, StoreRequest};
 use crate::message::{Order, Sink, SnapshotReport, ToHost};
@@ -237,8 +236,8 @@ impl Taking {
         if !has_store {
             // A disk that is nearly full passes its probes, and would be chosen for every further try.
             peer.shun(cx.now);
-        } else if peer.can_write(Sink::Store) {
-            peer.store = StoreAccess::Unchecked;
+        } else {
+            peer.store.doubt();
         }
     }
 
