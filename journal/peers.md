@@ -4,7 +4,7 @@ The issue asks for three times the steps/s of the best elastic peer. That means 
 their best, so most of the work was finding out how we were handicapping them. `benchmarks/peers/README.md` describes
 the harness; `runtimes.py` there has the settings that were kept.
 
-All figures are from 2027-01-04, on one 32-core Xeon VM with 125 GiB, over loopback. **The machine was shared**, so each
+Up to the last section, all figures are from 2027-01-04, on one 32-core Xeon VM with 125 GiB, over loopback. **The machine was shared**, so each
 run records the cores that others used. These are the peers alone: a claim against them needs `make bench` on an idle machine.
 
 Versions: PyTorch 2.16.0, torchft 0.2.0, Open MPI 4.1.4 (Debian) with mpi4py 4.1.2, and Horovod 0.28.1 on PyTorch 1.13.1.
@@ -79,3 +79,26 @@ The first run of instep through this driver, on `mixed` with 9 cores taken, gave
   keep-alive would have it; that last path has not yet been seen to recover.
 - **Targets.** Drawn among all hosts, faults seemed to fall on replacements that were still starting: torchrun felt two
   of four, and scored 0.58. The peers' targets are now drawn among the first hosts.
+
+## On a quiet machine, with the new design
+These runs are from 2027-01-08, on 457e7f6f and a 32-core AMD EPYC VM that ran nothing else. The runtimes took turns, with the seeds 4101 to 4103, and every result passed its checks.
+Other tenants of the VM's host took 86, 49 and 7 s of processor time from the three rounds, each of which used about 1,400 s.
+
+`main-job` has the main job's model, pace, store and kinds of fault, for 45 s. It has 32 workers on 8 hosts, because with 512 on one machine a peer takes 3 s for a step without any compute.
+
+| `main-job` | goodput | the worst stall, s |
+| --- | --- | --- |
+| instep, with every step in a store as slow as S3 | 0.948, 0.956, 0.948 | 0.20, 0.21, 0.22 |
+| torchft | 0.697, 0.696, 0.704 | 1.60, 1.59, 1.57 |
+| DDP under torchrun | 0.327, 0.322, 0.461 | 11.5, 11.4, 4.8 |
+
+| `flat-out`, 128 workers, 6 s | steps/s |
+| --- | --- |
+| instep, with every step saved | 8.0, 9.8, 10.5 |
+| Gloo, two levels by hand | 5.5, 6.7, 7.1 |
+| Open MPI over TCP | 5.5, 7.5, 8.0 |
+| Open MPI on shared memory | 11.0, 10.3, 12.3 |
+
+So under faults instep loses a sixth of what torchft loses. Without compute it is 1.5 times as fast as the best elastic peer, which misses the aim of twice that, and Open MPI beats it where all ranks share memory.
+
+**A first try failed in `install.sh`.** On a machine that had never had Open MPI, `dpkg-query` failed, and under `pipefail` the script took that to mean that the package was installed.
