@@ -57,3 +57,7 @@ after a requeue the ledger is empty, and recovery refuses a second job by itself
 
 ## The wheel
 maturin checks only the extension, and the wheel also holds the command, which was linked against the build machine's glibc. zig links both against 2.28 without a container, and `auditwheel` checks the whole wheel.
+
+## Slurm's scratch directories
+Each requeue left the hosts' directories on every node. Removing them whenever a host exits could delete the only pieces that can repair a store. So the script removes them only if `instep status` says that the store is whole.
+After a preemption's SIGTERM it can start no step, so those stay until a later start ends on the same node.

@@ -23,7 +23,8 @@ shift 2
 store=${INSTEP_SLURM_STORE:-file://$run/store}
 coordinator=${INSTEP_SLURM_HOST:-$(hostname)}:$((20000 + SLURM_JOB_ID % 10000))
 # The store has all that matters, so each start has a new ledger and new disks.
-scratch=${TMPDIR:-/tmp}/instep-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+scratch_of_job=${TMPDIR:-/tmp}/instep-$SLURM_JOB_ID
+scratch=$scratch_of_job/${SLURM_RESTART_COUNT:-0}
 preempted=75
 
 mkdir -p "$run"
@@ -35,7 +36,12 @@ trap 'is_ended_by_slurm=1' TERM
 trap 'is_out_of_time=1; scancel --signal=USR1 "$SLURM_JOB_ID" || true' USR1
 instep coordinator --listen "$coordinator" --dir "$scratch/coordinator" --store "$store" --token-file "$run/token" &
 coordinator_pid=$!
-trap 'kill $coordinator_pid 2>/dev/null || true; wait' EXIT
+stop_coordinator() {
+    trap - EXIT
+    kill $coordinator_pid 2>/dev/null || true
+    wait
+}
+trap stop_coordinator EXIT
 instep init --if-missing --join "$coordinator" --token-file "$run/token"
 
 # shellcheck disable=SC2016  # Each node expands its own name.
@@ -51,6 +57,13 @@ wait $srun_pid && code=0 || code=$?
 # srun gives the highest of the hosts' codes, so a node that was lost earlier hides the others' notice.
 if [[ -n ${is_out_of_time:-} ]] && ((code > preempted)); then
     code=$preempted
+fi
+
+# The disks could repair an incomplete store, so they are kept unless it is whole. Slurm starts no step after SIGTERM.
+status=$(instep status --json --join "$coordinator" --token-file "$run/token") || true
+if [[ $status =~ \"stored\":\ ?true && -z ${is_ended_by_slurm:-} ]]; then
+    stop_coordinator
+    timeout 30 srun --no-kill rm -rf "$scratch_of_job" || true
 fi
 
 # After SIGTERM, Slurm has requeued or cancelled the job already. After the warning of the time limit, it has not.

@@ -117,6 +117,7 @@ def train_through_requeues(cluster):
     slurm.wait_state(job, "COMPLETED")
     exact_sums.check(cluster)
     assert (cluster.dir / "job.log").read_text().count("created job") == 1
+    assert not list(cluster.dir.rglob(f"scratch/instep-{job}*"))
 
 
 def run(directory):
