@@ -1,7 +1,24 @@
 # Histories that no design can tell apart
 
-[docs/promises.md](../docs/promises.md#the-limits) lists the limits of the promises. For the waits and the wrong blames it gives only the harmless
-history, A. This file has each with its twin, B, after which everything that a leader can reach is the same, bit for bit.
+[docs/promises.md](../docs/promises.md#the-limits) sums up the limits of the promises. This file has each harmless history, A, with its twin, B, after which everything that a leader can reach is the same, bit for bit.
+
+## Where the job goes on
+Going on is right in A. In B it computes committed steps again. Every B needs the authority rolled back or lost, **and** the
+witnesses of what it lost away or rolled back too. When one of them returns with its commit record, the job stops and reports two histories.
+
+| A | B |
+| --- | --- |
+| The leader dies with a minority of the hosts. | The majority is paused and dropped. The rest, which takes two hosts or [an exception](../docs/promises.md#copies-without-a-store), commit steps and die. The ledger is restored to just where the majority left it. |
+| A blackout loses k - 1 disks. | All other hosts are killed and dropped. Those k - 1 commit steps and are lost. The ledger is restored to just where the others left it, and they return. |
+| Of three hosts, b restarts, and a dies with the leader. | c is dropped, and a and b commit steps. The ledger is restored, b returns with an old disk, and a is away. |
+| A job restarts, with or without its ledger. | It had moved on to other hosts, which are away. The ledger is lost or restored, and so is the disk of every host that knew of them. |
+| A new job's first host arrives. | Other hosts had committed steps, and are away. The ledger is lost and `init` is run again, or it is restored to just after `instep init` under a coordinator that has been paused since then, and whose clock stood still. |
+| All hosts but two die under a running leader. | Those hosts follow a successor that the leader can't learn of: etcd was restored to where the first leader left it, while that leader's clock stood still. |
+| The leader dies with a minority of the hosts, and its ledger is started elsewhere from a current copy. | That leader runs on with the minority and its own ledger, cut off from the rest. |
+| With a store: the ledger and every host that took part in the last steps are lost or away. | The same, and the store has also lost its newest records, and any log that was begun after them. |
+| With a store: a leader is paused, and wakes. | Meanwhile a leader with another ledger and other hosts fenced it and committed steps. The store is restored to just where the first left it. |
+| With a store: all hosts vote for a step, and some die. The rest save it. | The missing hosts follow a leader on a copy of the ledger, which has refused that step, and the store has lost its fence. The job stops when one of them returns, [before its workers get the step](shared-store.md#two-live-leaders-and-a-lost-fence). |
+| A new job is created in an empty store. | The store was that of a job whose ledger and hosts are elsewhere, and has been emptied. |
 
 ## Where the job waits
 Nothing is lost in A, and `instep recover --accept-data-loss` then costs no step. In B, going on would break promise 2.
@@ -47,3 +64,14 @@ No sum is wrong in any of these. In each, a healthy worker may get the error tha
 | The same, but a new host agrees with that host, and the worker is stale. | Both hosts are stale, and the worker is right. |
 | In a job's first step, most members are over 2 s late, and agree with the larger group of those that have arrived. | They agree with the smaller group. The error is promised in bounded time, so it doesn't wait for them. |
 | Two members each replay the newest step to a result of their own, again and again, and the first is right. | The second is right. Both are given up. |
+
+## Other limits
+- If every machine dies within half a second of a step, nothing on the disks has the hash of its result. A replay that goes wrong in the same way twice is then believed, and so is the one replay of a job with one worker.
+- If all members but one are lost before they apply a step, and the saved data is out of reach, a survivor whose `apply` went wrong looks like a sound one, and is believed. A store that works avoids that.
+- A fleet's first try that is ended by a signal before step 1 looks like a preempted one, so its initial weights are kept.
+- If the ledger is from before a move, the old store is gone and no host knows of the move, `instep store --accept-data-loss` gives up steps that the new store has. Start the coordinator with the new store instead.
+  After an accepted loss, `instep store` also can't tell the store of another run of the same job from one that this run has left.
+- With two ledgers and a lost fence, a step may be committed after a worker was told that it is given up, if that host's disk has failed and the host has restarted.
+- A host that hears no coordinator can't tell whether it has the only state, so after a notice it stays until its workers' `timeout`.
+- A worker that hangs before `join`, in `aside` or outside its loop looks like one at work, and `instep run` waits for it. A write whose progress can't be seen, as through a proxy, looks like one that hangs, and counts towards `timeout`.
+- Without a store, a host that comes after an early stop, or comes back alone to a finished job, looks like the first of another run, and waits for its whole `timeout`.

@@ -14,6 +14,20 @@ At 759261fb the manual had 267 KB and about 200 commit hashes, and known issues 
 The first rewrite of the promises lost six finer points, such as that epoch numbers never repeat, and made four statements stronger than the code. An independent review
 compared the two versions and found them, and they were restored. `tests/test_manual.py` runs the commands, and checks every flag and link.
 
+## The second cut
+README.md and docs/ had grown back to 121 KB, and the aim was about 90. Shortening sentences would have made them cryptic, and dropping whole pages would have lost procedures. So what went is what stood twice, and what a user can't act on.
+
+| what went | where it is |
+| --- | --- |
+| the samples of api.md and pytorch.md, which repeated the README's | README.md |
+| tables of flags and of metrics, and the corner cases of each call | `--help`, `/metrics`, and the docstrings |
+| explanations of messages that explain themselves | the messages |
+| the cases of the state's check, which hosts count as copies, and the detector's timings | [rules-in-detail.md](rules-in-detail.md), mostly word for word |
+| the eleven histories in which a job goes on wrongly; the condition that they share stays | [indistinguishable-histories.md](indistinguishable-histories.md), word for word |
+| drills on many machines | `workloads/README.md` |
+
+[runs/tested-manual.md](runs/tested-manual.md) records a new user's way through the manual.
+
 ## A second reading: D7 yields to D16
 The check now excuses a sole survivor's replay, and that of a drifted survivor's replacement. A reader who did not write that change compared it with
 [the bug's entry](bugs/healthy-lone-survivor-reloads.md). Each excuse needs a step of several members on which nothing is built, all of whose other members and prompt spares are lost, and is given once

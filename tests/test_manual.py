@@ -1,6 +1,6 @@
 """The manual's commands, as written but for addresses and paths, and its links and flags.
 
-test_readme.py runs the README's samples, and test_torch_example.py those of docs/pytorch.md.
+test_readme.py runs the README's samples, and deploy/test_slurm.py the Slurm recipe.
 """
 
 import re
@@ -59,7 +59,7 @@ def test_a_fleet_is_set_up_watched_repaired_and_stopped_as_the_manual_says(clust
     status, export, timeline = samples("operations.md", "sh")
     replace_member, move, recover = samples("recovery.md", "sh")
     (unit,) = samples("fleet.md", "ini")
-    program = samples("api.md", "python")[0].replace("until=100):", "):\n        __import__('time').sleep(0.05)")
+    program = samples("../README.md", "python")[0].replace("until=100):", "):\n        __import__('time').sleep(0.05)")
     (cluster.dir / "train.py").write_text(program)
     cluster.s3()
     operator = Operator(cluster)
@@ -100,7 +100,7 @@ def test_the_drill_of_the_manual_passes(cluster):
     assert "report.html" in Operator(cluster).run(drill)
 
 
-@pytest.mark.parametrize("page", ["api.md", "migrating.md", "data.md", "diloco.md", "trainers.md"])
+@pytest.mark.parametrize("page", ["migrating.md", "data.md", "diloco.md", "trainers.md"])
 def test_the_python_samples_run_on_two_workers(cluster, page):
     assert samples(page, "python")
     for sample in samples(page, "python"):
@@ -119,7 +119,7 @@ def test_no_other_page_has_a_sample_that_nothing_runs():
         return {page.stem for page in ROOT.glob("docs/*.md") if samples(page.name, language)}
 
     assert pages_with("sh") == {"fleet", "operations", "recovery", "drill", "going-back"}
-    assert pages_with("python") == {"api", "migrating", "pytorch", "data", "diloco", "trainers", "going-back"}
+    assert pages_with("python") == {"migrating", "data", "diloco", "trainers", "going-back"}
 
 
 def test_every_flag_in_the_manual_exists(cluster):

@@ -1,4 +1,4 @@
-"""The transformer example and the snippets of the PyTorch guide, run as the guide says."""
+"""The transformer example, run as the PyTorch guide says."""
 
 import re
 import sys
@@ -6,8 +6,6 @@ import sys
 import pytest
 
 from harness.cluster import ROOT
-
-SNIPPETS = re.findall(r"```python\n(.*?)```", (ROOT / "docs/pytorch.md").read_text(), re.DOTALL)
 
 
 @pytest.mark.own_cores
@@ -18,8 +16,3 @@ def test_the_transformer_learns_through_faults_as_one_plain_process_does(cluster
     first, last, gap = map(float, re.search(r"from (\S+) to (\S+); .* was (\S+)", compare.output()).groups())
     assert first > 5 and last < 2 and gap < 1e-3
     assert re.search(r"^workers: .*4 3", compare.output(), re.MULTILINE), "two hosts joined, then one was paused"
-
-
-@pytest.mark.parametrize("snippet", SNIPPETS, ids=range(len(SNIPPETS)))
-def test_a_snippet_of_the_guide_runs_on_two_workers(cluster, snippet):
-    cluster.finish(cluster.host([sys.executable, "-c", snippet], workers=2))

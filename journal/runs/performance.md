@@ -370,7 +370,7 @@ still ([journal/rounds.md](../rounds.md)). An earlier, quicker set of machines h
 
 **Wide at 512 and 1,000 machines was not run.** 132 machines were refused when we asked, and we did not ask for more.
 
-To reproduce, run the workloads as [drill.md](../../docs/drill.md#on-many-machines) says, 25 s apart and on different ports, and
+To reproduce, run the workloads as [drill.md](../../workloads/README.md#on-many-machines) says, 25 s apart and on different ports, and
 `benchmarks/floor.rs` for bare TCP.
 
 ## Peers

@@ -1,5 +1,5 @@
-//! The limits of docs/promises.md, in the order of that page. Each of these bugs is open, so the script of its history B
-//! is expected to fail. The first two rows are in `lone_disk.rs`.
+//! The limits in journal/indistinguishable-histories.md, in its order. Each of these bugs is open, so the script of its
+//! history B is expected to fail. The first two rows are in `lone_disk.rs`.
 //!
 //! The scripts that pass are histories A, in which a rule that closed the limit would do harm.
 
