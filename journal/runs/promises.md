@@ -82,3 +82,6 @@ All are fixed, except that R5 is only documented. Each fix was checked with the 
 ### The review's own mistakes
 Short trials with the seed 7 came before each run. In those, one job emptied the store itself, one waited for a receipt that only the next call could bring, and one ran on a stale build.
 One state had a single block, so no hasher was missed, and one cut outlasted the 4 s for which a host is relayed. The judge took samples that a fork had yet to skip for owed ones, and a host that is its own delegate for one that has a delegate.
+
+## The last runs
+Four seeds were fixed before any of these runs, and each runs once: 20270400 for an early run on `9261a096`, and 20270401, 20270402 and 20270403 for the final code.
