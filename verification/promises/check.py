@@ -28,6 +28,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
+import aimed
 import jobs
 import paths
 import procedures
@@ -43,7 +44,7 @@ TOOLS = INSTEP, "etcd", "s3_server", "unshare", "nsenter", "ip", "nft", "tc", "t
 
 
 def plan(chance):
-    everything = jobs.plan(chance) | procedures.plan() | paths.plan()
+    everything = jobs.plan(chance) | procedures.plan() | paths.plan() | aimed.plan()
     return dict(sorted(everything.items(), key=lambda item: callable(item[1][1])))  # The long campaigns begin first.
 
 

@@ -1,0 +1,53 @@
+# The last second readings
+
+An independent review, which wrote none of the runtime and none of these changes, read them.
+
+## 9261a096: the drill keeps a killed etcd member's disk
+**Accepted.** It changes what a fault does in a test that had failed, so it should have begun with "Replace test:".
+
+- It does make `test_faults_on_control_machines` milder. A `kill` of the leader's machine used to wipe its etcd member too.
+- That test was wrong. A `kill` is defined as "started again on that disk". With the wipe, two of three members lost their disks within 2.5 s, which [no promise](../docs/promises.md#what-each-setting-survives) covers and etcd can't survive.
+- Nothing that instep does is tested less. The coordinator is killed as before, and the same test still brings two members back as learners, after `vanish` and `old_disk`. So does the check of the promises.
+- `workloads/README.md` still said that every member rejoins as a learner, and is corrected.
+
+## Does the scoring flatter goodput against 759261fb?
+**Not for the Rust and Python stand-ins.** This is from the whole difference up to `9261a096`.
+
+| part | since 759261fb |
+| --- | --- |
+| The stand-ins' clocks, schedules and loops | Unchanged, but for `local=` in the Python one. |
+| The formula of goodput, its window, and the time for which a worker counts as able | Unchanged, but for PyTorch. |
+| The workloads that 759261fb had | Unchanged, byte for byte. Three are new. |
+| The drill's store | It has the same delays. Its limit on bandwidth is off unless a workload sets it. |
+| `healthy_removed` | Stricter, since it now counts a removal between two commits too. |
+| The checker's rules | Unchanged, except that a final resume which the user interrupts is not judged. |
+
+**The PyTorch stand-in has no counterpart in 759261fb, and its score is kinder than the others' in three ways.** Its figure must be given with them.
+1. A joiner counts as able only once it has imported PyTorch. The other stand-ins count from their start.
+2. The run begins once every worker is a member, and not at the first commit, so a slow start costs nothing.
+3. Making and cloning the gradients, AdamW and the digests count as compute. The others count their `apply` so too, and a real program has those costs.
+
+Two things were in 759261fb already. The Rust stand-in counts its waits for a core as compute, even inside a call to the runtime, so more use of the CPU by the runtime is partly hidden from goodput: compare the cores too.
+And a step counts when it is applied, if it is committed in the end, so commits by snapshot that come late cost no goodput: compare the commit lag too.
+
+## Assertions that were removed or loosened outside "Replace test:" commits
+A script compared the lines with an assertion, 3,884 in 759261fb and 4,871 in `9261a096`, and the tests' names. It also listed every line of a test in which a commit changed only numbers.
+86 lines and 41 names are gone. 52 of the lines and 8 of the names went in other commits than those. The pass would miss a change to a helper, or inside an assertion of several lines that is not only to numbers.
+
+**It found no test of 759261fb that was loosened to hide a failure.** Nearly all are renamed or moved, or take a new argument. These are the rest.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `c678e6a8` | The two unit tests of `SourceStay` went with it. | `departure.rs` has the same 40, 340 and 600 s. `a_report_is_void_once_the_job_has_gone_on` has no unit test in its place. |
+| `2a85642b`, `67248a74` | Three programs are upgraded, and five seeds become scripts. | [Both](second-readings-closed-state.md) were [read](second-readings-last-copies.md) before. |
+
+These changed tests that were written after 759261fb. By the rule on fault tests each should have begun with "Replace test:", and given its reason.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `3de029d9` | In `sweep_findings.rs`, a limit goes from 4 s to 6 s, a host is killed in place of losing its power, and two copies become one. | Looser, and no reason is given. |
+| `6293cf56` | The disk's budget in `test_budgets.py` goes from 66 to 80 MB. | It still asserts that the budget holds, and the commit raises the least budget that is accepted. |
+| `54b52c56` | A sweep has 800 seeds in place of 1,500. A drill's faults come 3 and 4 s later, and slow the job by 15 in place of 40. | The sample is smaller. The drill asserts the same. |
+| `eef7a249` | The state's fuzzer has 100 seeds in place of 150. | The sample is smaller. |
+| `ed105485` | An average that the loop updates has 12 steps to be refused, in place of 3. | Looser. A shorter run escapes, as [an earlier reading](second-readings-closed-state.md) found. |
+| `c470b3a8` | Two workers leave in order, in place of four. | Stricter, since the other two are now killed. |
