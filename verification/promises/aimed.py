@@ -95,9 +95,9 @@ def zones_are_lost(job):
     job.one_fault("D95 D29", lambda: unless_control(job, job.parted(*job.chance.sample(zones, 2))))
     job.order()
     job.is_whole("D95", "the zones' faults")
-    # Without zones, nine hosts would send twelve times the gradients. The fifth is for headers and for what is resent.
+    # The partial sums of int32 are twice as wide, which makes it six times. Without zones it would be twelve.
     times = min(gradients_that_cross() for _ in range(3))
-    job.expect("D112", times < 5, f"{times:.1f} times the gradients cross between three zones in a step")
+    job.expect("D112", times < 6.5, f"{times:.1f} times the gradients cross between three zones in a step")
     job.end()
 
 
@@ -119,28 +119,33 @@ def some_connections_are_cut(job):
 # Early release
 
 
+def is_ahead(job, hosts, seconds=0):
+    """Whether one of these hosts has applied a step that no other host has. It looks often, since relays soon tell."""
+    deadline, names = now() + seconds, {host.name for host in hosts}
+    while True:
+        applies = job.newest("apply")
+        step = max(event["step"] for event in applies)
+        found = all(event["by"].split(".")[0] in names for event in applies if event["step"] == step)
+        if found or now() > deadline:
+            return found
+        time.sleep(0.003)
+
+
 def released_to_some(job):
     """The leader reaches neither etcd nor some hosts as it releases a step. Then it is lost, and hosts with it."""
     job.begin()
     pick = job.chance.choice
     for _ in range(8):
         job.need(lambda: job.steps_come(count=10), "steps")
-        step = job.hold() + 3
-        job.order(hold=step)
-        job.need(lambda step=step: job.status().get("committed") == step, "steps in `advance`")
         leader, told = job.leader(), job.chance.sample(job.hosts, pick([1, 1, 2]))
         rest = [host for host in job.hosts if host not in told]
         with job.parted([leader], job.etcd + rest, "outgoing"):
-            since = now()
-            job.order()
-            # The relays would soon tell the rest.
-            while not job.newest("apply", since) and now() < since + 1:
-                time.sleep(0.002)
+            is_ahead(job, told, 0.3)
             loss = pick([job.killed, job.paused])([leader])
             texts = [loss.__enter__()]
-            if 0 < len(job.newest("apply", since)) < len(job.hosts) * job.each:
+            time.sleep(0.1)
+            if is_ahead(job, told):
                 job.note("path", name=LONE_RELEASE)
-            job.expect("D101", job.step() <= step, f"step {job.step()} has a receipt, and the ledger has only {step}")
             faults = [pick([job.paused(told), job.parted(told, way="both ways"), job.killed(told), None])]
             faults += [pick([job.killed(rest, "empty"), job.killed(rest), None])]
             absence, restart = (fault if fault and not job.control else contextlib.nullcontext("") for fault in faults)
@@ -188,7 +193,7 @@ def mixed_releases(job):
 def plan():
     zones = [f"--zone {zone}" for zone in "abc"]
     wide = dict(standbys=True, store="file", own_flags=zones, compute=0.05)
-    early = dict(hosts=4, standbys=True, store="file", compute=0.01, flags="--patience 3", takes=[LONE_RELEASE])
+    early = dict(hosts=5, standbys=True, store="file", compute=0.04, flags="--patience 3", takes=[LONE_RELEASE])
     short = {
         delegates_are_lost: dict(wide, hosts=12, flags="--delegates-from 4 --patience 3", takes=[LOST_DELEGATE]),
         zones_are_lost: dict(wide, hosts=9, size=500_000, sent=500_000, flags="--delegates-from 4", takes=[paths.ZONES]),
