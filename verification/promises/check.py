@@ -27,6 +27,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+os.environ["OMP_NUM_THREADS"] = "1"  # The check trains some models itself, and a pool of threads crawls under load.
 
 import aimed
 import jobs
