@@ -131,6 +131,20 @@ def is_ahead(job, hosts, seconds=0):
         time.sleep(0.003)
 
 
+@contextlib.contextmanager
+def released_only_to(job, told, leader):
+    """Holds a step's sums back until only the votes are left, and then cuts the leader from etcd and the other hosts."""
+    job.need(lambda: job.steps_come(count=10), "steps")
+    rest = [host for host in job.hosts if host not in told]
+    held_back = [(host, other) for host in told for other in rest]
+    job.cut(held_back, +1, "large")
+    time.sleep(0.12)
+    with job.parted([leader], job.etcd + rest, "outgoing"):
+        job.cut(held_back, -1, "large")
+        is_ahead(job, told, 0.5)
+        yield
+
+
 def released_to_some(job):
     """The leader reaches neither etcd nor some hosts as it releases a step. Then it is lost, and hosts with it."""
     job.begin()
@@ -138,16 +152,9 @@ def released_to_some(job):
     for turn in range(20):
         if turn >= 8 and job.every("path"):
             break
-        job.need(lambda: job.steps_come(count=10), "steps")
         leader, told = job.leader(), job.chance.sample(job.hosts, pick([1, 1, 2]))
         rest = [host for host in job.hosts if host not in told]
-        # The leader releases nothing while it waits for the entry that commits the step before.
-        since = now()
-        while not job.newest("apply", since) and now() < since + 5:
-            time.sleep(0.003)
-        time.sleep(0.05)
-        with job.parted([leader], job.etcd + rest, "outgoing"):
-            is_ahead(job, told, 0.3)
+        with released_only_to(job, told, leader):
             loss = pick([job.killed, job.paused])([leader])
             texts = [loss.__enter__()]
             time.sleep(0.1)
@@ -175,18 +182,20 @@ def released_to_some(job):
 def late_write_after_a_stop(job):
     """A stopped job is started again. The old leader's last write reaches etcd after the new ones have first read it."""
     job.begin()
-    job.expect("D55", job.insist("stop"), "instep stop fails, with no fault", fatal=True)
-    job.await_exit("D55", job.hosts, "instep stop")
-    leader = job.leader()
-    shell(f"{leader.enter} tc qdisc add dev eth0 root tbf rate {'1gbit' if job.control else '8kbit'} burst 1600 latency 3s")
-    time.sleep(0.5)
-    with job.killed(job.coordinators):
-        since = now()
-    start(job.hosts)
-    time.sleep(2)
-    shell(f"{leader.enter} tc qdisc del dev eth0 root")
-    until(lambda: job.newest("receipt", since) or job.newest("done", since), PATIENCE_S)
-    job.expect("D55 D83", job.newest("receipt", since), "the job stays stopped after a restart of every coordinator", True)
+    for _ in range(5):
+        job.expect("D55", job.insist("stop"), "instep stop fails, with no fault", fatal=True)
+        job.await_exit("D55", job.hosts, "instep stop")
+        leader, rate = job.leader(), "1gbit" if job.control else "8kbit"
+        shell(f"{leader.enter} tc qdisc add dev eth0 root tbf rate {rate} burst 1600 latency 3s")
+        time.sleep(job.chance.uniform(0.4, 0.7))
+        with job.killed(job.coordinators) as text:
+            since = now()
+        start(job.hosts)
+        time.sleep(2)
+        shell(f"{leader.enter} tc qdisc del dev eth0 root")
+        until(lambda since=since: job.newest("receipt", since) or job.newest("done", since), PATIENCE_S)
+        job.expect("D55 D83", job.newest("receipt", since), f"the job stays stopped after {text}", fatal=True)
+        job.is_whole("D55", text)
     job.end()
 
 
@@ -221,7 +230,7 @@ def mixed_releases(job):
 def plan():
     zones = [f"--zone {zone}" for zone in "abc"]
     wide = dict(standbys=True, store="file", own_flags=zones, compute=0.05)
-    early = dict(hosts=5, standbys=True, store="file", compute=0.15, flags="--patience 3", takes=[LONE_RELEASE])
+    early = dict(hosts=5, standbys=True, store="file", compute=0.03, flags="--patience 3", takes=[LONE_RELEASE])
     short = {
         delegates_are_lost: dict(wide, hosts=12, flags="--delegates-from 4 --patience 3", takes=[LOST_DELEGATE]),
         zones_are_lost: dict(wide, hosts=9, size=500_000, sent=500_000, flags="--delegates-from 4", takes=[paths.ZONES]),
