@@ -8,12 +8,13 @@ import json
 import os
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 from time import monotonic as now
 
 import paths
 from faults import PATIENCE_S
-from fleet import INSTEP, back_up, shell, start, until
+from fleet import INSTEP, back_up, change_disks, shell, start, until
 from jobs import not_again, unless_control
 
 LOST_DELEGATE, LONE_RELEASE = "a fault of a delegate", "a released step that only some hosts have heard of"
@@ -176,6 +177,30 @@ def released_to_some(job):
     job.end()
 
 
+def only_state_is_ahead(job, ledger):
+    """The one host that has heard of a step misses the takeover. The others lose their disks, and the store its data."""
+    job.begin()
+    back_up(job.etcd)
+    for _ in range(10):
+        told = [job.chance.choice(job.hosts)]
+        with released_only_to(job, told, job.leader()):
+            job.lose(job.coordinators + job.etcd)
+        time.sleep(0.2)
+        if is_ahead(job, told):
+            job.note("path", name=LONE_RELEASE)
+            break
+        start(job.nodes)
+        job.is_whole("D101", "a restart of the control machines")
+    with unless_control(job, job.paused(told)):
+        with job.killed(job.others(*told) + job.coordinators + job.etcd, "empty", job.others(*told)):
+            job.spoil_store()
+            change_disks(job.etcd, ledger)
+        time.sleep(15)
+    job.is_whole("D101 D41", f"the return of the only state, to a ledger that is {ledger}")
+    job.await_protection()
+    job.end()
+
+
 # A stop
 
 
@@ -246,4 +271,6 @@ def plan():
         "fork_without_a_store": (dict(hosts=3, keeps=(40, 100), takes=[paths.KEPT, paths.FORK]), paths.fork),
         "kept_without_a_store": (dict(hosts=5, keeps=(25, 6), takes=[paths.KEPT]), lambda job: job.campaign(now() + 120)),
     }
+    for ledger in "same", "old", "empty":
+        variants[f"only_state_and_{ledger}_ledger"] = dict(early, size=500_000), partial(only_state_is_ahead, ledger=ledger)
     return {job.__name__: (layout, job) for job, layout in short.items()} | variants
