@@ -51,3 +51,11 @@ These changed tests that were written after 759261fb. By the rule on fault tests
 | `eef7a249` | The state's fuzzer has 100 seeds in place of 150. | The sample is smaller. |
 | `ed105485` | An average that the loop updates has 12 steps to be refused, in place of 3. | Looser. A shorter run escapes, as [an earlier reading](second-readings-closed-state.md) found. |
 | `c470b3a8` | Two workers leave in order, in place of four. | Stricter, since the other two are now killed. |
+
+## The last "Replace test:" commits
+| commit | change | verdict |
+| --- | --- | --- |
+| `cc10345f` | Lightning's run through faults gets a reference that counts batches as four ranks do. | Accepted. The faults, the data and the tolerances are the same, and it compares more. The reference is now adjusted by hand, but a new test holds the same counts against real DDP. |
+| `a6f5a50b` | The samples of api.md and pytorch.md go, and so do their cases. | Accepted. The README's samples still run, and so does the test that every page's samples are run. |
+
+`5443f1cb` reverses one assertion of a unit test together with its rule, and should have begun so too. A member that hangs is now killed once one other has joined, and not half as many as there are. It is accepted, since the joiner has loaded the saved state.

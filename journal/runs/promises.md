@@ -85,3 +85,8 @@ One state had a single block, so no hasher was missed, and one cut outlasted the
 
 ## The last runs
 Four seeds were fixed before any of these runs, and each runs once: 20270400 for an early run on `9261a096`, and 20270401, 20270402 and 20270403 for the final code.
+
+The early run held all 97 promises, at a load of 100 to 250 on 32 cores. Its 108 jobs had 51,859 steps, 1,123 epochs, 372,565 receipts, 1,065 faults and 1,135 exports, and each showed its path.
+D7 yielded ten times: five for a sole survivor, three for the replacement of one, one for lost hashers and one for a lone replay.
+It took 30 minutes, since the check trained its own reference for `large_pytorch` on 32 threads of that machine. It now uses one.
+[The attacks that followed](tested-delegates-and-early-release.md) found faults that it had missed, and became the jobs of [aimed.py](../../verification/promises/aimed.py).
