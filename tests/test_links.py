@@ -18,6 +18,7 @@ class Gateway:
 
     def __init__(self, listen: str, to: str):
         self.bytes_per_second: int | None = None
+        self.delay_s = 0.0
         self.refuses_connections = False
         self.most_bytes_in = math.inf
         """A connection that is made from now on is cut when its dialler has sent more."""
@@ -52,6 +53,8 @@ class Gateway:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while (data := source.recv(1 << 11)) and (left := left - len(data)) >= 0:
                 if generation == self._generation:
+                    if self.delay_s:
+                        time.sleep(self.delay_s)
                     sink.sendall(data)
                     self.passed_bytes += len(data)
                     self.on_bytes()
@@ -184,3 +187,16 @@ def test_a_joiner_that_cannot_dial_the_members_says_so_when_it_gives_up(cluster)
         gateway.refuses_connections = True
         cluster.host(train, args={"timeout": 8})
         assert "host-1 can't reach host-0" in cluster.wait_events("unreachable")[0].text
+
+
+def test_a_host_that_replaces_its_quiet_link_to_the_leader_is_not_taken_for_gone(cluster):
+    cluster.coordinator(patience=600, store=cluster.store())
+    address = cluster.free_address()
+    with contextlib.closing(Gateway(address, to=cluster.addresses())) as gateway:
+        cluster.host(train, join=address)
+        before = goes_on(cluster, 1)
+        # The end of the old connection would reach the leader this long before the greeting on the new one.
+        gateway.delay_s = 0.1
+        gateway.forget_connections()
+        after = cluster.wait_committed(cluster.status()["committed"] + 3)
+        assert after["epoch"] == before["epoch"], after["epochs"]

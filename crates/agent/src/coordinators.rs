@@ -329,9 +329,18 @@ impl Dialler {
                     // Not before the greeting, which the control loop sends.
                     event_sender.post(Event::Say(link, ToLeader::Ping));
                 }
-                connection = &mut redial, if quiet.is_too_long() => return Some(connection),
+                connection = &mut redial, if quiet.is_too_long() => {
+                    tokio::spawn(linger(reader));
+                    return Some(connection);
+                }
                 connection = &mut leader => return Some(connection),
             }
         }
     }
+}
+
+/// Keeps a replaced connection open until the coordinator closes it, which it does once it has the new one's greeting. A leader
+/// that saw it close before that would remove this host as gone.
+async fn linger(mut reader: Reader) {
+    timeout(LONGEST_DIAL, async { while reader.recv::<ToHost>().await.is_ok() {} }).await.ok();
 }
