@@ -189,6 +189,12 @@ def test_faults_on_control_machines(tmp_path, finish):
     assert len({status["leader"] for status in drill.events("status")}) > 1
 
 
+def test_two_control_machines_that_are_to_vanish_in_quick_succession_do_not_end_etcd(tmp_path):
+    faults = [fault("vanish", "standby", 0.5, 1), fault("vanish", "standby", 1, 1)]
+    drill = Drill(tmp_path, 15, faults, hosts=2, workers_per_host=1, coordinators=3).passes()
+    assert len(drill.events("fault")) == 2
+
+
 @finishing_both_ways
 def test_faults_held_for_their_moment(tmp_path, finish):
     faults = [

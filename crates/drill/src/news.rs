@@ -5,6 +5,8 @@ use instep_protocol::status::Status;
 pub enum News {
     /// From this control machine, which leads.
     Status(u32, Box<Status>),
+    /// The etcd member of this control machine has come back, and votes.
+    Voting(u32),
     Exited(String),
     /// An order could not be carried out. It is on record.
     Failed(String),

@@ -29,6 +29,12 @@ impl Recorder {
         Ok((Self { records, news }, thread.spawn(move || write(file, &queue, durable))?))
     }
 
+    /// A call that tells the main loop of something that is not for the record. It doesn't keep the record open.
+    pub fn teller(&self, news: News) -> impl FnOnce() + use<> {
+        let sender = self.news.clone();
+        move || drop(sender.send(news))
+    }
+
     pub fn record(&self, event: Event) {
         self.record_at(now_us(), event);
     }

@@ -158,6 +158,7 @@ impl Runner<'_> {
                 }
                 Ok(News::Status(_, status)) => self.state.latest = Some(status),
                 Ok(News::Exited(what) | News::Failed(what)) => break Some(what),
+                Ok(News::Voting(_)) => {}
                 Ok(News::Interrupted) => return Err(Ending::Interrupted),
                 Err(_) if self.state.latest.as_ref().is_some_and(|status| status.committed.0 > 0) => {
                     break Some(format!("some workers had not joined after {} s", patience.as_secs()));
@@ -209,6 +210,7 @@ impl Runner<'_> {
                     moments = watch::moments(&status);
                     self.observe(leader, status, clock.now());
                 }
+                Ok(News::Voting(control)) => self.agenda.saw_voting(control),
                 Ok(News::Exited(what)) => self.progress.warn(Some(now), &what),
                 Ok(News::Failed(why)) => {
                     self.state.flawed = true;

@@ -7,6 +7,7 @@ use instep_workload::{Do, During, Fault, Target, Workload};
 use super::leaders::Leaders;
 use super::random::Random;
 use super::schedule::{Due, Schedule};
+use super::voters::{Quorum, Voters};
 use super::world::{Victim, World};
 use super::{Action, Amount, Backlog, Hold, Node, Order, StoreOrder, Turn};
 
@@ -47,6 +48,7 @@ pub struct Agenda {
     /// Hosts whose disk was copied for an `old_disk` to come. Other faults spare them if they can.
     promised: BTreeMap<Turn, Vec<Victim>>,
     leaders: Leaders,
+    voters: Voters,
     /// The outage that the store is in.
     outage: Option<Turn>,
     seed: u64,
@@ -95,6 +97,7 @@ impl Agenda {
             rules,
             promised: BTreeMap::new(),
             leaders: Leaders::default(),
+            voters: Voters::new(workload.fleet.coordinators as usize, many_machines),
             outage: None,
             seed: workload.seed,
             few_steps_s: (workload.step.compute_ms * 0.004).max(1.0),
@@ -118,6 +121,13 @@ impl Agenda {
 
     pub fn saw_leader(&mut self, control: u32, now: f64) {
         self.leaders.saw(control as usize, now);
+    }
+
+    pub fn saw_voting(&mut self, control: u32) {
+        // The news may have been on its way when that machine was hit again.
+        if self.world.seats[control as usize].running {
+            self.voters.handle_voting(control as usize);
+        }
     }
 
     pub fn healthy_controls(&self) -> Vec<u32> {
@@ -271,7 +281,11 @@ impl Agenda {
             self.rules[index].waiting_for = Some(format!("the next {}", fault.during));
             return None;
         }
-        let drawn = match self.draw(due.turn, &fault, due_at, now) {
+        let draw = match self.draw(due.turn, &fault, due_at, now) {
+            Draw::Ready(victims) => self.spare_etcd(&fault, victims, now),
+            other => other,
+        };
+        let drawn = match draw {
             Draw::Ready(victims) => Ok(victims),
             Draw::Impossible(why) => Err(format!("{} can't be applied: {why}", describe(&fault, &due))),
             Draw::Wait(what) => {
@@ -292,11 +306,23 @@ impl Agenda {
         Some(drawn.map(|victims| self.apply(due.turn, &fault, victims, at)))
     }
 
+    /// An old disk still votes if the others need it, and a machine that never returns only halts the job.
+    fn spare_etcd(&self, fault: &Fault, victims: Vec<Victim>, now: f64) -> Draw {
+        match self.voters.after(fault, &victims, now) {
+            Quorum::KeptLater => Draw::Wait("an etcd member to get its vote back"),
+            Quorum::Lost if fault.kind == Do::Vanish && fault.back_after_s.is_some() => Draw::Impossible(
+                "etcd would lose its quorum with those disks, so no fresh member could join it".to_owned(),
+            ),
+            Quorum::Kept | Quorum::Lost => Draw::Ready(victims),
+        }
+    }
+
     fn apply(&mut self, turn: Turn, fault: &Fault, victims: Vec<Victim>, at: f64) -> Action {
         if fault.same && fault.kind != Do::Join {
             self.rules[turn.rule].first_victims = Some(victims.clone());
         }
         victims.iter().for_each(|victim| self.leaders.depose(victim.seat));
+        self.voters.handle_fault(fault, &victims, at);
         if let Some(after) = fault.back_after_s.or((fault.kind == Do::Mismatch).then_some(self.few_steps_s)) {
             self.chores.push((at + after, Chore::Undo(turn)));
         }

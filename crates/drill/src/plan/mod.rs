@@ -9,6 +9,7 @@ mod random;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod voters;
 mod world;
 
 use std::fmt;

@@ -243,3 +243,31 @@ fn the_end_heals_a_cut_from_the_leader_only_if_it_was_to_be_healed() {
     let brief = drain(&mut agenda, 60.0)[2].orders[0].0;
     assert_eq!(orders(&agenda.last_undoings()), [format!("{brief} Reach(Everyone)")]);
 }
+
+#[test]
+fn a_second_control_disk_is_destroyed_only_once_the_first_member_votes_again() {
+    let faults = [
+        "do = 'vanish', target = 'leader', at_s = 1, back_after_s = 1",
+        "do = 'vanish', target = 'leader', at_s = 1.5, back_after_s = 1",
+    ];
+    let vanished = |agenda: &mut Agenda, now: f64| {
+        agenda.saw_leader(u32::from(now > 1.0), now - 0.5);
+        count(&drain(agenda, now), |order| *order == Order::Vanish(None))
+    };
+    for many_machines in [false, true] {
+        let mut agenda = Agenda::new(&workload(&faults), many_machines, "").unwrap();
+        assert_eq!([1.0, 1.5, 11.0].map(|now| vanished(&mut agenda, now)), [1, 0, 0]);
+        if !many_machines {
+            assert_eq!(vanished(&mut agenda, 30.0), 0);
+            agenda.saw_voting(0);
+        }
+        assert_eq!(vanished(&mut agenda, 31.0), 1);
+    }
+}
+
+#[test]
+fn most_control_disks_cannot_be_replaced_at_once() {
+    let mut agenda = agenda(&["do = 'vanish', target = 'standby', count = 2, at_s = 1, back_after_s = 1"]);
+    agenda.saw_leader(0, 1.0);
+    assert!(agenda.poll(1.0, &[]).unwrap().unwrap_err().contains("etcd would lose its quorum"));
+}

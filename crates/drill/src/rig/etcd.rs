@@ -35,7 +35,7 @@ impl Rejoiner {
         self.life.load(Ordering::SeqCst) == life
     }
 
-    /// Calls `ready` with the command once the member may be started, and then sees to it that it gets a vote.
+    /// Calls `ready` with the command once the member may be started, and then sees to it that it gets a vote, and calls `voting`.
     /// A sound disk is kept, since wiping it would add the loss of a disk to the workload's faults.
     pub fn begin(
         &self,
@@ -43,6 +43,7 @@ impl Rejoiner {
         index: usize,
         is_disk_sound: bool,
         ready: impl FnOnce(u64, Command) + Send + 'static,
+        voting: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
         self.cancel();
         let (this, life) = (self.clone(), self.life.load(Ordering::SeqCst));
@@ -51,7 +52,7 @@ impl Rejoiner {
             let resumed = cluster.resume(index).filter(|_| is_disk_sound);
             let command = resumed.or_else(|| this.persist(life, || cluster.restart(index, TRY).ok()))?;
             ready(life, command);
-            this.persist(life, || cluster.admit(index, TRY).ok())
+            this.persist(life, || cluster.admit(index, TRY).ok()).map(|()| voting())
         };
         std::thread::Builder::new().name("etcd rejoin".to_owned()).spawn(rejoin).map(drop)
     }

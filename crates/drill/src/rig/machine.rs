@@ -18,6 +18,7 @@ use super::etcd::Rejoiner;
 use super::process::{Group, Part, Process};
 use super::silence::Silenced;
 use super::throttle::Throttle;
+use crate::news::News;
 use crate::plan::{Node, Order};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -196,9 +197,9 @@ impl Machine {
             return self.spawn(Part::Etcd, None, cluster.fresh(index as usize));
         }
         let mailbox = self.mailbox.clone();
-        self.rejoiner.begin(cluster, index as usize, self.is_disk_sound, move |life, command| {
-            mailbox.send(Message::Etcd(life, Box::new(command))).ok();
-        })
+        let ready = move |life, command| drop(mailbox.send(Message::Etcd(life, Box::new(command))));
+        let voting = self.shared.recorder.teller(News::Voting(index));
+        self.rejoiner.begin(cluster, index as usize, self.is_disk_sound, ready, voting)
     }
 
     fn spawn(&mut self, part: Part, label: Option<&String>, command: Command) -> io::Result<()> {
