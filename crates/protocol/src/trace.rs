@@ -83,6 +83,10 @@ impl Traces {
         self.0.drain(..self.0.len().saturating_sub(KEPT));
     }
 
+    pub fn newest(&self) -> Option<&Trace> {
+        self.0.back().map(|(trace, _)| &**trace)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -67,9 +67,9 @@ impl Net {
         self.lines[machine] = HostLine { thin_until: until, bytes_per_second, ..self.lines[machine] };
     }
 
-    /// The bytes a second that pass between two machines.
+    /// The bytes a second that pass between two machines. What a machine sends to itself takes no line.
     pub fn rate(&self, now: Time, ends: [usize; 2]) -> u64 {
-        let lines = ends.into_iter().map(|end| self.lines[end]);
+        let lines = ends.into_iter().filter(|_| ends[0] != ends[1]).map(|end| self.lines[end]);
         lines.filter(|line| now < line.thin_until).map(|line| line.bytes_per_second).fold(FULL_RATE, u64::min)
     }
 

@@ -27,6 +27,12 @@ pub struct Processor {
 }
 
 impl Processor {
+    /// The bytes a second that it can echo, at one message for each frame, if it is starved.
+    pub fn echo_rate(&self, now: Time) -> Option<u64> {
+        const FRAME_BYTES: f64 = 32_768.0;
+        (now < self.starved_until).then(|| (FRAME_BYTES / self.costs.message.as_secs_f64()) as u64)
+    }
+
     /// Queues an event. Returns when it is handled, unless that is now.
     fn enqueue(&mut self, now: Time, cost: impl FnOnce(Costs) -> Duration) -> Option<Time> {
         let is_starved = now < self.starved_until;

@@ -1,15 +1,19 @@
 //! The host's side of [thin lines](crate::coordinator): it tests its own line for the leader, and once it has been removed
 //! for that, it keeps its workers out until the line passes. That outlasts a change of leader.
+//!
+//! A starved processor is slow to echo too. So a test that fails with every peer ends with a control: an echo with the host itself.
 
 use std::time::Duration;
 
 use super::{Action, Context};
 use crate::Time;
 use crate::clock::ms;
-use crate::message::{LineRate, LineTest, ThinLine, ToLeader};
+use crate::message::{LineRate, LineResult, LineTest, ThinLine, ToLeader};
 
 /// The fault may be the peer's, or a moment's. So a line fails only with this many peers, one after another.
 const PEERS: u32 = 3;
+/// The line is to blame only if the control is this many times as quick.
+const CONTROL_RATIO: u64 = 4;
 const RETEST_AFTER: Duration = ms(2_000);
 /// What a line must carry follows from the other hosts' lines and from the steps, which may have changed by then.
 const LONGEST_ABSENCE: Duration = ms(600_000);
@@ -17,6 +21,8 @@ const LONGEST_ABSENCE: Duration = ms(600_000);
 #[derive(Clone, Debug, Default)]
 pub struct LineTests {
     asked: Option<Asked>,
+    /// The best rate with a peer, while the control runs.
+    controlled: Option<LineRate>,
     kept_out: Option<KeptOut>,
     is_echoing: bool,
     last_echo: Time,
@@ -50,6 +56,12 @@ impl LineTests {
     /// `None` if the peer could not be dialled, which says nothing of the line.
     pub fn handle_echo(&mut self, cx: &mut Context, rate: Option<LineRate>) {
         (self.is_echoing, self.last_echo) = (false, cx.now);
+        if let Some(best) = self.controlled.take() {
+            let is_cpu_bound = rate.is_some_and(|control| control.0 / CONTROL_RATIO <= best.0);
+            cx.send(ToLeader::LineTested(LineResult { rate: best, is_cpu_bound }));
+            self.asked = None;
+            return;
+        }
         if let (Some(kept_out), Some(rate)) = (&mut self.kept_out, rate) {
             kept_out.rate = rate;
         }
@@ -59,8 +71,11 @@ impl LineTests {
         if tries < PEERS && best < Some(test.enough) {
             self.asked = Some(Asked { test, tries, best });
             self.echo(cx, test);
-        } else if let Some(best) = best {
-            cx.send(ToLeader::LineTested(best));
+        } else if let Some(rate) = best.filter(|best| *best >= test.enough) {
+            cx.send(ToLeader::LineTested(LineResult { rate, is_cpu_bound: false }));
+        } else if best.is_some() {
+            (self.is_echoing, self.controlled) = (true, best);
+            cx.out.push_back(Action::TimeEcho(cx.info.clone(), test.bytes));
         }
     }
 

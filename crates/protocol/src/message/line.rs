@@ -12,6 +12,15 @@ pub struct LineTest {
     pub enough: LineRate,
 }
 
+/// What a host has found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LineResult {
+    /// The best with any peer.
+    pub rate: LineRate,
+    /// An echo that never left the host was hardly quicker, so the rate says nothing against its line.
+    pub is_cpu_bound: bool,
+}
+
 /// Bytes a second, in each direction at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LineRate(pub u64);

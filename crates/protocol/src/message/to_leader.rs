@@ -86,7 +86,7 @@ pub enum ToLeader {
     /// It has nothing more to add to those. [`Heartbeat::hashed_result`] repeats that.
     HashedAll(AttemptId),
     /// The best rate that the host has reached with any peer.
-    LineTested(super::LineRate),
+    LineTested(super::LineResult),
     /// The hashes that a `ToHost::ArchivePage` lacked, if there are any.
     ArchivedHashes(Vec<ResultHash>),
     /// The host was told to save this agreed step, and does not have its results.

@@ -145,9 +145,13 @@ impl Agent {
 
     /// The echo shares no line with the all-reduce, so it finds the highest rate that a real one could.
     pub(super) fn time_echo(&self, world: &mut World, peer: HostId, bytes: u64) {
-        world.count("echoes between hosts");
+        world.count(if peer == self.id { "echoes within a host" } else { "echoes between hosts" });
         let machine = world.machine_of(peer).filter(|machine| world.answers(self.machine, *machine));
-        let rate = machine.map(|machine| world.net.rate(world.now, [self.machine, machine]));
+        let rate = machine.map(|machine| {
+            let ends = [self.machine, machine];
+            let processors = ends.into_iter().filter_map(|end| world.machines[end].processor.echo_rate(world.now));
+            processors.fold(world.net.rate(world.now, ends), u64::min)
+        });
         let took = rate.map_or(DIAL, |rate| ms((1 + 1_000 * bytes / rate).min(1_000)));
         world.after(took, Event::Agent(self.pid, Input::Echoed(rate.map(LineRate))));
     }

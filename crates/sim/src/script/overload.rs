@@ -24,6 +24,15 @@ impl Script {
         })
     }
 
+    /// One host has too little processor time.
+    pub fn starve_host(&mut self, host: usize, costs: Costs) -> Ongoing {
+        self.begin(&format!("m{host} is starved: {costs:?}"), Reach::Shared, |cluster, until| {
+            let processor = &mut cluster.world.machines[host].processor;
+            processor.costs = costs;
+            processor.starved_until = until;
+        })
+    }
+
     /// A coordinator has too little processor time.
     pub fn starve_coordinator(&mut self, coordinator: usize, costs: Costs) -> Ongoing {
         self.begin(&format!("c{coordinator} is starved: {costs:?}"), Reach::Shared, |cluster, until| {

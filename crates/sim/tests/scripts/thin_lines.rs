@@ -1,7 +1,8 @@
 //! Hosts whose network has become slow.
 
+use instep_protocol::delegation::Grouping;
 use instep_protocol::local::Finish;
-use instep_sim::script::{Script, Setup, ms, secs};
+use instep_sim::script::{Costs, Script, Setup, ms, secs};
 
 /// A step's bytes take a second or two at this rate.
 const THIN: u64 = 1 << 20;
@@ -68,4 +69,29 @@ fn nobody_is_removed_when_all_lines_are_thin_and_the_tests_become_rare() {
         // Four surveys, in each of which four hosts try three peers.
         assert!((12..=48).contains(&job.count("echoes between hosts")), "{}", job.count("echoes between hosts"));
     });
+}
+
+#[test]
+fn a_host_whose_processor_is_starved_is_tested_and_stays() {
+    fleet(6).play(|job| {
+        job.starve_host(2, Costs { message: ms(6), handshake: ms(20) });
+        job.expect_throughout(secs(40), "all are members", |job| members(job) == 6);
+        assert!(job.count("echoes within a host") > 0, "its line was never in question");
+        assert!(!job.has_logged("carries only"));
+    });
+}
+
+#[test]
+fn in_a_wide_fleet_one_survey_of_a_sample_finds_the_thin_line() {
+    const HOSTS: usize = 150;
+    let grouping = Grouping { from_hosts: 64, ..Grouping::default() };
+    for host in [0, 77, HOSTS - 1] {
+        Setup { grouping, timings: 1, ..fleet(HOSTS) }.play(|job| {
+            job.throttle_host(host, THIN);
+            job.expect_within(secs(20), "a host is out", |job| members(job) < HOSTS);
+            job.run_steps(3);
+            assert!(is_kept_out(job, host) && members(job) == HOSTS - 1);
+            assert!(job.count("echoes between hosts") + job.count("echoes within a host") < 200);
+        });
+    }
 }

@@ -34,8 +34,8 @@ impl Leader {
                     self.planner.learn(cx, &mut self.catalogue, negotiation.take_observation());
                 }
                 self.timing.handle_agreed(cx, step, self.negotiation.as_mut());
-                if let Some(times) = self.timing.steps.back().filter(|times| times.step == step.step) {
-                    self.thin_lines.handle_step(cx, times, step.bytes());
+                if let Some(trace) = self.timing.traces.newest().filter(|trace| trace.step == step.step) {
+                    self.thin_lines.handle_step(cx, trace, step.bytes());
                 }
                 self.culprits.handle_commit();
                 let has_room = self.durability.reserve_for_frozen_states(cx, self.joining.bytes_per_donor(cx));

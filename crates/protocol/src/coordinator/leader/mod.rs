@@ -178,7 +178,7 @@ impl Leader {
             ToLeader::Evaluate(serial, request) => {
                 self.evaluations.handle_request(cx, crate::WorkerId { host, serial }, request)
             }
-            ToLeader::LineTested(rate) => self.thin_lines.handle_tested(host, rate),
+            ToLeader::LineTested(result) => self.thin_lines.handle_tested(host, result),
             ToLeader::Frozen(id, copied) => self.joining.handle_frozen(cx, host, id, copied),
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),

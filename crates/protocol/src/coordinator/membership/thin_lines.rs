@@ -1,26 +1,29 @@
 //! Hosts whose network is so slow that the job is quicker without them. See journal/thin-lines.md.
 //!
 //! In an all-reduce every host waits for every other, so the waits don't say whose fault they are. When they have become
-//! costly, every host is asked to time its own line. A host is then removed at a step boundary if all of these hold:
+//! costly, a *survey* asks hosts to time their own lines. A wide fleet is sampled: the hosts around those that have had their
+//! results last, and others in turn. A host is then removed at a step boundary if all of these hold:
 //!
 //! | condition | what it rules out |
 //! | --- | --- |
 //! | Its line needs an eighth or more of the all-reduce's time for a step's bytes | Something else is slow |
+//! | An echo with itself is much quicker | Its processor is starved |
 //! | The median line is [`RATIO`] times as quick | All lines are thin, or the tests are noisy |
 //! | At most a quarter of the hosts are like it, and `--min-workers` can spare them | The job can't do without them |
 //! | The others would get through more samples in a second | Its work is worth the wait |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::failure_detector::{FailureDetector, whole};
 use super::stragglers::{GAIN, Habit, lags};
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::membership::{HostMembers, Proposal};
-use crate::message::{LineRate, LineTest, ToHost};
+use crate::grid::{Grid, Shape};
+use crate::membership::{HostMembers, Membership, Proposal};
+use crate::message::{LineRate, LineResult, LineTest, ToHost};
 use crate::removal::RemovalCause;
-use crate::status::StepTimes;
+use crate::trace::Trace;
 use crate::{HostId, Time};
 
 const RATIO: u64 = 8;
@@ -31,8 +34,10 @@ const LONGEST_SURVEY: Duration = ms(15_000);
 /// A job may be bound by its network for good. So each survey that removes nobody doubles the pause before the next,
 /// unless the all-reduce has come to take twice as long.
 const PAUSE: (Duration, Duration) = (ms(10_000), ms(320_000));
-/// A survey costs each host a few handshakes, so the first pause is that long for each so many hosts.
-const HOSTS_A_PAUSE: usize = 64;
+/// A survey asks at most so many hosts. Each costs up to four handshakes, and a whole fleet's echoes would slow each other.
+const SURVEYED: usize = 48;
+/// Among them are the hosts around the last voter of each of so many steps.
+const LAST_VOTERS: usize = 3;
 
 #[derive(Clone, Debug, Default)]
 pub struct ThinLines {
@@ -41,6 +46,9 @@ pub struct ThinLines {
     waited: Duration,
     last_tick: Time,
     step: StepCost,
+    last_voters: VecDeque<HostId>,
+    /// How many hosts have had their turn in a survey.
+    turns: usize,
     survey: Option<Survey>,
     fruitless: Option<Fruitless>,
 }
@@ -57,7 +65,10 @@ struct StepCost {
 #[derive(Clone, Debug)]
 struct Survey {
     began: Time,
-    rates: BTreeMap<HostId, LineRate>,
+    /// The step before it, which no echo has slowed.
+    step: StepCost,
+    asked: BTreeSet<HostId>,
+    results: BTreeMap<HostId, LineResult>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -101,50 +112,71 @@ impl ThinLines {
     }
 
     /// A step with so many bytes of results has been agreed.
-    pub fn handle_step(&mut self, cx: &mut Context, times: &StepTimes, bytes: u64) {
+    pub fn handle_step(&mut self, cx: &mut Context, trace: &Trace, bytes: u64) {
+        let Some(&(last_voter, voted)) = trace.voted.last() else { return };
         let all_reduce = self.waited;
-        let work = ms((times.compute_ms + times.straggle_ms + times.exchange_ms) as u64).saturating_sub(all_reduce);
+        let work = voted.saturating_sub(trace.opened + all_reduce);
         self.step = StepCost { work, all_reduce, bytes };
         if !lags(work + all_reduce, work) {
             (self.habit, self.survey) = Default::default();
             return;
         }
         self.habit = self.habit.with(all_reduce);
+        self.last_voters.push_front(last_voter);
+        self.last_voters.truncate(LAST_VOTERS);
         let is_due = self.fruitless.is_none_or(|it| cx.since(it.ended) >= it.pause || all_reduce >= 2 * it.all_reduce);
         let hosts = &cx.job.membership.hosts;
         // Hosts that share a machine have no lines of their own.
         let can_tell = hosts.len() >= 4 && !hosts.iter().all(|it| it.host.is_loopback());
         if self.habit.is_costly() && self.survey.is_none() && is_due && can_tell {
-            self.survey = Some(Survey { began: cx.now, rates: BTreeMap::new() });
+            let asked = self.sample(&cx.job.membership);
             let enough = LineRate(self.step.suspect_rate().0.saturating_mul(RATIO));
-            cx.send_to_members(ToHost::TestLine(self.step.test(enough)));
+            asked.iter().for_each(|host| cx.send(*host, ToHost::TestLine(self.step.test(enough))));
+            self.survey = Some(Survey { began: cx.now, step: self.step, asked, results: BTreeMap::new() });
         }
     }
 
-    pub fn handle_tested(&mut self, host: HostId, rate: LineRate) {
-        self.survey.iter_mut().for_each(|survey| _ = survey.rates.insert(host, rate));
+    /// A host with a thin line is the last to have its results, or the last to pass them on to its first circle.
+    fn sample(&mut self, membership: &Membership) -> BTreeSet<HostId> {
+        let (hosts, grid) = (&membership.hosts, Grid::of(membership, Shape::default()));
+        let mut sample = BTreeSet::new();
+        for voter in self.last_voters.iter().filter_map(|host| hosts.index_of(*host)) {
+            sample.extend(grid.circles(voter, 0).into_iter().take(1).flat_map(|circle| circle.hosts));
+        }
+        while sample.len() < SURVEYED.min(hosts.len()) {
+            sample.insert(self.turns % hosts.len());
+            self.turns += 1;
+        }
+        sample.into_iter().map(|index| hosts[index].host.id).collect()
+    }
+
+    pub fn handle_tested(&mut self, host: HostId, result: LineResult) {
+        self.survey.iter_mut().for_each(|survey| _ = survey.results.insert(host, result));
     }
 
     /// Adds the hosts that are to leave when the open step is agreed.
     pub fn add_thin(&mut self, cx: &mut Context, detector: &mut FailureDetector, proposal: &mut Proposal) {
-        let (membership, step) = (cx.job.membership.clone(), self.step);
-        let is_complete = |survey: &Survey| membership.hosts.iter().all(|it| survey.rates.contains_key(&it.host.id));
-        let Some(Survey { rates, .. }) =
+        let membership = cx.job.membership.clone();
+        let is_complete = |survey: &Survey| {
+            survey.asked.iter().all(|host| survey.results.contains_key(host) || membership.host(*host).is_none())
+        };
+        let Some(Survey { results, step, .. }) =
             self.survey.take_if(|survey| is_complete(survey) || cx.since(survey.began) >= LONGEST_SURVEY)
         else {
             return;
         };
-        let first_pause = PAUSE.0 * membership.hosts.len().div_ceil(HOSTS_A_PAUSE) as u32;
-        let pause = self.fruitless.map_or(first_pause, |last| 2 * last.pause).min(PAUSE.1);
+        let step = std::cmp::min_by_key(step, self.step, |step| step.all_reduce);
+        let pause = self.fruitless.map_or(PAUSE.0, |last| 2 * last.pause).min(PAUSE.1);
         self.fruitless = Some(Fruitless { ended: cx.now, pause, all_reduce: step.all_reduce });
         self.habit = Habit::default();
 
         let mut tested: Vec<(LineRate, &HostMembers)> =
-            membership.hosts.iter().filter_map(|it| Some((*rates.get(&it.host.id)?, it))).collect();
+            membership.hosts.iter().filter_map(|it| Some((results.get(&it.host.id)?.rate, it))).collect();
         tested.sort_by_key(|(rate, _)| *rate);
         let Some(&(median, _)) = tested.get(tested.len() / 2) else { return };
         let limit = step.suspect_rate().min(LineRate(median.0 / RATIO));
-        let thin = &tested[..tested.partition_point(|(rate, _)| *rate <= limit)];
+        let thin =
+            Vec::from_iter(tested.iter().filter(|(rate, it)| *rate <= limit && !results[&it.host.id].is_cpu_bound));
         let Some((thinnest, first)) = thin.first() else { return };
         let name = match thin.len() {
             1 => first.host.name.clone(),
@@ -157,7 +189,8 @@ impl ThinLines {
         let quick_step = step.work + step.time_at(median);
         let pays = staying as f64 / quick_step.as_secs_f64()
             > GAIN * (staying + leaving) as f64 / (step.work + step.all_reduce).as_secs_f64();
-        let can_spare = thin.len() <= tested.len() / 4 && staying >= cx.job.min_members();
+        let unasked = membership.hosts.len().saturating_sub(SURVEYED);
+        let can_spare = thin.len() <= (tested.len() + unasked) / 4 && staying >= cx.job.min_members();
         if !pays || !can_spare || cx.config.patience.is_some() {
             return cx.note(format!("warning: steps wait for the network, since {finding}"));
         }
