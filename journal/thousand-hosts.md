@@ -145,3 +145,8 @@ The trace does not split it further. Nothing was tried against it, and these net
 - A run's first loss at 1,000 hosts was found only after 870 ms. That fits the patience that a host earns by a long silence, which lasts for 30 s after a busy start. Later ones took 350 to 430 ms.
 - Rounds that are 80 ms apart had also made the leader ask all hosts about a mismatch after 330 ms. That was undone after these runs.
 - The report's counts for each step had included the cold start, which doubled them. Those above are from the samples within the run, as the report's now are.
+
+### The third cluster
+The question: of the 100 to 200 ms that a calm wide step takes beyond its compute, how much is chunks in transit, how much is spent in hosts, and how much on the way to and from the leader?
+And do fewer levels, fewer chunks or another congestion control shorten it? On one machine a chunk's transit takes no time, so only a network can say.
+The smallest fleet with the miss is 256 hosts, at a core for every two: 16 machines with 8 cores, and four small ones for the coordinators and the store.
