@@ -74,7 +74,7 @@ fn nobody_is_removed_when_all_lines_are_thin_and_the_tests_become_rare() {
 #[test]
 fn a_host_whose_processor_is_starved_is_tested_and_stays() {
     fleet(6).play(|job| {
-        job.starve_host(2, Costs { message: ms(6), handshake: ms(20) });
+        job.starve_host(2, Costs { message: ms(10), handshake: ms(20) });
         job.expect_throughout(secs(40), "all are members", |job| members(job) == 6);
         assert!(job.count("echoes within a host") > 0, "its line was never in question");
         assert!(!job.has_logged("carries only"));
