@@ -2,6 +2,7 @@
 
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -73,3 +74,20 @@ def test_a_worker_that_cannot_write_its_last_words_still_dies_with_its_agent(clu
     cluster.wait_events("joined")
     agent.kill()
     assert worker.wait(20) == -signal.SIGKILL
+
+
+def test_an_agent_keeps_no_descriptor_of_an_attached_worker_that_has_died(cluster):
+    socket = str(cluster.dir / "agent")
+    cluster.coordinator(patience=600)
+    flags = ["--attach", socket, "--workers", "1", "--dir", f"{socket}.dir", "--join", cluster.addresses()]
+    agent = cluster.spawn("agent", [INSTEP, "run", *flags])
+
+    def status_pages() -> int:
+        descriptors = Path(f"/proc/{agent.pid}/fd").iterdir()
+        return sum("worker-status" in os.path.realpath(descriptor) for descriptor in descriptors)
+
+    worker = cluster.spawn("worker", command_for(idle_without_stderr), {"INSTEP_AGENT": socket})
+    cluster.wait_events("joined")
+    assert status_pages() == 1
+    worker.kill()
+    wait_until(lambda: status_pages() == 0, "the agent to close the worker's status page")

@@ -217,6 +217,10 @@ impl<'a> Children<'a> {
     }
 
     fn handle_attached(&mut self, launch: Option<u32>, worker: AttachedWorker) {
+        // Workers that others start have no child to stand for, and nothing would ever let go of their status pages.
+        if !matches!(self.options.source, Source::Launch { .. }) {
+            return;
+        }
         let Some(launch) = launch else { return self.anonymous_workers.push(worker) };
         if let Some(child) = self.children.get_mut(&launch) {
             self.joined_slots.insert(child.slot);
