@@ -88,6 +88,7 @@ impl Coordinator {
     fn follow(&mut self, page: Page) {
         let Role::Standby(watch) = &mut self.role else { return };
         let from = self.position;
+        let was_stopped = self.cx.job.stopped && !self.cx.job.recovering;
         let mut sound = page.first >= from;
         let before = (!page.items.is_empty()).then(|| self.cx.job.clone());
         for (item, position) in page.items.iter().zip(page.first..) {
@@ -121,7 +122,8 @@ impl Coordinator {
         self.stale_pages = self.stale_pages.saturating_sub(1);
         if watch.handle_page(&self.cx, &page) {
             // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
-            self.cx.has_seen_stop |= from > 0 && self.cx.job.stopped && !self.cx.job.recovering;
+            let is_this_run = watch.has_seen_live_leader() || !was_stopped;
+            self.cx.has_seen_stop |= from > 0 && is_this_run && self.cx.job.stopped && !self.cx.job.recovering;
             self.cx.has_seen_job_led |= is_fresh && self.cx.job.job.is_some() && !self.cx.job.recovering;
         }
         let is_better_placed = self.handover.poll_better_placed(&self.cx);
@@ -145,5 +147,23 @@ impl Coordinator {
             self.remembered = Some(known);
         }
         (self.position, self.checkpoint, self.newest, self.refused_at) = (0, 0, None, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::Config;
+
+    #[test]
+    fn the_late_writes_of_a_dead_leader_do_not_make_its_stop_one_of_this_run() {
+        let mut standby = Coordinator::new(Config { shared_ledger: true, ..Config::default() });
+        (standby.position, standby.cx.job.stopped, standby.cx.job.leader) = (1, true, "another".into());
+        let has_seen_stop = [1, 2, 3, 3, 4].map(|pulse| {
+            standby.read(1);
+            standby.handle_page(Time::ZERO, Page { first: 1, pulse, ..Page::default() });
+            standby.cx.has_seen_stop
+        });
+        assert_eq!(has_seen_stop, [false, false, false, false, true]);
     }
 }

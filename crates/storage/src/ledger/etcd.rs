@@ -9,7 +9,7 @@
 //! | `PREFIX/created` | a lease from before the job's creation, and when it was granted. It expires with that lease |
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use etcd_client::{
@@ -34,6 +34,8 @@ pub struct Etcd {
     prefix: String,
     keep_history: bool,
     pulses: AtomicU64,
+    /// The newest in any answer.
+    revision: AtomicI64,
     uptime: Uptime,
 }
 
@@ -44,6 +46,7 @@ impl Etcd {
             prefix: args.prefix().to_owned(),
             keep_history: args.etcd_keep_history,
             pulses: AtomicU64::new(0),
+            revision: AtomicI64::new(0),
             uptime: Uptime::default(),
         })
     }
@@ -222,7 +225,11 @@ impl Etcd {
     }
 
     pub async fn pulse(self: &Arc<Self>) -> Result<()> {
-        let response = self.run(Pace::Write, Txn::new().and_then([TxnOp::put(self.key("pulse"), "", None)])).await?;
+        // A slow call is sent many times. Only one copy may land, or a dead leader's late copies would look like a live one.
+        let is_first_copy =
+            Compare::mod_revision(self.key("pulse"), CompareOp::Less, self.revision.load(Ordering::Relaxed) + 1);
+        let txn = Txn::new().when([is_first_copy]).and_then([TxnOp::put(self.key("pulse"), "", None)]);
+        let response = self.run(Pace::Write, txn).await?;
         if (self.pulses.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(PULSES_PER_CLEANUP) {
             let etcd = self.clone();
             tokio::spawn(async move {
@@ -272,7 +279,9 @@ impl Etcd {
             let txn = txn.clone();
             async move { client.kv_client().max_decoding_message_size(usize::MAX).txn(txn).await }
         };
-        self.endpoints.call(pace, send).await
+        let response = self.endpoints.call(pace, send).await?;
+        self.revision.fetch_max(response.header().map_or(0, |header| header.revision()), Ordering::Relaxed);
+        Ok(response)
     }
 
     fn key(&self, name: &str) -> String {

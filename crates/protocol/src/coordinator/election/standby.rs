@@ -19,12 +19,16 @@ const USUAL_PULSE_GAP: Duration = ms(250);
 /// so a successor, which has to hear every host first, is given longer than the leader that it replaced.
 const PULSE_MARGIN: u32 = 4;
 const MOST_PULSE_DELAY: Duration = ms(1_000);
+/// A pulse and an append may still be on their way when their leader dies.
+const MOVES_OF_A_DEAD_LEADER: u32 = 2;
 
 /// A standby's view of the leader.
 #[derive(Clone, Debug, Default)]
 pub struct Watch {
     pulse: Option<u64>,
     moved: Time,
+    /// How often it has moved since the first read.
+    moves: u32,
     quiet_reads: u32,
     /// How much later than usual the ledger has lately moved.
     late_pulses: PeakDelay,
@@ -35,11 +39,16 @@ impl Watch {
         self.pulse.is_some()
     }
 
+    pub fn has_seen_live_leader(&self) -> bool {
+        self.moves > MOVES_OF_A_DEAD_LEADER
+    }
+
     /// Returns whether the ledger has moved since the last page.
     pub fn handle_page(&mut self, cx: &Context, page: &Page) -> bool {
         let seen = self.pulse.replace(page.pulse);
         if seen != Some(page.pulse) || !page.items.is_empty() {
             if seen.is_some() {
+                self.moves = (self.moves + 1).min(MOVES_OF_A_DEAD_LEADER + 1);
                 let delay = cx.since(self.moved).saturating_sub(USUAL_PULSE_GAP);
                 self.late_pulses.add(cx.now, delay.min(MOST_PULSE_DELAY));
             }
