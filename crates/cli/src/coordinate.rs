@@ -172,7 +172,13 @@ impl JobArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let etcd_thread = Builder::new_multi_thread().worker_threads(1).thread_name("instep-etcd").enable_all().build()?;
+    // It carries the pulse, by which a leader keeps its office.
+    let etcd_thread = Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("instep-etcd")
+        .on_thread_start(instep_agent::raise_thread_priority)
+        .enable_all()
+        .build()?;
     let writers = writer_threads()?;
     instep_agent::raise_thread_priority();
     let outcome = crate::block_on(async {
