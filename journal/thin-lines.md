@@ -28,6 +28,19 @@ against 3.00, 2.80 and 2.90 when calm. Each had all 24 workers back 20 s after t
 ## Limits
 - A job needs four hosts, and at most a quarter of them can be removed.
 - An echo uses one connection, so it finds a line only if that is eight times slower than one connection between the others. A fall from 25 to 5 Gbit/s goes unnoticed.
-- A job that is bound by its network for good pays for a survey after 10 s, 20 s and so on, up to one in five minutes. Each costs a host up to three handshakes and three steps' bytes, of 32 MiB at most.
-- A host whose processor is starved echoes slowly too. In two of twelve [wide runs](thousand-hosts.md), 8 of 1,000 and 2 of 512 hosts were removed, all on a machine that had lost 37 to 58% of its processor time.
-  Those runs also had two surveys in their first minute, so the first pause is now 10 s for each 64 hosts. That change has not run on a wide fleet.
+- A job that is bound by its network for good pays for a survey after 10 s, 20 s and so on, up to one in five minutes. Each costs up to 48 hosts four handshakes and three steps' bytes, of 32 MiB at most.
+- Among more than 48 hosts, a thin line that isn't near the last voters, as when workers wait for a result in mid-step, is found only when its turn comes.
+
+## Starved hosts were taken for thin lines
+In two of twelve [wide runs](thousand-hosts.md), 8 of 1,000 and 2 of 512 hosts were removed, all on a machine that had lost 37 to 58% of its processor time. They had measured 18 and 26 Mbit/s. At 18, a step's bytes
+take 0.9 s, and the median step took 0.5. So the measurement was wrong, and reading the rule gave three causes:
+
+| cause | change |
+| --- | --- |
+| A starved processor is slow to echo, whatever its line | A test that fails with every peer ends with a control: the same echo, with the host itself. Unless that is four times as quick, the line isn't blamed. |
+| All hosts echoed at once, sixteen on each machine, with 3,000 handshakes | A survey asks 48 hosts: the first circles of the last three steps' last voters, and others in turn. That is 192 handshakes at most. |
+| Whether a removal pays was judged by the last step, which the survey itself had slowed | It is judged by the step before the survey, if that was quicker. |
+
+The longer first pause for wide fleets had only made surveys rarer, and is gone. The simulator's echo now costs processor time. One script starves a host until it is tested, and one finds a thin line among 150 hosts with one survey.
+
+Weighed and not built: echoes on the all-reduce's own connections need no handshake, but wait behind its chunks. A second test of the suspects adds 3 s and a slow step to every true removal.

@@ -10,4 +10,6 @@ If the learner had not been promoted by then, one voter of two was left, and etc
 
 **Fix.** A member whose disk has not been rewound starts on that disk, and keeps its vote. The test is unchanged, and `vanish` and `old_disk` still come back as learners.
 
-**What is left.** A workload that destroys two of three control disks in quick succession still ends etcd, and the checker counts the job's wait as a hang.
+**Two disks in quick succession.** A workload that destroyed two of three control disks still ended etcd, and the checker counted the job's rightful wait as a hang. Such a fault is now held until the last fresh member has been
+promoted (`drill/plan/voters.rs`), as any fault waits for its targets. On many machines only one sees the promotion, so all hold the fault until 10 s after that machine's return. Replacing most control disks at once is an error of the workload.
+Excusing the wait in the checker was set aside, since the rest of such a run would check nothing.
