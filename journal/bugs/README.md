@@ -308,3 +308,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A wake-up was taken for bytes](wake-up-taken-for-bytes.md)
 - [An optimizer from Accelerate skipped committed steps](wrapped-optimizer-skips-steps.md)
 - [A drill destroyed etcd's quorum](drill-destroys-etcds-quorum.md)
+- [A host that replaced its link to the leader was removed as gone](replaced-link-taken-for-an-exit.md)
+- [An agent kept a descriptor for every worker that had ever attached](agent-keeps-attached-workers.md)
+- [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)
