@@ -30,6 +30,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("out", type=Path, help="a new folder for the logs")
     parser.add_argument("--data", type=Path, help="a new folder for the job's data, removed at the end (OUT/data)")
+    parser.add_argument("--export", type=Path, help="a folder for the export, if that of the data has no room")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the size of every tensor")
     parser.add_argument("--workers", type=int, default=2, help="each takes 21 GB of memory, and their host up to 55")
     parser.add_argument("--memory-gb", type=float, default=float("inf"), help="stop if the job uses more")

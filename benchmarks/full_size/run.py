@@ -130,10 +130,11 @@ def resume(run: Run, start: Callable[[int], None], at_least: int) -> int:
 
 
 def check_export(run: Run, step: int, *source: object) -> None:
-    file = run.data / "model.safetensors"
+    file = (run.options.export or run.data) / "model.safetensors"
     run.start("export", "export", *source, "--out", file)
     run.wait_for("the export", run.has_exited)
     contents = np.memmap(file, np.uint8, "r")
+    file.unlink()
     body = 8 + int.from_bytes(contents[:8].tobytes(), "little")
     header = json.loads(contents[8:body].tobytes())
 
