@@ -67,9 +67,8 @@ impl Directory {
         self.run(|root| {
             let dir = root.join(DATA);
             let space = rustix::fs::statvfs(&dir).map_err(io::Error::from).doing("measure", &dir)?;
-            // The blocks that are reserved for the superuser are of use if we are that.
-            let blocks = if rustix::process::geteuid().is_root() { space.f_bfree } else { space.f_bavail };
-            Ok((space.f_blocks > 0).then(|| blocks.saturating_mul(space.f_frsize)))
+            // Reserved blocks don't count even for root. They may be another user's, and the system needs them.
+            Ok((space.f_blocks > 0).then(|| space.f_bavail.saturating_mul(space.f_frsize)))
         })
         .await
     }
