@@ -160,10 +160,11 @@ impl Mapping {
 
     /// Moves a range from [`Self::newly_used`] to huge pages, in every process, if the kernel can. They are read and written
     /// half as fast again. The bytes may be in use meanwhile. This may have to compact memory, so no step should wait for it.
-    pub fn move_to_huge_pages(&self, range: Range<u64>) {
+    /// Returns whether all of the range has moved.
+    pub fn move_to_huge_pages(&self, range: Range<u64>) -> bool {
         const BATCH: u64 = 16 * HUGE_PAGE;
         for start in range.clone().step_by(BATCH as usize) {
-            let Some(bytes) = self.get(start, BATCH.min(range.end - start)) else { return };
+            let Some(bytes) = self.get(start, BATCH.min(range.end - start)) else { return false };
             // SAFETY: the reads are of valid bytes, and the advice changes no contents.
             let collapse = || unsafe {
                 // The kernel passes over a huge page of which no part exists yet.
@@ -174,9 +175,17 @@ impl Mapping {
             // A page that is being faulted in is busy for a moment.
             let is_busy = |error| error == io::ErrorKind::WouldBlock;
             if (0..3).map(|_| collapse()).find(|error| !error.is_some_and(is_busy)).flatten().is_some() {
-                return;
+                return false;
             }
         }
+        true
+    }
+
+    /// Gets huge pages for a large `part` that is about to be written, of a buffer that ends at `end`. Returns whether it did.
+    /// Small ones take seven times as long to make, to map in a second process, and to free. See journal/snapshot-copy.md.
+    pub(crate) fn make_huge_pages(&self, part: Range<u64>, end: u64) -> bool {
+        let pages = |offset: u64| offset.next_multiple_of(HUGE_PAGE).min(end / HUGE_PAGE * HUGE_PAGE);
+        part.end - part.start >= LARGE_STEP_BYTES && self.move_to_huge_pages(pages(part.start)..pages(part.end))
     }
 
     /// Gives the memory behind some bytes back to the system. They read as zeros afterwards.
