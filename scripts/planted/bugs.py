@@ -76,9 +76,9 @@ NO_FENCING = [
 ]
 # Hosts remember how far the job has got, and a leader that they find behind steps down.
 HOSTS_OBEY_ANYONE = [
-    never("protocol/src/host/mod.rs", "!self.witness.accepts(&record.commit)"),
+    never("protocol/src/host/following.rs", "!self.witness.accepts(&record.commit)"),
     Edit(
-        "protocol/src/host/mod.rs",
+        "protocol/src/host/following.rs",
         "(self.cx.leader, self.inquiry) = (None, Some((link, inquiry)));",
         "self.inquiry = Some((link, inquiry));",
     ),
@@ -163,8 +163,8 @@ NO_SENIORITY = [never("protocol/src/mismatch/seniority.rs", "hosts.len() == 1 &&
 ENDLESS_RELOADS = [
     Edit(
         WORKERS,
-        "(worker.is_flushing, worker.is_away) = (false, false);",
-        "(worker.is_flushing, worker.is_away) = (false, false);"
+        "(worker.flush, worker.is_away) = (Flush::None, false);",
+        "(worker.flush, worker.is_away) = (Flush::None, false);"
         "if worker.checks.has_drifted() && worker.tenure.is_none() && step.0 % 4 == 3 && cx.now.as_millis() % 2 == 0 "
         "{ worker.forget_state(); }",
     ),

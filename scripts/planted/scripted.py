@@ -44,7 +44,11 @@ SCRIPTED = [
     ),
     scripted(
         "dispute-forgotten",
-        [Edit("protocol/src/job_state.rs", "Unconfirmed => self.veteran_count() < 2,", "Unconfirmed => false,")],
+        [
+            Edit(
+                "protocol/src/job_state/results.rs", "Unconfirmed => self.veteran_count() < 2,", "Unconfirmed => false,"
+            )
+        ],
         "a_member_whose_result_another_has_disputed_is_not_believed_when_that_other_dies",
     ),
     scripted(
@@ -221,7 +225,7 @@ SCRIPTED = [
     ),
     scripted(
         "unchecked-learner-succeeds",
-        [Edit("protocol/src/host/mod.rs", "self.forget_unchecked_states();", "")],
+        [Edit("protocol/src/host/attempt/events.rs", "self.forget_unchecked_states();", "")],
         "a_learner_that_nothing_can_check_loads_the_state_again_without_waiting_for_a_hash",
     ),
     scripted(
@@ -245,7 +249,7 @@ SCRIPTED = [
     ),
     scripted(
         "flush-counts-as-late",
-        [Edit("protocol/src/coordinator/membership/failure_detector.rs", "self.note_flushes(cx);", "")],
+        [Edit("protocol/src/coordinator/membership/failure_detector/lateness.rs", "self.note_flushes(cx);", "")],
         "a_member_that_waits_in_a_slow_flush_is_not_late",
     ),
     scripted(
@@ -286,7 +290,13 @@ SCRIPTED = [
     ),
     scripted(
         "evicted-worker-not-told",
-        [Edit(WORKERS, "is told again.\n                worker.ended = false;", "\nworker.ended &= worker.going;")],
+        [
+            Edit(
+                WORKERS,
+                "is told again.\n                worker.dismissal.forget_telling();",
+                "\nif !worker.is_leaving() { worker.dismissal.forget_telling(); }",
+            )
+        ],
         "an_evicted_worker_that_has_ignored_the_end_is_told_again",
     ),
     scripted(
