@@ -13,7 +13,7 @@ from soak.sample import descendants
 GB = 1e9
 LEAST_AVAILABLE_MEMORY = 12 * GB
 #: The job itself keeps room in its store for one more snapshot, and may use all of that.
-LEAST_FREE_DISK = 1 * GB
+LEAST_FREE_DISK = 0.1 * GB
 
 
 class Stopped(Exception):
