@@ -18,7 +18,7 @@ impl KeptSlices {
         lock(&self.0).insert(slice.key, slice);
     }
 
-    /// Returns the slices of this snapshot. Their memory is freed when they are dropped.
+    /// Returns the slices of this snapshot. Dropping them may free their memory, which takes long.
     pub fn release(&self, snapshot: u64) -> Vec<Piece> {
         lock(&self.0).extract_if(.., |key, _| key.origin == snapshot).map(|(_, slice)| slice).collect()
     }

@@ -18,6 +18,7 @@ pub mod fetch;
 mod hangs;
 mod kept_slices;
 mod launcher;
+mod lent_slices;
 mod limits;
 mod locals;
 mod memory;

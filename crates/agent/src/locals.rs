@@ -17,6 +17,7 @@ use instep_worker::status::StatusPage;
 use rustix::net::SendFlags;
 use rustix::process::{Pid, Signal};
 
+use crate::lent_slices::LentSlices;
 use crate::result_buffers::ResultBuffers;
 
 /// A beat that is this overdue may only be waiting for a core, which the kernel is then asked.
@@ -29,6 +30,7 @@ pub struct Local {
     /// How many messages the worker has been woken for.
     announced: u64,
     pub arena: Arc<Arena>,
+    pub slices: LentSlices,
     pub status: Arc<StatusPage>,
     pub pid: Option<Pid>,
     /// Regions that were named to it, each with its message's number. A paused worker may wake up and read them.
@@ -46,6 +48,7 @@ impl Local {
             socket,
             unwritten: Vec::new(),
             announced: 0,
+            slices: LentSlices::new(arena.clone()),
             arena,
             status,
             pid,

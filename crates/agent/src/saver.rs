@@ -11,7 +11,6 @@ use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::saved::part_hash;
 use instep_protocol::transfer::{Failure, Flow};
 use instep_storage::Store;
-use instep_worker::shm::{Arena, FROZEN, SLICES};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -32,37 +31,11 @@ pub struct Piece {
     pub hash: Option<u64>,
 }
 
-impl Piece {
-    /// A slice in a worker's arena, whose memory is given back when every sink is done with it.
-    pub fn lent(key: PieceKey, arena: Arc<Arena>, place: u64, len: u64, hash: u64) -> Option<Self> {
-        arena.memory().get(place, len).filter(|_| (SLICES.start..FROZEN.end).contains(&place))?;
-        Some(Self { key, bytes: Bytes::from_owner(Lent { arena, place, len }), hash: Some(hash) })
-    }
-}
-
 /// Asked after the write, since a worker may scribble during it. A bad slice is in no manifest, and is never read.
 pub fn check_unchanged(pieces: &[Piece]) -> Result<(), Failure> {
     let changed =
         |piece: &Piece| piece.hash.is_some_and(|hash| part_hash(piece.key.index.into(), &piece.bytes) != hash);
     if pieces.iter().any(changed) { Err("a worker changed a slice while it was being saved".into()) } else { Ok(()) }
-}
-
-struct Lent {
-    arena: Arc<Arena>,
-    place: u64,
-    len: u64,
-}
-
-impl AsRef<[u8]> for Lent {
-    fn as_ref(&self) -> &[u8] {
-        self.arena.memory().get(self.place, self.len).unwrap_or_default()
-    }
-}
-
-impl Drop for Lent {
-    fn drop(&mut self) {
-        self.arena.memory().discard(self.place, self.len);
-    }
 }
 
 /// Puts objects in the job's store.

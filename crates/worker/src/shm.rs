@@ -236,6 +236,8 @@ pub struct Header {
     pub released: AtomicU64,
     /// The agent has sent this many messages, so that `submit` can tell without a system call.
     pub sent: AtomicU64,
+    /// The agent has finished with all slices of the snapshot that ends at this offset, and has left their memory in place.
+    pub slices_returned: AtomicU64,
     /// The bits of the f64 that the worker has set as its step's weight, or of NaN if it has set none.
     weight: AtomicU64,
     /// The hash of the attempt for which the queue was last emptied.

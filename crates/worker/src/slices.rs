@@ -22,6 +22,8 @@ pub(crate) struct SliceCopy<'a> {
     pub count: u32,
     pub memory: &'a Mapping,
     pub room: Range<u64>,
+    /// The room has its pages up to here.
+    pub warm_until: u64,
 }
 
 impl SliceCopy<'_> {
@@ -51,7 +53,7 @@ impl SliceCopy<'_> {
 
     fn copy_slice(&self, index: u32, place: Range<u64>) -> io::Result<SliceHashes> {
         let range = slice_range(self.flat.bytes, index, self.count);
-        let has_pages = self.memory.make_huge_pages(place.clone(), self.room.end);
+        let has_pages = place.start < self.warm_until || self.memory.make_huge_pages(place.clone(), self.room.end);
         let (mut checksum, mut blocks, mut block) = (XxHash3_64::with_seed(index.into()), 0u64, Vec::new());
         // The loop may change the state meanwhile, so it is a copy of each block that is hashed, while that is in the cache.
         for start in range.clone().step_by(BLOCK_BYTES as usize) {
@@ -127,7 +129,7 @@ mod tests {
         let len = |index| range(index).end - range(index).start;
         let (memory, mut batches) = (Mapping::create("test", 1 << 30).unwrap(), Vec::new());
         let room = 4096..4096 + indices.iter().copied().map(len).sum::<u64>();
-        let copy = SliceCopy { flat: &flat, count, memory: &memory, room };
+        let copy = SliceCopy { flat: &flat, count, memory: &memory, room, warm_until: 0 };
         // SAFETY: the mapping is writable, and nothing else has it.
         unsafe { copy.run(indices, report_every, |place, slices| batches.push((place, slices))) };
         assert_eq!(Vec::from_iter(batches.iter().flat_map(|(_, slices)| slices).map(|it| it.index)), indices);
