@@ -1,6 +1,7 @@
 """An export holds only a few slices in memory, fetches only those that it needs, and leaves no draft behind."""
 
 import contextlib
+import fcntl
 import os
 import pty
 import shutil
@@ -70,6 +71,15 @@ def test_a_write_that_fails_half_way_leaves_the_old_file_and_no_draft(export, tm
     result = subprocess.run(limited, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 1 and "can't write state.safetensors" in result.stderr
     assert [file.read_text() for file in tmp_path.iterdir()] == ["old"]
+
+
+def test_the_draft_of_a_killed_export_is_removed_and_that_of_a_running_one_is_not(export, tmp_path):
+    killed, running = (tmp_path / f".instep-export-state.safetensors-{name}" for name in ("killed", "running"))
+    killed.touch()
+    with running.open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        subprocess.run([*export, "--weights"], cwd=tmp_path, check=True)
+    assert set(tmp_path.iterdir()) == {running, tmp_path / "state.safetensors"}
 
 
 def test_a_terminal_shows_the_progress(export, tmp_path):

@@ -54,10 +54,25 @@ pub async fn read_header(fetcher: &Fetcher, manifest: &Manifest) -> Result<Vec<u
     Ok(start.into_inner())
 }
 
+/// An export that was killed leaves its draft, which may be as large as the state. One that is running has its own locked.
+fn remove_abandoned_drafts(folder: &Path, prefix: &str) {
+    for entry in std::fs::read_dir(folder).into_iter().flatten().flatten() {
+        let is_draft =
+            entry.file_name().to_string_lossy().starts_with(prefix) && entry.file_type().is_ok_and(|it| it.is_file());
+        if is_draft && File::open(entry.path()).is_ok_and(|file| file.try_lock_shared().is_ok()) {
+            std::fs::remove_file(entry.path()).ok();
+        }
+    }
+}
+
 /// Replaces `out` only with a file that is whole and synced.
 pub async fn write(fetcher: &Fetcher, manifest: &Manifest, layout: &Layout, out: &Path) -> Result<(), Failure> {
     let folder = out.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let (file, draft) = tempfile::Builder::new().prefix(".instep-export-").tempfile_in(folder)?.into_parts();
+    let prefix = format!(".instep-export-{:.48}-", out.file_name().unwrap_or_default().to_string_lossy());
+    remove_abandoned_drafts(folder, &prefix);
+    let (file, draft) = tempfile::Builder::new().prefix(&prefix).tempfile_in(folder)?.into_parts();
+    // On a file system without locks, no draft looks abandoned either.
+    file.try_lock().ok();
     let file = Arc::new(file);
     file.write_all_at(&layout.header, 0)?;
     copy_slices(fetcher, manifest, layout, &file).await?;
