@@ -163,6 +163,31 @@ def test_a_fork_that_was_killed_is_no_job_and_can_be_run_again(cluster, has_stor
     assert cluster.events("ended")[-1].w == weights_after(range(4 * BATCH))
 
 
+@pytest.mark.parametrize("has_store", [False, True])
+def test_no_new_job_begins_where_a_fork_was_killed_before_its_first_slice(cluster, has_store):
+    store, new = cluster.store(), cluster.dir / "new"
+    cluster.finish(cluster.host(train, args={"until": 2}, store=store))
+    place = ["--store", new.as_uri()] if has_store else ["--dir", new]
+    fork = cluster.spawn("fork", [INSTEP, "fork", "--from", f"{store}?delay_ms=1500", "--step", "2", *map(str, place)])
+    wait_until(lambda: list(new.rglob("unfinished*")), "the mark")
+    fork.kill()
+    options = {"store": place[1]} if has_store else {"dir": new}
+    host = cluster.host(train, args={"until": 4}, **options)
+    wait_until(lambda: "holds a fork that is not complete" in host.output(), "the refusal")
+    host.kill()
+    succeed(cluster, "fork", "--from", store, "--step", 2, "--skip-samples", "12:20", *place)
+    assert not list(new.rglob("unfinished*"))
+    cluster.finish(cluster.host(train, args={"until": 4}, **options))
+    assert cluster.events("ended")[-1].w == weights_after([*range(12), *range(20, 32)])
+
+
+def test_a_url_is_not_taken_for_a_folder(cluster):
+    url = (cluster.dir / "new").as_uri()
+    for command in ["fork", "--from", cluster.dir, "--step", 1, "--dir"], ["export", "--dir", cluster.dir, "--out"]:
+        assert "and not a URL" in fail(cluster, *command, url)
+    assert "and not a URL" in fail(cluster, "run", "--workers", 1, "--dir", url, "--", "true")
+
+
 def test_a_damaged_kept_step_is_put_back_in_the_store(cluster):
     cluster.coordinator(store=cluster.store(), keep_every=10)
     cluster.host(train, args={"compute_s": 0.02})

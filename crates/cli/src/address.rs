@@ -1,6 +1,9 @@
-//! Addresses, as every command takes them.
+//! Addresses and paths, as every command takes them.
 
 use std::net::Ipv6Addr;
+use std::path::PathBuf;
+
+use clap::builder::{PathBufValueParser, TypedValueParser};
 
 /// Spaces around it are dropped, since a list is often written as `A, B`.
 pub fn host_and_port(text: &str) -> Result<String, &'static str> {
@@ -19,4 +22,12 @@ pub fn host(text: &str) -> Result<String, &'static str> {
     } else {
         Ok(text.into())
     }
+}
+
+/// A URL would be taken for a folder named `s3:`, while its user believes that the data is in the bucket.
+pub fn local_path() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| match path.to_string_lossy().contains("://") {
+        true => Err("expected a path on this machine, and not a URL\nhint: a store is named with --store"),
+        false => Ok(path),
+    })
 }

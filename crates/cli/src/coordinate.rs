@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST", value_parser = crate::address::host)]
     advertise: Option<String>,
     /// Holds the ledger, unless that is in etcd.
-    #[arg(long)]
+    #[arg(long, value_parser = crate::address::local_path())]
     dir: PathBuf,
     #[command(flatten)]
     job: JobArgs,

@@ -31,7 +31,7 @@ pub struct Target {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::address::host_and_port, required_unless_present = "dir")]
     pub join: Vec<String>,
     /// The directory of a job that runs on this machine alone.
-    #[arg(long, conflicts_with = "join")]
+    #[arg(long, conflicts_with = "join", value_parser = crate::address::local_path())]
     pub dir: Option<PathBuf>,
     #[command(flatten)]
     security: SecurityArgs,
@@ -211,7 +211,7 @@ pub struct Timeline {
     #[command(flatten)]
     target: Target,
     /// Where to write it, in the Trace Event format.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = crate::address::local_path())]
     out: PathBuf,
     /// The first step, which is waited for if it is yet to come [default: so as to end with the newest].
     #[arg(long, value_name = "STEP")]

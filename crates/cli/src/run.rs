@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
     workers: u32,
     /// Holds this host's share of what is saved. Run again on it to resume. Without one, nothing outlives the run.
-    #[arg(long)]
+    #[arg(long, value_parser = crate::address::local_path())]
     dir: Option<PathBuf>,
     /// The most memory for gradients, results and snapshots on this host, such as 64GB [default: half of what is free].
     #[arg(long, value_name = "SIZE")]
@@ -103,6 +103,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let temporary = args.dir.is_none().then(instep_worker::private_directory).transpose()?;
     let dir = args.dir.or(temporary.as_ref().map(|dir| dir.path().into())).unwrap_or_default();
+    crate::fork::refuse_unfinished(&dir)?;
     let coordinators = if args.join.is_empty() {
         vec![coordinate::embed(&args.job, &dir, &security, Purpose::Run)?]
     } else {

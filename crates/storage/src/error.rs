@@ -42,6 +42,8 @@ pub enum Error {
          directories, a new store and a new --etcd-prefix"
     )]
     Version(String),
+    #[error("{0} holds a fork that is not complete\nhint: run the same `instep fork` again")]
+    UnfinishedFork(String),
     #[error("storage work was interrupted: {0}")]
     Interrupted(String),
 }

@@ -30,7 +30,7 @@ const TRIES: usize = 5;
 #[command(group = clap::ArgGroup::new("source").args(["join", "dir", "store"]).required(true).multiple(true))]
 pub struct Args {
     /// The safetensors file to write. Its metadata has `step` and `cursor`.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = crate::address::local_path())]
     out: PathBuf,
     /// A step that the job keeps, in place of its newest snapshot. See --keep-every.
     #[arg(long, value_name = "N", conflicts_with = "allow_older")]
@@ -48,7 +48,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::address::host_and_port, conflicts_with = "dir")]
     join: Vec<String>,
     /// A host's directory, whether or not it is running. Give as many as it takes to hold a copy of every slice.
-    #[arg(long)]
+    #[arg(long, value_parser = crate::address::local_path())]
     dir: Vec<PathBuf>,
     /// The job's store.
     #[arg(long, value_name = "URL")]

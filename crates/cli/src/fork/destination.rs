@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{anyhow, bail, ensure};
@@ -16,6 +17,15 @@ use instep_protocol::piece::{Location, ObjectName};
 use instep_protocol::transfer::{Failure, Retries};
 use instep_storage::{Disk, Store};
 use tokio::task::spawn_blocking;
+
+/// This file is in a directory from before a fork's first slice until after its commit record.
+const MARK: &str = "unfinished-fork";
+
+/// A run would otherwise begin a new job there, from step 0 and with no samples skipped.
+pub fn refuse_unfinished(dir: &Path) -> anyhow::Result<()> {
+    ensure!(!dir.join(MARK).exists(), instep_storage::Error::UnfinishedFork(dir.display().to_string()));
+    Ok(())
+}
 
 #[derive(Clone)]
 pub enum Place {
@@ -52,6 +62,16 @@ impl Place {
         }
     }
 
+    /// Lets a job run here. The fork's commit record must have been saved.
+    pub async fn remove_mark(&self) -> anyhow::Result<()> {
+        match self {
+            Self::Dir(dir) if !dir.join(MARK).exists() => {}
+            Self::Dir(dir) => fs::remove_file(dir.join(MARK)).and_then(|()| File::open(dir)?.sync_all())?,
+            Self::Store(store, _) => with_retries(|| store.end_fork()).await?,
+        }
+        Ok(())
+    }
+
     pub fn refusal(&self) -> anyhow::Error {
         anyhow!("{self} holds another job, or another fork, so nothing was written\nhint: choose an empty place")
     }
@@ -81,15 +101,19 @@ impl Destination {
                 ensure!(found.iter().all(|key| key.origin == snapshot) && !may_have_job, place.refusal());
                 let disk = Disk::open(&pieces)?;
                 ensure!(disk.record().is_none(), place.refusal());
+                File::create(dir.join(MARK)).and_then(|_| File::open(dir)?.sync_all())?;
                 let job = disk.label();
                 (Sink::Disk(Arc::new(disk)), job)
             }
             Place::Store(store, name) => {
-                let objects = match ask(store, name, StoreRequest::Prepare).await? {
+                let is_begun = with_retries(|| store.has_unfinished_fork()).await?;
+                let request = if is_begun { StoreRequest::ListObjects } else { StoreRequest::Prepare };
+                let objects = match ask(store, name, request).await? {
                     StoreAnswer::Objects(objects) => objects,
                     _ => BTreeMap::new(),
                 };
                 ensure!(objects.keys().all(|object| object.id == snapshot), place.refusal());
+                with_retries(|| store.begin_fork()).await?;
                 let job = objects.keys().next().map(|object| object.owner.job);
                 (Sink::Store { store: store.clone(), name: name.clone(), objects }, job)
             }
@@ -119,13 +143,9 @@ impl Destination {
                 let disk = disk.clone();
                 spawn_blocking(move || disk.write(&[(slice.key, &bytes)])).await?.map_err(io::Error::other)
             }
-            Sink::Store { store, .. } => {
-                let mut retries = Retries::default();
-                while let Err(error) = store.put(slice.object, vec![(slice.key, bytes.clone())]).await {
-                    pause(&mut retries, error.into()).await.map_err(io::Error::other)?;
-                }
-                Ok(())
-            }
+            Sink::Store { store, .. } => with_retries(|| store.put(slice.object, vec![(slice.key, bytes.clone())]))
+                .await
+                .map_err(io::Error::other),
         }
     }
 
@@ -155,6 +175,16 @@ async fn ask(store: &Store, name: &str, request: StoreRequest) -> anyhow::Result
                 pause(&mut retries, failure).await.map_err(|failure| anyhow!("the store {name} fails: {failure}"))?;
             }
             answer => return Ok(answer),
+        }
+    }
+}
+
+async fn with_retries<T, F: Future<Output = instep_storage::Result<T>>>(request: impl Fn() -> F) -> Result<T, Failure> {
+    let mut retries = Retries::default();
+    loop {
+        match request().await {
+            Ok(answer) => return Ok(answer),
+            Err(error) => pause(&mut retries, error.into()).await?,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! `instep fork`: copies a kept step into a new job. See journal/forks.md.
 //!
 //! The slices are copied first and the commit record last, so there is either a whole job or none. A later try goes on
-//! with the slices that an earlier one has left.
+//! with the slices that an earlier one has left. Until then the place has a mark, which keeps any other job out.
 
 mod destination;
 
@@ -16,6 +16,7 @@ use instep_protocol::fork::{self, Origin};
 use instep_protocol::saved::Manifest;
 use instep_protocol::{JobId, Step};
 
+pub use self::destination::refuse_unfinished;
 use self::destination::{Destination, Place};
 use crate::saved_data::{Failure, Found, Source, transfer};
 
@@ -36,7 +37,7 @@ pub struct Args {
     #[arg(long, value_name = "A:B", value_parser = sample_range)]
     skip_samples: Vec<Range<u64>>,
     /// The new job's directory, for `instep run --dir`.
-    #[arg(long)]
+    #[arg(long, value_parser = crate::address::local_path())]
     dir: Option<PathBuf>,
     /// The new job's store. It needs no `instep init`.
     #[arg(long, value_name = "URL")]
@@ -64,6 +65,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let mut source = Source::new(&args.join, dirs, urls.first().map(|url| url.as_str()), &args.security)?;
         loop {
             let found = source.look().await?;
+            ensure!(
+                found.newest.snapshot.is_some(),
+                "no snapshot was found in {}\nhint: give --from with the old job's store, or with each host's directory",
+                [&args.from[..], &args.join].concat().join(", ")
+            );
             match fork(&args, &found, &place).await {
                 Ok(()) => return Ok(ExitCode::SUCCESS),
                 Err(Failure::Missing(_)) if source.look_closer() => {}
@@ -88,6 +94,7 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
         if record.origin.as_ref() != Some(&origin) {
             return Err(place.refusal().into());
         }
+        place.remove_mark().await?;
         eprintln!("{place} has this fork already, and is at step {}", record.step);
         return Ok(());
     }
@@ -108,6 +115,7 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
 
     let next = copy.cursor.next;
     destination.commit(fork::first_record(copy, origin, found.newest.kept.policy, destination.home())).await?;
+    place.remove_mark().await?;
     eprintln!("forked step {step} into {place} as job {job}, with the cursor at sample {next}");
     Ok(())
 }

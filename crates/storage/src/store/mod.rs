@@ -7,6 +7,7 @@ mod chunks;
 mod cloud;
 mod copy;
 mod directory;
+mod fork_mark;
 mod holds;
 mod http;
 mod marks;

@@ -108,10 +108,13 @@ impl Store {
         }
     }
 
-    /// `Objects` if the store has data objects and no commit record, and otherwise `Done`.
+    /// `Objects` if the store has data objects and no commit record, and otherwise `Done`. An unfinished fork is refused.
     async fn list_leftovers(&self) -> Answer<StoreAnswer> {
         if self.list_records().await?.is_some_and(|sequences| !sequences.is_empty()) {
             return Ok(StoreAnswer::Done);
+        }
+        if self.find_fork_mark().await? {
+            return Ok(StoreAnswer::Unsuitable(Error::UnfinishedFork(self.0.url.clone()).to_string()));
         }
         Ok(match self.list_objects().await? {
             StoreAnswer::Objects(objects) if objects.is_empty() => StoreAnswer::Done,
