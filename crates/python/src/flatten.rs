@@ -319,10 +319,11 @@ impl<'py> Walk<'_, 'py> {
         // Workers may have filled their dicts in different orders, and must still agree on every byte.
         items.sort_unstable_by_key(|(key, _)| &keys[key.clone()]);
         self.flat.tree.push_str(r#"{"dict":["#);
-        for (index, (key, value)) in items.into_iter().enumerate() {
-            let key = &keys[key];
+        for (index, (key, value)) in items.iter().enumerate() {
+            crate::prefetch::tensors_after(index, items.len(), |later| &items[later].1);
+            let key = &keys[key.clone()];
             self.flat.tree.extend([if index == 0 { "[" } else { ",[" }, key, ","]);
-            self.child(key.trim_matches('"'), &value, depth)?;
+            self.child(key.trim_matches('"'), value, depth)?;
             self.flat.tree.push(']');
         }
         self.flat.tree.push(']');

@@ -12,6 +12,7 @@ mod hooks;
 mod job;
 mod memory;
 mod mirror;
+mod prefetch;
 mod receipt;
 mod replica;
 mod results;
@@ -67,6 +68,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(memory::checksums, module)?)?;
     module.add_function(wrap_pyfunction!(tensor::know_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::hash_of_layouts, module)?)?;
+    module.add_function(wrap_pyfunction!(tensors::versions_of, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::elements_of, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::samples_of, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::compare_tensors, module)?)?;

@@ -63,6 +63,12 @@ pub fn know_tensors(classes: [Py<PyAny>; 2], api: &Bound<'_, PyAny>) -> PyResult
     Ok(())
 }
 
+/// Whether it is a `Tensor` or a `Parameter`, and of no subclass.
+pub fn is_plain(value: &Bound<'_, PyAny>) -> bool {
+    let is_its = |class: &Py<PyAny>| class.as_ptr() == value.get_type_ptr().cast();
+    TORCH.get(value.py()).is_some_and(|torch| torch.classes.iter().any(is_its))
+}
+
 pub struct Tensor {
     pub device: Device,
     pub address: usize,
@@ -74,8 +80,7 @@ pub struct Tensor {
 
 impl Tensor {
     pub fn of(value: &Bound<'_, PyAny>) -> Option<Self> {
-        let torch = TORCH.get(value.py())?;
-        torch.classes.iter().find(|class| class.as_ptr() == value.get_type_ptr().cast())?;
+        let torch = TORCH.get(value.py()).filter(|_| is_plain(value))?;
         let mut raw = MaybeUninit::uninit();
         // SAFETY: the value is a tensor, and this thread has the interpreter lock.
         if unsafe { (torch.describe)(value.as_ptr(), raw.as_mut_ptr()) } != 0 {

@@ -11,14 +11,25 @@ use twox_hash::XxHash3_64;
 
 use crate::array::{self, Element};
 use crate::floats::{self, Transfer};
+use crate::prefetch;
 use crate::tensor::Tensor;
+
+fn listed<'py>(items: &Bound<'py, PyAny>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    items.try_iter()?.collect()
+}
+
+/// The tensors' version counters.
+#[pyfunction]
+pub fn versions_of<'py>(tensors: &Bound<'py, PyAny>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    prefetch::each(&listed(tensors)?).map(|tensor| tensor.getattr(pyo3::intern!(tensors.py(), "_version"))).collect()
+}
 
 /// A hash of the tensors' devices, addresses, types, shapes and strides. `None` unless [`Tensor`] knows them all.
 #[pyfunction]
 pub fn hash_of_layouts(tensors: &Bound<'_, PyAny>) -> PyResult<Option<u64>> {
     let mut words = Vec::new();
-    for tensor in tensors.try_iter()? {
-        let Some(Tensor { device, address, element, shape, strides }) = Tensor::of(&tensor?) else { return Ok(None) };
+    for tensor in prefetch::each(&listed(tensors)?) {
+        let Some(Tensor { device, address, element, shape, strides }) = Tensor::of(tensor) else { return Ok(None) };
         words.extend([address, std::ptr::from_ref(element).addr(), shape.len()].map(|word| word as u64));
         words.extend(device.map(|word| word as u64));
         words.extend(shape.into_iter().chain(strides.into_iter().map(|stride| stride as u64)));
@@ -32,9 +43,8 @@ pub fn hash_of_layouts(tensors: &Bound<'_, PyAny>) -> PyResult<Option<u64>> {
 #[pyfunction]
 pub fn elements_of<'py>(vectors: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyBytes>>> {
     let mut bytes = Vec::new();
-    for vector in vectors.try_iter()? {
-        let vector = vector?;
-        let Some(it) = Tensor::of(&vector).filter(|it| it.is_on_host() && it.shape.len() == 1) else { return Ok(None) };
+    for vector in prefetch::each(&listed(vectors)?) {
+        let Some(it) = Tensor::of(vector).filter(|it| it.is_on_host() && it.shape.len() == 1) else { return Ok(None) };
         match it.element.size {
             1 => gather::<1>(&it, &mut bytes),
             2 => gather::<2>(&it, &mut bytes),

@@ -36,7 +36,6 @@ from ._trees import leaves
 
 _SAMPLED_ELEMENTS = 16
 _WINDOW_ELEMENTS = 1 << 16
-_VERSION = operator.attrgetter("_version")
 _FORM = operator.attrgetter("dtype", "shape")
 
 
@@ -66,7 +65,7 @@ class Guard:
         self.is_suspended = False
         self._checksums: dict[str, int] = {}
         self._parameters = self._tree.current().parameters
-        self._versions = list(map(_VERSION, self._parameters.values()))
+        self._versions = _native.versions_of(self._parameters.values())
         self._settings = self._read_settings()
         self._objects = self._state.objects.save()
         arrays = self._objects.arrays
@@ -128,7 +127,7 @@ class Guard:
         return any(id(self._parameters[name]) in parameters for name in self._weights.differing(self._samples))
 
     def _check_versions(self) -> None:
-        if (versions := list(map(_VERSION, self._parameters.values()))) == self._versions:
+        if (versions := _native.versions_of(self._parameters.values())) == self._versions:
             return
         for (name, parameter), now, before in zip(self._parameters.items(), versions, self._versions, strict=True):
             if now != before and (name not in self._checksums or self._checksums[name] != _checksum(parameter)):
@@ -213,10 +212,10 @@ class _Versions:
         if set(map(type, arrays.values())) - {torch.Tensor}:
             arrays = {name: each for name, each in arrays.items() if isinstance(each, torch.Tensor)}
         self._tensors = arrays
-        self._versions = list(map(_VERSION, arrays.values()))
+        self._versions = _native.versions_of(arrays.values())
 
     def differing(self) -> list[str]:
-        if (versions := list(map(_VERSION, self._tensors.values()))) == self._versions:
+        if (versions := _native.versions_of(self._tensors.values())) == self._versions:
             return []
         return [name for name, *pair in zip(self._tensors, versions, self._versions, strict=True) if pair[0] != pair[1]]
 
