@@ -10,7 +10,6 @@
 use std::borrow::Cow;
 use std::fmt::Write;
 use std::ops::Range;
-use std::sync::Arc;
 
 use instep_worker::Shape;
 use numpy::{PyUntypedArray, PyUntypedArrayMethods};
@@ -29,8 +28,6 @@ use crate::tensor::Tensor;
 const LARGEST_KEPT_VIEW: usize = 256 << 10;
 
 const SHORTEST_KEPT_TEXT: usize = 1 << 10;
-
-const FEWEST_KEPT_KEYS: usize = 32;
 
 const TORCH_NODE: &str = r#"{"array":"torch"}"#;
 
@@ -74,18 +71,8 @@ pub struct Memo {
     views: Vec<Option<(&'static Element, Pinned)>>,
     /// Long strings with their JSON, in the order of the walk. An optimizer's table of tensors is one.
     texts: Vec<(Py<PyString>, String)>,
-    /// The keys of large dicts, in the order of the walk.
-    keys: Vec<Arc<SortedKeys>>,
     /// The leaves' names, if they were unique as they came.
     unique_names: (String, Vec<Range<usize>>),
-}
-
-struct SortedKeys {
-    /// In the dict's order. A key is a scalar or a tuple of those, so the same object always has the same text.
-    objects: Vec<Py<PyAny>>,
-    texts: String,
-    /// Each key's place in `texts`, and its index in the dict.
-    sorted: Vec<(Range<usize>, usize)>,
 }
 
 /// Where the user's own value lies, as `portable` tells it.
@@ -110,14 +97,12 @@ pub fn flatten(replica: &Bound<'_, PyAny>, memo: &mut Memo, mirror: Option<Mirro
         layouts: Vec::with_capacity(memo.unique_names.1.len()),
         memo,
         long_texts: 0,
-        large_dicts: 0,
         portable,
         describe_class,
     };
     walk.value(&state, 0)?;
     walk.memo.views.truncate(walk.flat.leaves.len());
     walk.memo.texts.truncate(walk.long_texts);
-    walk.memo.keys.truncate(walk.large_dicts);
     let further_keys: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
     if !further_keys.is_empty() {
         let tree = &mut walk.flat.tree;
@@ -185,8 +170,6 @@ struct Walk<'a, 'py> {
     memo: &'a mut Memo,
     /// How many of [`Memo::texts`] it has passed.
     long_texts: usize,
-    /// The same for [`Memo::keys`].
-    large_dicts: usize,
     portable: &'a Bound<'py, PyAny>,
     describe_class: &'a Bound<'py, PyAny>,
 }
@@ -322,42 +305,23 @@ impl<'py> Walk<'_, 'py> {
         Ok(())
     }
 
-    fn sort(&self, keys: Vec<Bound<'py, PyAny>>, depth: usize) -> PyResult<Arc<SortedKeys>> {
-        let (mut texts, mut sorted) = (String::new(), Vec::with_capacity(keys.len()));
-        for (index, key) in keys.iter().enumerate() {
-            let start = texts.len();
-            if !write_key(key, &mut texts, depth)? {
+    fn dict(&mut self, dict: &Bound<'py, PyDict>, depth: usize) -> PyResult<()> {
+        let mut keys = String::new();
+        let mut items = Vec::with_capacity(dict.len());
+        for (key, value) in dict {
+            let start = keys.len();
+            if !write_key(&key, &mut keys, depth)? {
                 let kind = key.get_type().name()?;
                 return Err(unsupported(format!("a key under {:?} in the state is a {kind}", self.path)));
             }
-            sorted.push((start..texts.len(), index));
+            items.push((start..keys.len(), value));
         }
         // Workers may have filled their dicts in different orders, and must still agree on every byte.
-        sorted.sort_unstable_by_key(|(key, _)| &texts[key.clone()]);
-        Ok(Arc::new(SortedKeys { objects: keys.into_iter().map(Bound::unbind).collect(), texts, sorted }))
-    }
-
-    fn sorted(&mut self, keys: Vec<Bound<'py, PyAny>>, depth: usize) -> PyResult<Arc<SortedKeys>> {
-        if keys.len() < FEWEST_KEPT_KEYS {
-            return self.sort(keys, depth);
-        }
-        let (index, count) = (self.large_dicts, self.memo.keys.len());
-        let known = self.memo.keys.get(index);
-        if !known.is_some_and(|known| known.objects.iter().map(Py::as_ptr).eq(keys.iter().map(Bound::as_ptr))) {
-            let sorted = self.sort(keys, depth)?;
-            self.memo.keys.splice(index..count.min(index + 1), [sorted]);
-        }
-        self.large_dicts += 1;
-        Ok(self.memo.keys[index].clone())
-    }
-
-    fn dict(&mut self, dict: &Bound<'py, PyDict>, depth: usize) -> PyResult<()> {
-        let (keys, values): (Vec<_>, Vec<_>) = dict.iter().unzip();
-        let SortedKeys { texts, sorted, .. } = &*self.sorted(keys, depth)?;
+        items.sort_unstable_by_key(|(key, _)| &keys[key.clone()]);
         self.flat.tree.push_str(r#"{"dict":["#);
-        for (index, (key, place)) in sorted.iter().enumerate() {
-            crate::prefetch::tensors_after(index, sorted.len(), |later| &values[sorted[later].1]);
-            let (key, value) = (&texts[key.clone()], &values[*place]);
+        for (index, (key, value)) in items.iter().enumerate() {
+            crate::prefetch::tensors_after(index, items.len(), |later| &items[later].1);
+            let key = &keys[key.clone()];
             self.flat.tree.extend([if index == 0 { "[" } else { ",[" }, key, ","]);
             self.child(key.trim_matches('"'), value, depth)?;
             self.flat.tree.push(']');
