@@ -117,6 +117,22 @@ def test_parquet_files_and_data_sets_with_a_length(tmp_path):
         assert sorted(row["n"] for row in make(source, global_batch=6, window=8)) == list(range(200))
 
 
+def test_files_are_read_as_what_they_are_or_refused_by_name(tmp_path):
+    from pyarrow import parquet, table
+
+    with open(tmp_path / "array.bin", "wb") as file:
+        np.save(file, np.arange(4))
+    (tmp_path / "empty.bin").touch()
+    assert [row.tolist() for row in from_tokens(tmp_path.iterdir(), 4, dtype="uint16")] == [[0, 1, 2, 3]]
+    for name, size in ("packed.bin.GZ", 8), ("cut.bin", 9):
+        (tmp_path / name).write_bytes(bytes(size))
+        with pytest.raises(instep.UsageError, match=name):
+            from_tokens(tmp_path / name, 4, dtype="uint16")
+    parquet.write_table(table({"n": [1]}), tmp_path / "rows")
+    with pytest.raises(instep.UsageError, match="no column 'm'"):
+        from_parquet(tmp_path / "rows", columns=["m"])
+
+
 def test_a_stream_gives_its_own_items_or_is_refused():
     import datasets
 

@@ -20,6 +20,7 @@ File = str | os.PathLike[str]
 
 _LEAST_BLOCK, _MOST_BLOCKS = 64, 1 << 16
 """Data that can be read anywhere is cut into blocks, and those are its shards."""
+_NOT_RAW = ".7z .arrow .bz2 .gz .json .jsonl .lz4 .npy .npz .parquet .pt .safetensors .tar .xz .zip .zst .zstd".split()
 _STAGES_FOR_EACH_SHARD = {
     "",
     *"Arrow RebatchedArrow SelectColumns Mapped Filtered Formatted Repeat VerticallyConcatenatedMultiSources".split(),
@@ -42,11 +43,17 @@ def from_tokens(files: File | Iterable[File], length: int, *, dtype: Any = None,
 
 
 def _map_tokens(path: Path, dtype: Any) -> Array:
-    if path.suffix == ".npy":
+    with path.open("rb") as file:
+        is_numpy = file.read(len(np.lib.format.MAGIC_PREFIX)) == np.lib.format.MAGIC_PREFIX
+    if is_numpy:
         return np.asarray(np.load(path, mmap_mode="r")).reshape(-1)
+    if path.suffix.lower() in _NOT_RAW:
+        raise UsageError(f"{path} has neither raw tokens nor one NumPy array\nhint: unpack or convert it first")
     if dtype is None:
         raise UsageError(f'{path} doesn\'t say which type its tokens have\nhint: pass it, as in dtype="uint16"')
-    return np.asarray(np.memmap(path, dtype, "r"))
+    if (size := path.stat().st_size) % np.dtype(dtype).itemsize:
+        raise UsageError(f"{path} ends in the middle of a token\nhint: check dtype=, and that the file is complete")
+    return np.asarray(np.memmap(path, dtype, "r")) if size else np.empty(0, dtype)
 
 
 def _read_tokens(
@@ -62,6 +69,10 @@ def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None 
     from pyarrow import parquet
 
     footers = {path: parquet.read_metadata(path) for path in _sorted(files)}
+    for path, footer in footers.items():
+        names = footer.schema.to_arrow_schema().names
+        if lacking := [each for each in columns or () if each not in names and each.partition(".")[0] not in names]:
+            raise UsageError(f"{path} has no column {lacking[0]!r}\nhint: it has {', '.join(names)}")
     groups = [(path, group) for path, footer in footers.items() for group in range(footer.num_row_groups)]
     lengths = [footers[path].row_group(group).num_rows for path, group in groups]
     return Shards(lengths, partial(_read_parquet, groups, columns), **options)
