@@ -108,6 +108,45 @@ def test_compilation_may_be_switched_between_runs(cluster):
     assert resumed == run_here(cluster, train, {"compiled": None}, folder="plain")
 
 
+def train_compiled_and_evaluate(on_instep):
+    def loss(forward, samples):
+        x = torch.sin(torch.tensor(samples)[:, None] * torch.arange(1.0, 4))
+        return (forward(x) - x.prod(1, keepdim=True)).square().sum()
+
+    def evaluate(items):
+        return {"loss": loss(model, [-item for item in items]).item()}
+
+    torch.manual_seed(0)
+    model, graphs = nn.Sequential(nn.Linear(3, 5), nn.Tanh(), nn.Linear(5, 1)), []
+    optimizer = torch.optim.AdamW(model.parameters(), 0.02)
+    if not on_instep:
+        losses = []
+        for number in range(20):
+            losses.append(evaluate(range(11))["loss"])
+            (loss(model, range(8 * number, 8 * number + 8)) / 8).backward()
+            optimizer.step()
+            optimizer.zero_grad()
+        return losses
+    compiled = torch.compile(model, backend=lambda graph, _: graphs.append(graph) or graph, dynamic=False)
+    loss(compiled, [0, 1])
+    log("joining")
+    with instep.torch.join(compiled, optimizer, global_batch=8, micro_batch=2) as job:
+        for step in job.steps(until=20):
+            log("evaluated", after=step.number - 1, graphs=len(graphs), **job.evaluate(evaluate, 11))
+            meet_faults(step.number, FAULTS, job.excuse)
+            for start in range(0, len(step.samples), 2):
+                (loss(compiled, step.samples[start : start + 2]) / len(step.samples)).backward()
+            step.advance()
+
+
+@pytest.mark.timeout(900)
+def test_through_faults_micro_batches_compile_once_and_evaluations_equal_a_plain_loops(cluster):
+    run_through_faults(cluster, train_compiled_and_evaluate, {"on_instep": True}, FAULTS)
+    wanted, found = train_compiled_and_evaluate(on_instep=False), cluster.events("evaluated")
+    assert {it.after for it in found} == set(range(20)) and {it.graphs for it in found} == {1}
+    assert [it.loss for it in found] == pytest.approx([wanted[it.after] for it in found], rel=1e-4)
+
+
 def test_a_job_that_has_the_wrapper_in_its_names_still_opens(cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(instep.torch._job, "plain_model", lambda model: model)
