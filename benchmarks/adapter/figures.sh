@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One run of the named groups of figures in journal/runs/figures-pytorch.md. It needs 32 cores, and root for DiLoCo.
-#     SEED=391 benchmarks/adapter/figures.sh drill small_trainers ratios distilgpt2
+#     SEED=391 benchmarks/adapter/figures.sh drill small_trainers wide distilgpt2
 set -uo pipefail
 cd "$(dirname "$0")/../.." || exit
 export PATH=$PWD/.venv/bin:$PWD/.tools/bin:$PATH
@@ -15,14 +15,7 @@ drill() {
         --set "seed=$SEED" --set "duration_s=${DURATION_S:-90}" --out "$out/drill" 2>&1 |
         grep -E '^(mean ms|members|steal|passed|failed|error)'
 }
-ratios() {
-    for optimizer in 0:default 1:fused; do
-        on "${optimizer%:*}" ../shared/checks/speed/ddp_ratio.py --turns 1 --optimizer "${optimizer#*:}" |
-            grep -oE 'mean_ms [0-9.]+|ratio: .*|failed' | xargs echo "${optimizer#*:}" &
-    done
-    on 2 benchmarks/adapter/ddp.py wide --turns 1
-    wait
-}
+wide() { on 2 benchmarks/adapter/ddp.py wide --turns 1; }
 distilgpt2() { python benchmarks/adapter/ddp.py distilgpt2 --turns 1; }
 trainers() {
     for framework in 0:transformers 1:lightning 2:accelerate; do
