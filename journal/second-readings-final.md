@@ -57,5 +57,9 @@ These changed tests that were written after 759261fb. By the rule on fault tests
 | --- | --- | --- |
 | `cc10345f` | Lightning's run through faults gets a reference that counts batches as four ranks do. | Accepted. The faults, the data and the tolerances are the same, and it compares more. The reference is now adjusted by hand, but a new test holds the same counts against real DDP. |
 | `a6f5a50b` | The samples of api.md and pytorch.md go, and so do their cases. | Accepted. The README's samples still run, and so does the test that every page's samples are run. |
+| `e796b772` | The planner's unit test has the new cuts of a wide fleet. | Accepted. It is no fault test, and is as exact. |
+| `972df236` | The oracle lets a reserve bring back agreed steps, and takes the kept steps from the newest term. | Accepted, by reading. A loss that an operator accepted still stands, and the steps that come back are judged like any others. If a recovery ever began a lower term, the oracle would go on demanding the older kept steps. |
+
+`08ea5657` makes the drill hold a fault that would destroy a second etcd disk until the first member votes again. That can delay one fault of `test_faults_on_control_machines`. It is accepted as `9261a096` is, and a fault that is still held at the end fails the drill.
 
 `5443f1cb` reverses one assertion of a unit test together with its rule, and should have begun so too. A member that hangs is now killed once one other has joined, and not half as many as there are. It is accepted, since the joiner has loaded the saved state.
