@@ -128,6 +128,7 @@ impl Found {
         let Some(newest) = newest else { bail!("no snapshot was found") };
         let kept = Vec::from_iter(self.newest.kept.iter().map(|kept| kept.step.to_string()));
         let others = match kept.join(", ") {
+            list if list.is_empty() && self.newest.kept.policy.every > 0 => "the job has kept no step yet".into(),
             list if list.is_empty() => "the job keeps no steps, which takes --keep-every".into(),
             list => format!("the kept steps are {list}"),
         };
