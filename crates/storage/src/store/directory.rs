@@ -27,6 +27,10 @@ use crate::{files, unblock};
 
 /// A call to a hung file server can't be cancelled, so retries must not take every blocking thread of the process.
 const MAX_THREADS: usize = 64;
+/// One thread deletes more slowly than a host's many puts write, so a large job would never get its room back.
+/// See journal/bugs/directory-deletes-on-one-thread.md.
+const MOST_DELETERS: usize = 32;
+const LEAST_FILES_PER_DELETER: usize = 16;
 const DRAFT_PREFIX: &str = "draft-";
 /// A draft that nobody has written to for this long is deleted. If its writer was only paused, that write fails.
 const DRAFT_LIFETIME: Duration = Duration::from_secs(600);
@@ -154,7 +158,7 @@ impl Directory {
         self.run(move |root| {
             let dir = root.join(folder);
             fs::metadata(&dir).doing("open", &dir)?;
-            delete_each(&dir, &names, progress.as_ref(), |name| fs::remove_file(dir.join(name)))
+            delete_side_by_side(&dir, &names, progress.as_ref(), |name| fs::remove_file(dir.join(name)))
         })
         .await
     }
@@ -208,6 +212,26 @@ fn delete_each(
         }
     }
     outcome
+}
+
+/// As [`delete_each`], on several threads if there are many names.
+fn delete_side_by_side(
+    dir: &Path,
+    names: &[String],
+    progress: Option<&Progress>,
+    delete: impl Fn(&str) -> io::Result<()> + Sync,
+) -> Result<()> {
+    let mut shares = names.chunks(names.len().div_ceil(MOST_DELETERS).max(LEAST_FILES_PER_DELETER));
+    let (own, delete_share) = (shares.next().unwrap_or_default(), |share| delete_each(dir, share, progress, &delete));
+    std::thread::scope(|scope| {
+        let start = |share| std::thread::Builder::new().spawn_scoped(scope, move || delete_share(share)).or(Err(share));
+        let threads = Vec::from_iter(shares.map(start));
+        let mut outcome = delete_share(own);
+        for thread in threads {
+            outcome = outcome.and(thread.map_or_else(delete_share, |it| it.join().expect("a deletion doesn't panic")));
+        }
+        outcome
+    })
 }
 
 fn delete_unless(folder: &File, name: &str, must_stay: impl Fn(&[u8]) -> bool) -> io::Result<()> {
@@ -379,6 +403,20 @@ mod tests {
         deletion.end();
         assert!(deletion.scope(directory.delete(DATA, vec!["b".into()])).await.is_err());
         assert_eq!(files::names(&root.path().join(DATA)).unwrap(), ["b"]);
+    }
+
+    #[test]
+    fn many_files_are_deleted_side_by_side_and_one_that_stays_keeps_no_other() {
+        let names = Vec::from_iter((0..1_000).map(|number| number.to_string()));
+        let threads = std::sync::Mutex::new(Vec::new());
+        let outcome = delete_side_by_side(Path::new("data"), &names, None, |name| {
+            crate::lock(&threads).push(std::thread::current().id());
+            if name == "500" { Err(ErrorKind::PermissionDenied.into()) } else { Ok(()) }
+        });
+        assert!(outcome.unwrap_err().to_string().contains("data/500"));
+        let threads = threads.into_inner().unwrap();
+        assert_eq!(threads.len(), names.len());
+        assert_eq!(std::collections::HashSet::<_>::from_iter(threads).len(), MOST_DELETERS);
     }
 
     /// Otherwise both of its syncs must fit in one limit, which never grows.
