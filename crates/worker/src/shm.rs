@@ -182,7 +182,7 @@ impl Mapping {
     }
 
     /// Gets huge pages for a large `part` that is about to be written, of a buffer that ends at `end`. Returns whether it did.
-    /// Small ones take seven times as long to make, to map in a second process, and to free. See journal/snapshot-copy.md.
+    /// Small ones take far longer to map in a second process, and to free. See journal/snapshot-copy.md.
     pub(crate) fn make_huge_pages(&self, part: Range<u64>, end: u64) -> bool {
         let pages = |offset: u64| offset.next_multiple_of(HUGE_PAGE).min(end / HUGE_PAGE * HUGE_PAGE);
         part.end - part.start >= LARGE_STEP_BYTES && self.move_to_huge_pages(pages(part.start)..pages(part.end))
