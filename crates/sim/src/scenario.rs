@@ -184,7 +184,7 @@ impl Scenario {
             crews,
             shared_ledger,
             embedded,
-            store,
+            store: store || (by_snapshots && !embedded),
             save: if by_snapshots { SaveMode::Snapshots } else { SaveMode::Auto },
             keep: mix.always_has(Rarity::Kept).then(|| KeepPolicy {
                 every: pick(rng, if marathon { &[200, 1_000] } else { &[1, 2, 3, 5, 10] }),
