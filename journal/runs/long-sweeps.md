@@ -16,3 +16,4 @@ The aim is 100,000 fresh seeds of each sweep. These ranges were fixed before any
 | `--always long-faults` | 1,009,000,000 |
 | `--always huge-state` | 1,010,000,000 |
 | `--always many-steps` | 1,011,000,000 |
+| `--always ending` | 1,012,000,000 |

@@ -39,6 +39,8 @@ pub enum Rarity {
     Delegates,
     /// Twelve to sixteen machines of one worker, so that a job with a store defers its audit. Otherwise no run.
     Wide,
+    /// The loop has a last step, so that faults also strike a job that has finished. Otherwise 1 run in 8.
+    Ending,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -174,7 +176,7 @@ impl Scenario {
         let storm = ms(if marathon { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
         let steps = rng.u64(1..=(storm.as_millis() / (compute.as_millis() + 10)) as u64);
         let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
-        let ending = rng.u32(..8);
+        let ending = if mix.always_has(Rarity::Ending) { 1 } else { rng.u32(..8) };
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
         let share = pick(rng, &[2, 3, 5, 8, 12]);
         let by_snapshots = mix.always_has(Rarity::Snapshots);
