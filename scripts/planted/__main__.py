@@ -11,6 +11,8 @@ from .judges import Finding, drill, play_scripts, simulate
 from .scratch import PROGRAMS, ROOT, Scratch, edited
 
 CONTROL = "control"
+WORKLOADS = list(dict.fromkeys(bug.workload for bug in BUGS if bug.workload))
+SCRIPTS = [bug.script for bug in BUGS if bug.script]
 
 
 def arguments() -> argparse.Namespace:
@@ -38,13 +40,25 @@ def cell(finding: Finding | None, wanted: bool | None) -> tuple[str, bool]:
     return finding.text if fine else f"**WRONG: {finding.text}**", fine
 
 
+def programs_for(bug: Bug, args: argparse.Namespace) -> list[str]:
+    """The code as it is has a control for each drill, and only the first of those is also simulated."""
+    is_first_control = not bug.edits and bug.workload == WORKLOADS[0]
+    is_needed = {
+        "instep-sim": ("simulator" in bug.caught_by or args.all_sweeps) if bug.edits else is_first_control,
+        "scripts": bug.script is not None or is_first_control,
+        "instep": bug.workload is not None and not args.no_drills,
+    }
+    return [program for program in PROGRAMS if is_needed[program]]
+
+
 def judge(bug: Bug, folder: Path, args: argparse.Namespace) -> bool:
     """Prints the bug's row of the table."""
-    has_sweep = "simulator" in bug.caught_by or args.all_sweeps
+    programs = programs_for(bug, args)
     with ThreadPoolExecutor(1) as beside:
-        sweeping = beside.submit(simulate, folder, args.seeds, args.threads) if has_sweep else None
-        drilled = drill(folder, bug.workload) if bug.workload and not args.no_drills else None
-    findings = [sweeping.result() if sweeping else None, play_scripts(folder, bug.script), drilled]
+        sweeping = beside.submit(simulate, folder, args.seeds, args.threads) if "instep-sim" in programs else None
+        drilled = drill(folder, bug.workload) if bug.workload and "instep" in programs else None
+    played = play_scripts(folder, [bug.script] if bug.script else SCRIPTS) if "scripts" in programs else None
+    findings = [sweeping.result() if sweeping else None, played, drilled]
     must_catch = ["simulator" in bug.caught_by, bug.script is not None, "drill" in bug.caught_by]
     wanted = [(must or None) if bug.edits else False for must in must_catch]
     cells = [cell(finding, verdict) for finding, verdict in zip(findings, wanted, strict=True)]
@@ -57,8 +71,7 @@ def judge(bug: Bug, folder: Path, args: argparse.Namespace) -> bool:
 
 def main() -> int:
     args = arguments()
-    workloads = list(dict.fromkeys(bug.workload for bug in BUGS if bug.workload))
-    controls = [Bug(CONTROL, [], workload) for workload in (workloads[:1] if args.no_drills else workloads)]
+    controls = [Bug(CONTROL, [], workload) for workload in (WORKLOADS[:1] if args.no_drills else WORKLOADS)]
     bugs = [bug for bug in controls + BUGS if bug.name in args.only]
     try:
         changes = [edited(bug.edits) for bug in bugs]
@@ -69,13 +82,16 @@ def main() -> int:
     print("| --- | --- | --- | --- | --- |", flush=True)
     # A drill mostly waits, so two builds are judged while the next is made.
     with ThreadPoolExecutor(2) as judges:
-        rows = []
+        rows, are_all_built = [], True
         for bug, change in zip(bugs, changes, strict=True):
             folder = args.out.resolve() / (bug.name if bug.edits else f"{CONTROL}-{bug.workload}")
             folder.mkdir(parents=True, exist_ok=True)
-            scratch.build(change, folder, for_drill=bug.workload is not None and not args.no_drills)
-            rows.append(judges.submit(judge, bug, folder, args))
-    return 0 if all(row.result() for row in rows) else 1
+            if scratch.build(change, folder, programs_for(bug, args)):
+                rows.append(judges.submit(judge, bug, folder, args))
+            else:
+                print(f"| {bug.name} | **WRONG: the build failed; see {folder / 'build.log'}** | | | |", flush=True)
+                are_all_built = False
+    return 0 if all(row.result() for row in rows) and are_all_built else 1
 
 
 sys.exit(main())

@@ -11,8 +11,8 @@ from .edits import Edit
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
-SOURCES = ["Cargo.*", ".cargo/*", "scripts/protoc", "crates/**/*"]
-PROGRAMS = ["instep", "instep-sim", "scripts"]
+SOURCES = ["Cargo.*", ".cargo/*", "scripts/protoc", "crates/**/*", "workloads/*.toml"]
+PROGRAMS = {"instep": "--bin=instep", "instep-sim": "--bin=instep-sim", "scripts": "--test=scripts"}
 
 
 def edited(edits: Iterable[Edit]) -> dict[Path, bytes]:
@@ -37,8 +37,8 @@ class Scratch:
             if path.is_file() and path.relative_to(folder) not in self.sources:
                 path.unlink()
 
-    def build(self, changes: dict[Path, bytes], out: Path, for_drill: bool) -> None:
-        """Leaves the simulator and its scripted tests in `out`, and `instep` if a drill needs it."""
+    def build(self, changes: dict[Path, bytes], out: Path, programs: list[str]) -> bool:
+        """Leaves these programs in `out`. Returns whether the code compiled."""
         for name, content in (self.sources | changes).items():
             path = self.folder / name
             # Cargo goes by the time of the last write.
@@ -46,17 +46,18 @@ class Scratch:
                 path.parent.mkdir(parents=True, exist_ok=True)
                 path.write_bytes(content)
                 shutil.copymode(ROOT / name, path)
-        command = ["cargo", "build", "--profile=planted", f"--config={HERE / 'profile.toml'}", "--message-format=json"]
-        command += ["--package=instep-sim", "--bin=instep-sim", "--test=scripts"]
-        if for_drill:
-            command += ["--package=instep-cli", "--bin=instep"]
+        command = ["cargo", "build", f"--config={HERE / 'profile.toml'}", "--message-format=json"]
+        command += ["--package=instep-sim", *(PROGRAMS[program] for program in programs)]
+        # Naming the same packages each time keeps the libraries' features, and so their builds.
+        command += ["--profile=scripted"] if programs == ["scripts"] else ["--profile=planted", "--package=instep-cli"]
         environment = os.environ | {"CARGO_TARGET_DIR": str(self.folder / "target")}
         built = subprocess.run(command, cwd=self.folder, env=environment, capture_output=True, text=True)
         messages = [json.loads(line) for line in built.stdout.splitlines()]
         if built.returncode != 0:
             errors = "".join(message["message"]["rendered"] for message in messages if "message" in message)
             (out / "build.log").write_text(errors + built.stderr)
-            raise SystemExit(f"the build failed; see {out / 'build.log'}")
+            return False
         for message in messages:
             if message.get("executable"):
                 shutil.copy(message["executable"], out / message["target"]["name"])
+        return True
