@@ -49,7 +49,7 @@ use tokio::sync::mpsc;
 use self::control::Control;
 use self::launcher::JobStage;
 pub use self::launcher::Outcome;
-pub use self::message::{Purpose, ToPeer};
+pub use self::message::{PieceAnswer, PieceRequest, Purpose, ToPeer};
 pub use self::notices::Notices;
 pub use self::priority::raise_thread_priority;
 pub use self::restarts::RestartPolicy;

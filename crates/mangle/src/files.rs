@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::{Step, encode};
 use instep_storage::{Appended, Disk, Ledger};
-use instep_worker::Image;
+use instep_worker::{Image, Outline};
 use instep_workload::Workload;
 
 use crate::block_on;
@@ -94,6 +94,26 @@ pub fn ledger(input: &[u8]) {
 pub fn image(input: &[u8]) {
     let arrays = Image::parse(input).unwrap_or_default().arrays;
     assert!(arrays.iter().map(|array| array.data.len()).sum::<usize>() <= input.len());
+    // An export has only the start of a state, which may be of any size.
+    let outlined = Outline::parse(input, u64::MAX).map(|outline| outline.arrays).unwrap_or_default();
+    assert!(outlined.iter().flat_map(|array| [array.range.start, array.range.end]).is_sorted());
+}
+
+/// Each weight that an export finds in a Python state's tree is another of its arrays.
+pub fn state_tree(input: &[u8]) {
+    let tree = String::from_utf8_lossy(input);
+    crate::weights::has_torch_tensors(&tree);
+    for module in [None, Some("."), Some("b")] {
+        let weights = crate::weights::find(&tree, module).unwrap_or_default();
+        assert!(weights.is_sorted_by(|one, next| one.1 < next.1));
+    }
+}
+
+pub fn state_trees() -> Vec<Vec<u8>> {
+    let tree = r#"{"dict":[["more",{"tuple":[T,{"list":[T,3]}]}],["model",{"dict":[["_orig_mod.a",T],["b._extra_state",[T]],["c",T]]}]]}"#;
+    let tree = tree.replace('T', r#"{"array":"torch"}"#);
+    assert!(crate::weights::find(&tree, None).is_ok_and(|weights| weights.len() == 2), "the format has changed");
+    vec![tree.into_bytes()]
 }
 
 pub fn images() -> Vec<Vec<u8>> {

@@ -20,6 +20,9 @@ fn decode_as_each(format: Format, bytes: &[u8]) {
     for check in [check::<Item>, check::<CommitRecord>, check::<Ballot>, check::<KeptReserve>] {
         check(format, bytes);
     }
+    if let Some(item) = Item::from_saved(&[&[format as u8], bytes].concat()) {
+        assert!(Item::from_saved(&item.to_saved()).is_some());
+    }
 }
 
 pub fn format_4(input: &[u8]) {

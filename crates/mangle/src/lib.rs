@@ -7,6 +7,8 @@ mod files;
 mod formats;
 mod job;
 mod records;
+#[path = "../../cli/src/export/weights.rs"]
+mod weights;
 mod wire;
 
 use self::job::Channel;
@@ -28,6 +30,8 @@ pub const TARGETS: &[Target] = &[
     Target { name: "socket", attack: |input| job::attack(Channel::Socket, input), specimens: Vec::new },
     Target { name: "queue", attack: |input| job::attack(Channel::Queue, input), specimens: Vec::new },
     Target { name: "saved", attack: |input| job::attack(Channel::Saved, input), specimens: Vec::new },
+    Target { name: "delegated", attack: job::attack_delegated, specimens: Vec::new },
+    Target { name: "links", attack: wire::links, specimens: wire::link_messages },
     Target { name: "format-4", attack: formats::format_4, specimens: formats::sound_format_4 },
     Target { name: "format-5", attack: formats::format_5, specimens: formats::sound_format_5 },
     Target { name: "segment", attack: files::segment, specimens: Vec::new },
@@ -39,6 +43,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "names", attack: records::names, specimens: records::sound_names },
     Target { name: "chunk-reference", attack: records::chunk_reference, specimens: records::chunk_references },
     Target { name: "image", attack: files::image, specimens: files::images },
+    Target { name: "state-tree", attack: files::state_tree, specimens: files::state_trees },
     Target { name: "workload", attack: files::workload, specimens: files::workloads },
 ];
 

@@ -3,17 +3,20 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use instep_agent::{Purpose, ToPeer};
+use bytes::Bytes;
+use instep_agent::{PieceAnswer, PieceRequest, Purpose, ToPeer};
 use instep_net::{Listener, Security};
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::delegation::PeerMessage;
 use instep_protocol::grid::Grid;
 use instep_protocol::job_state::Item;
 use instep_protocol::local::{Introduction, Span, ToAgent, ToWorker};
+use instep_protocol::membership::{HostInfo, HostMembers, Membership};
 use instep_protocol::message::{Answer, Greeting, ToHost, ToLeader};
 use instep_protocol::tensor::{DType, Op, Signature};
-use instep_protocol::{AttemptId, HostId, Rank, decode, encode, frame};
+use instep_protocol::{AttemptId, HostId, Rank, Time, decode, encode, frame, host};
 use instep_reduce::{
-    Action, ChunkHead, ChunkKind, Contributor, Errand, Exchange, Layout, LinkMessage, Team, Tuning, sum_local,
+    Action, ChunkHead, ChunkKind, Contributor, Errand, Exchange, Layout, LinkMessage, Links, Team, Tuning, sum_local,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -90,19 +93,14 @@ pub fn messages(input: &[u8]) {
     }
     let checks = [check::<Greeting>, check::<Answer>, check::<ToLeader>, check::<ToHost>, check::<CommitRecord>];
     let more = [check::<Item>, check::<Introduction>, check::<ToAgent>, check::<ToWorker<Span>>, check::<Signature>];
-    checks.iter().chain(&more).chain(&[check::<Purpose>, check::<ToPeer>]).for_each(|check| check(input));
+    let of_peers =
+        [check::<Purpose>, check::<ToPeer>, check::<PieceRequest>, check::<PieceAnswer>, check::<PeerMessage>];
+    checks.iter().chain(&more).chain(&of_peers).for_each(|check| check(input));
 }
 
 /// What a job's hosts and leader say, and what hosts say to each other about a line that stands still.
 pub fn sound_messages() -> Vec<Vec<u8>> {
-    let head = ChunkHead {
-        attempt: AttemptId::default(),
-        round: 1,
-        shard: 2,
-        level: 0,
-        kind: ChunkKind::Result,
-        summary: Default::default(),
-    };
+    let head = ChunkHead { round: 1, shard: 2, ..first_result() };
     let host = HostId { disk: 3, boot: 4 };
     let detours = [
         ToPeer::Link(LinkMessage::Direct(Errand::Missing(vec![head; 2]))),
@@ -110,6 +108,45 @@ pub fn sound_messages() -> Vec<Vec<u8>> {
         ToPeer::Link(LinkMessage::Forwarded { from: host, errand: Errand::Chunk(head) }),
     ];
     crate::job::traffic().into_iter().chain(detours.iter().map(encode)).collect()
+}
+
+/// Any series of messages from members and strangers, to the links of a host that awaits chunks and has sent one.
+pub fn links(input: &[u8]) {
+    let Ok(messages) = decode::<Vec<(u8, LinkMessage)>>(input) else { return };
+    let info = |disk| HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() };
+    let hosts = (0..4).map(|disk| HostMembers { host: info(disk), members: Vec::new() }).collect();
+    let team =
+        host::Team { membership: Arc::new(Membership { hosts, ..Membership::default() }), ..host::Team::default() };
+    let mut exchange =
+        Exchange::new(Team { members: 4, total_weight: 4, ..Team::of(AttemptId::default(), &team, Tuning::default()) });
+    let tensor = Signature { name: String::new(), dtype: DType::F32, op: Op::Mean, shape: [256][..].into() };
+    exchange.handle_round(0, Arc::new(Layout::with_shard_bytes(vec![Arc::new(tensor)], 256)));
+    let (mut links, payload) = (Links::default(), vec![1; 256].into());
+    links.handle_attempt(Some(&team), [].into());
+    links.prepare(&exchange);
+    links.send_chunk(Time::ZERO, &[1, 2], first_result(), Bytes::clone(&payload));
+    for ((from, message), second) in messages.into_iter().zip(0..) {
+        let now = Time::from_secs(second);
+        links.handle_message(now, info(u32::from(from % 6)).id, message, &payload, Some(&exchange));
+        links.next_alarm(now, &exchange);
+        while links.poll().is_some() {}
+    }
+}
+
+fn first_result() -> ChunkHead {
+    let (attempt, round, shard, level, summary) = Default::default();
+    ChunkHead { attempt, round, shard, level, kind: ChunkKind::Result, summary }
+}
+
+pub fn link_messages() -> Vec<Vec<u8>> {
+    let peer = HostId { disk: 2, boot: 0 };
+    let mut messages = vec![LinkMessage::Ping, LinkMessage::Pong, LinkMessage::Alive, LinkMessage::Redial];
+    for errand in [Errand::Chunk(first_result()), Errand::Missing(vec![first_result()])] {
+        messages.push(LinkMessage::Direct(errand.clone()));
+        messages.push(LinkMessage::Forward { to: peer, errand: errand.clone() });
+        messages.push(LinkMessage::Forwarded { from: peer, errand });
+    }
+    messages.into_iter().map(|message| encode(&vec![(1u8, message); 2])).collect()
 }
 
 /// An all-reduce among a few hosts, in which some chunks have other heads, lengths or contents.

@@ -44,5 +44,5 @@ targets!(
     handshake: 300, frames: 3000, chunks: 2000, messages: 20000, to_leader: 2000, to_host: 2000, socket: 2000,
     queue: 2000, saved: 2000, segment: 300, ledger: 100, image: 20000, workload: 2000, slots: 200,
     write_count: 20, stored_record: 300, object: 1000, names: 300, chunk_reference: 20000,
-    format_4: 10000, format_5: 10000
+    format_4: 10000, format_5: 10000, delegated: 1000, links: 5000, state_tree: 20000
 );

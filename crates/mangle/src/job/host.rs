@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use instep_protocol::audit::Hashes;
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, Number};
 use instep_protocol::host::{Action, DiskContents, Host, Round, Source, Write};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{
@@ -13,6 +15,7 @@ use instep_protocol::local::{
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{PieceList, Rest, Sink, ToLeader};
 use instep_protocol::piece::{Buffer, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::scalars::Scalars;
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, HostId, JobId, Rank, Serial, Step, Time, encode};
 use instep_reduce::{Layout, Totals, sum_local};
@@ -32,6 +35,8 @@ static ARENA: LazyLock<Arena> = LazyLock::new(|| Arena::create().expect("shared 
 pub struct Agent {
     pub id: HostId,
     pub machine: Host,
+    /// Its workers evaluate before each step, and report scalars.
+    pub evaluates: bool,
     /// Those that have yet to attach, and those that have.
     starting: u32,
     workers: Vec<Serial>,
@@ -83,6 +88,7 @@ impl Agent {
         Self {
             id,
             machine: Host::new(info, contents),
+            evaluates: false,
             starting,
             workers,
             computing,
@@ -194,7 +200,22 @@ impl Agent {
     }
 
     fn tell(&mut self, serial: Serial, message: ToWorker<Buffer>) {
+        if let (ToWorker::Open(opening), true) = (&message, self.evaluates) {
+            let step = Step(opening.step.0.saturating_sub(1));
+            let id = EvaluationId { step, items: 5, ..EvaluationId::default() };
+            let messages = [
+                ToAgent::Scalars(Scalars { step, bits: vec![("loss".into(), 1)] }),
+                ToAgent::Excuse(Duration::from_millis(1)),
+                ToAgent::Evaluate(Some(EvaluationRequest { id, done: None })),
+            ];
+            self.said.extend(messages.map(|message| (serial, message)));
+        }
         let answer = match message {
+            ToWorker::Evaluation(id, EvaluationReply::Compute(share)) => {
+                let sums = [("right".into(), Number::Integer(1)), ("loss".into(), Number::Float(2))].into();
+                ToAgent::Evaluate(Some(EvaluationRequest { id, done: Some((share, sums)) }))
+            }
+            ToWorker::Evaluation(_, EvaluationReply::Finished(_)) => ToAgent::Evaluate(None),
             ToWorker::Apply { step, .. } if step >= LAST_STEP => ToAgent::Rest(Rest::Ended, step),
             ToWorker::Load { step, .. } | ToWorker::Apply { step, .. } => ToAgent::Reached(step),
             ToWorker::Open(opening) if opening.step <= LAST_STEP => return self.computing.push((serial, opening)),

@@ -3,6 +3,7 @@
 //! A checksum would stop these on the way, so this asks what the machines do with a message that was wrong when it was
 //! sent. The job need not finish. On the way a worker submits a wrong shape, and each of the [`EVENTS`] happens.
 
+mod delegates;
 mod host;
 mod store;
 
@@ -11,13 +12,15 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
-use instep_protocol::coordinator::{Action, Config, Coordinator, Page};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, SaveMode};
+use instep_protocol::delegation::Grouping;
 use instep_protocol::job_state::{Body, Item};
-use instep_protocol::message::{Answer, Command, Decision, DecisionKind, ToHost};
-use instep_protocol::{Step, Time, decode, encode};
+use instep_protocol::message::{Answer, Command, Decision, DecisionKind, ToHost, ToLeader};
+use instep_protocol::{HostId, Step, Time, decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::delegates::Delegates;
 use self::host::Agent;
 use self::store::Store;
 use crate::edit::Edit;
@@ -49,13 +52,24 @@ struct Setup {
     /// The number of workers on each host.
     workers: &'static [u32],
     store: Option<&'static str>,
+    /// With this, messages go through delegates, and the workers also evaluate and report scalars.
+    grouping: Option<Grouping>,
+    save: SaveMode,
+    keep_every: Option<u64>,
 }
 
+const PLAIN: Setup = Setup { workers: &[2, 1], store: None, grouping: None, save: SaveMode::Auto, keep_every: None };
+const DELEGATES: Grouping = Grouping { from_hosts: 2, group_size: 3, relays_from: 2 };
+/// The first so many of the [`SETUPS`] have no grouping.
+const DIRECT_SETUPS: usize = 3;
+
 /// A lone worker has nobody to contradict it, so what it submits gets as far as the sum.
-const SETUPS: [Setup; 3] = [
-    Setup { workers: &[1], store: None },
-    Setup { workers: &[2, 1], store: None },
-    Setup { workers: &[2, 1], store: Some(STORE) },
+const SETUPS: [Setup; 5] = [
+    Setup { workers: &[1], ..PLAIN },
+    PLAIN,
+    Setup { store: Some(STORE), ..PLAIN },
+    Setup { workers: &[2, 1, 1], grouping: Some(DELEGATES), keep_every: Some(2), ..PLAIN },
+    Setup { store: Some(STORE), grouping: Some(DELEGATES), save: SaveMode::Snapshots, keep_every: Some(2), ..PLAIN },
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +83,8 @@ pub enum Channel {
     Queue,
     /// The ledger's items, a disk's commit record and promise, and a store's records and listings, as they are read back.
     Saved,
+    /// Between a host and its delegate.
+    Delegate,
 }
 
 /// Every message as it was sent.
@@ -107,6 +123,7 @@ struct Job {
     ledger: Vec<Item>,
     store: Store,
     agents: Vec<Agent>,
+    delegates: Option<Delegates>,
     /// It is repeated until it is done, as an operator's command does.
     decision: Option<Decision>,
     /// Each commit record that a coordinator has had.
@@ -116,15 +133,16 @@ struct Job {
 
 fn coordinator(setup: Setup, seed: u64) -> Coordinator {
     let (address, store) = ("leader:1".into(), setup.store.map(String::from));
-    Coordinator::new(Config { address, copies: 2, store, takeover_wait: 25 * TICK, seed, ..Config::default() })
+    let config = Config { save: setup.save, keep_every: setup.keep_every, ..Config::default() };
+    Coordinator::new(Config { address, copies: 2, store, takeover_wait: 25 * TICK, seed, ..config })
 }
 
 impl Job {
     fn run(setup: Setup, mangler: Mangler) -> Self {
         let agents = setup.workers.iter().zip(0..).map(|(workers, index)| Agent::new(index, *workers)).collect();
-        let (now, ledger, store, decision, records) = Default::default();
+        let (now, ledger, store, delegates, decision, records) = Default::default();
         let coordinator = coordinator(setup, 0);
-        let mut job = Self { now, setup, coordinator, ledger, store, agents, decision, records, mangler };
+        let mut job = Self { now, setup, coordinator, ledger, store, agents, delegates, decision, records, mangler };
         job.connect();
         let mut events = EVENTS.into_iter().peekable();
         for _ in 0..TICKS {
@@ -140,6 +158,7 @@ impl Job {
             }
             let next_stop = events.peek().map_or(LAST_STEP, |(step, _)| *step);
             let last = if job.decision.is_some() { Step(0) } else { next_stop };
+            job.tick_delegates();
             job.coordinator.handle_tick(job.now);
             job.agents.iter_mut().for_each(|agent| agent.tick(job.now, last, &mut job.mangler));
             job.settle();
@@ -181,7 +200,9 @@ impl Job {
     }
 
     fn connect(&mut self) {
+        self.delegates = self.setup.grouping.map(|grouping| Delegates::new(grouping, &self.agents));
         for agent in &mut self.agents {
+            agent.evaluates = self.delegates.is_some();
             agent.machine.handle_unlinked(0);
             if let Some(hello) = self.mangler.pass(Channel::ToLeader, &agent.machine.hello()) {
                 self.coordinator.handle_hello(self.now, hello);
@@ -199,16 +220,37 @@ impl Job {
             let actions: Vec<_> = std::iter::from_fn(|| self.coordinator.poll()).collect();
             let mut busy = !actions.is_empty();
             actions.into_iter().for_each(|action| self.perform(action));
-            for agent in &mut self.agents {
-                for message in agent.work(self.now, &mut self.store, &mut self.mangler) {
+            for index in 0..self.agents.len() {
+                let host = self.agents[index].id;
+                for message in self.agents[index].work(self.now, &mut self.store, &mut self.mangler) {
                     busy = true;
-                    if let Some(message) = self.mangler.pass(Channel::ToLeader, &message) {
-                        self.coordinator.handle_message(self.now, agent.id, message);
-                    }
+                    self.route_to_leader(host, message);
                 }
             }
+            busy |= self.run_delegates();
             if !busy {
                 break;
+            }
+        }
+    }
+
+    fn send_to_leader(&mut self, host: HostId, message: &ToLeader) {
+        match (self.mangler.pass(Channel::ToLeader, message), &mut self.delegates) {
+            (Some(ToLeader::Delegation(up)), Some(delegates)) => {
+                delegates.dispatcher.handle_message(self.now, host, up)
+            }
+            (Some(message), _) => self.coordinator.handle_message(self.now, host, message),
+            (None, _) => {}
+        }
+    }
+
+    fn send_to_hosts(&mut self, hosts: &[HostId], message: &ToHost) {
+        for agent in self.agents.iter_mut().filter(|agent| hosts.contains(&agent.id)) {
+            let uplink = self.delegates.as_mut().and_then(|delegates| delegates.uplinks.get_mut(&agent.id));
+            match (self.mangler.pass(Channel::ToHost, message), uplink) {
+                (Some(ToHost::Delegation(down)), Some(uplink)) => uplink.handle_message(0, down),
+                (Some(message), _) => agent.machine.handle_message(self.now, 0, message),
+                (None, _) => {}
             }
         }
     }
@@ -216,13 +258,10 @@ impl Job {
     fn perform(&mut self, action: Action) {
         match action {
             Action::Send(_, ToHost::Ping { .. }) => {}
-            Action::Send(hosts, message) => {
-                for agent in self.agents.iter_mut().filter(|agent| hosts.contains(&agent.id)) {
-                    if let Some(message) = self.mangler.pass(Channel::ToHost, &message) {
-                        agent.machine.handle_message(self.now, 0, message);
-                    }
-                }
-            }
+            Action::Send(hosts, message) => match &mut self.delegates {
+                Some(delegates) => delegates.dispatcher.send(hosts, message),
+                None => self.send_to_hosts(&hosts, &message),
+            },
             Action::Append { position, item, .. } => {
                 let landed = position == self.ledger.len() as u64;
                 self.ledger.extend(landed.then_some(item));
@@ -253,13 +292,14 @@ struct Sound {
     records: Vec<Arc<CommitRecord>>,
 }
 
-static SOUND: LazyLock<[Sound; 3]> = LazyLock::new(|| {
+static SOUND: LazyLock<[Sound; SETUPS.len()]> = LazyLock::new(|| {
     SETUPS.map(|setup| {
         let Job { coordinator, mut records, mangler, .. } = Job::run(setup, Mangler::default());
         let record = coordinator.record();
         let has_moved = record.commit.store.as_deref() != setup.store;
         let is_done = record.finished && record.commit.step == LAST_STEP;
         assert!(is_done && has_moved && record.term.0 > 3, "the job is broken: {record:?}");
+        assert_eq!(kinds(&mangler.seen, Channel::Delegate).is_empty(), setup.grouping.is_none());
         records.dedup();
         Sound { traffic: mangler.seen, records }
     })
@@ -276,7 +316,19 @@ fn kinds(traffic: &Traffic, channel: Channel) -> Vec<Vec<usize>> {
 
 pub fn attack(channel: Channel, input: &[u8]) {
     let Some((setup, edits)) = input.split_first() else { return };
-    let setup = usize::from(*setup) % SETUPS.len();
+    attack_setup(usize::from(*setup) % DIRECT_SETUPS, channel, edits);
+}
+
+/// Any channel of a job with delegates, kept steps, commits by snapshot and evaluations.
+pub fn attack_delegated(input: &[u8]) {
+    const CHANNELS: [Channel; 5] =
+        [Channel::ToLeader, Channel::ToHost, Channel::Socket, Channel::Saved, Channel::Delegate];
+    let Some(([setup, channel], edits)) = input.split_first_chunk() else { return };
+    let setup = DIRECT_SETUPS + usize::from(*setup) % (SETUPS.len() - DIRECT_SETUPS);
+    attack_setup(setup, CHANNELS[usize::from(*channel) % CHANNELS.len()], edits);
+}
+
+fn attack_setup(setup: usize, channel: Channel, edits: &[u8]) {
     // Most messages are heartbeats, so the kind is chosen first.
     let kinds = kinds(&SOUND[setup].traffic, channel);
     let aim = |mut edit: Edit| {
