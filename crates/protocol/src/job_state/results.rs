@@ -95,9 +95,9 @@ impl JobState {
         is_alone && self.dispute == Dispute::None && self.hash_after(self.agreed).is_none()
     }
 
-    /// Whether the last agreed step had more than one member. If its epoch is forgotten, it may have had.
+    /// Whether the last agreed step had more than one member. If neither it nor the history says, it may have had.
     pub fn had_several_members(&self) -> bool {
-        let Some(step) = self.step(self.agreed) else { return false };
+        let Some(step) = self.step(self.agreed).filter(|step| !step.had_one_member) else { return false };
         self.history.iter().rfind(|note| note.epoch == step.epoch).is_none_or(|note| note.members > 1)
     }
 
