@@ -5,6 +5,7 @@
 //! | the host | it |
 //! | --- | --- |
 //! | may have a last copy, and had its notice less than [`AFTER_NOTICE`] ago | stays, since a successor may yet come |
+//! | is told within [`LINGER`] that the store is damaged | stays, since the store may yet be found whole |
 //! | is dismissed | exits |
 //! | is held by a leader | stays until nothing has moved for [`COPY_STANDSTILL`], and [`LONGEST_STAY`] at most |
 //! | may have a last copy, has had a notice, hears no leader, and knows of no member that goes on | stays for [`COPY_STANDSTILL`] |
@@ -84,9 +85,10 @@ impl Departure {
     }
 
     fn handle_dismissed(&mut self, now: Time, keep: Option<KeepReason>) -> Option<Exit> {
-        self.ready?;
+        let waited = now.saturating_sub(self.ready?);
         self.told_reason = keep;
-        (!self.awaits_successor(now, keep)).then(|| self.exit(keep))
+        let awaits_store = keep == Some(KeepReason::StoreDamaged) && waited < LINGER;
+        (!awaits_store && !self.awaits_successor(now, keep)).then(|| self.exit(keep))
     }
 
     /// The exit of a host that no leader has dismissed, once that is due.

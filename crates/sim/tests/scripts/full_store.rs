@@ -103,3 +103,15 @@ fn status_does_not_advise_giving_hosts_up_while_a_download_moves() {
         job.run_until_waiting_for("`instep recover --accept-data-loss`");
     });
 }
+
+/// See journal/bugs/quota-that-barely-holds-two-snapshots.md.
+#[test]
+#[should_panic(expected = "another snapshot is saved")]
+fn the_log_leaves_room_for_a_snapshot_under_an_unknown_quota_that_barely_holds_two() {
+    const STATE_BYTES: u64 = 64 << 20;
+    Setup { state_bytes: STATE_BYTES, large_steps: true, ..with_a_store() }.play(|job| {
+        let first = job.snapshot();
+        job.limit_store(job.store().bytes() + STATE_BYTES + STATE_BYTES / 8, false);
+        job.expect_within(secs(60), "another snapshot is saved", |job| job.snapshot() > first);
+    });
+}

@@ -107,6 +107,17 @@ fn an_object_that_stays_unreadable_after_it_is_put_back_is_an_error() {
 }
 
 #[test]
+fn hosts_that_have_waited_for_a_new_leader_do_not_linger_again_for_an_unreadable_object() {
+    Setup { takeover_wait: secs(10), ..short_job() }.play(|job| {
+        after_the_programs(job, |job| job.make_unreadable(slices(job)[0]));
+        job.kill_coordinator(0);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_coordinator(0);
+        assert!(first_exit_fails(job, 19) && job.has_logged("back in the store"));
+    });
+}
+
+#[test]
 fn a_read_that_fails_is_no_pass() {
     short_job().play(|job| {
         after_the_programs(job, |job| {

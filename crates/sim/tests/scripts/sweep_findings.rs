@@ -108,3 +108,36 @@ fn the_hosts_of_a_second_run_do_not_stay_for_a_copy_that_has_succeeded() {
         job.expect_within(secs(5), "its host leaves again", |job| !job.is_running(1));
     });
 }
+
+/// The other hosts keep being started again, so one of them is always trying to fetch the state.
+#[test]
+fn a_host_does_not_stay_to_hand_over_a_finished_jobs_snapshot_that_its_disk_has_lost() {
+    Setup { last_step: Some(3), ..Setup::default() }.play(|job| {
+        job.run_until("the hosts leave", |job| have_all_left(job, 3));
+        (0..3).for_each(|host| job.kill_host(host));
+        job.lose_pieces(0);
+        (1..3).for_each(|host| job.lose_disk(host));
+        for host in 0..3 {
+            job.start_host(host);
+            job.run_for(secs(3));
+        }
+        job.expect_within(secs(15), "the first host leaves", |job| !job.is_running(0));
+    });
+}
+
+#[test]
+fn the_worker_of_a_job_of_one_replays_its_last_step_once_after_the_ledger_is_lost() {
+    Setup { hosts: 1, store: true, finish: Finish::Commit, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.run_until("a step is committed, and the hash of its result is not", |job| {
+            let ledger = job.ledger();
+            ledger.commit.step == ledger.agreed && ledger.hash_after(ledger.agreed).is_none()
+        });
+        job.black_out();
+        job.restore_ledger(LedgerBackup::EMPTY);
+        let loads = job.count("snapshots loaded");
+        job.start_all();
+        job.run_steps(2);
+        assert_eq!(job.count("snapshots loaded"), loads + 1);
+    });
+}

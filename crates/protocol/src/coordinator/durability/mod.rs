@@ -214,6 +214,11 @@ impl Durability {
         self.scrub.restoring.may_succeed()
     }
 
+    /// Whether they have done all that they can, in vain.
+    pub fn has_restoring_failed(&self, cx: &Context) -> bool {
+        self.scrub.restoring.has_failed(cx)
+    }
+
     pub fn lacks_witnesses(&self) -> bool {
         self.records.missing.is_some()
     }

@@ -31,7 +31,8 @@ impl Dismissal<'_> {
             && cx.job.reserve.is_none()
             && self.snapshots.step().is_none()
             && self.failed_downloads.shows_loss(cx)
-            && lacks_a_piece(cx, Counting::Heard)
+            // A disk that is here may have lost what the record says that it has.
+            && (lacks_a_piece(cx, Counting::Heard) || self.failed_downloads.concerns_needed_piece(cx))
     }
 
     /// Lets hosts go once the job can do without their copies, and no learner is fetching.
@@ -103,10 +104,12 @@ impl Dismissal<'_> {
 
     /// If it can't, this holds the host, or sends it away with the reason to keep its disk.
     fn can_store_spare(&self, cx: &mut Context, host: HostId, goodbye: Time) -> bool {
+        // The host then lingers by its own clock, which has also run under earlier leaders.
+        let may_go = cx.since(goodbye) > LINGER || self.durability.has_restoring_failed(cx);
         match store_verdict::judge(cx, self.durability, self.snapshots, goodbye) {
             Verdict::Free => return true,
             Verdict::Hold { why, is_moving } => cx.hold(host, why, is_moving),
-            Verdict::Release(why) if cx.since(goodbye) > LINGER => cx.send(host, ToHost::Dismissed { keep: Some(why) }),
+            Verdict::Release(why) if may_go => cx.send(host, ToHost::Dismissed { keep: Some(why) }),
             Verdict::Release(_) => {}
         }
         false

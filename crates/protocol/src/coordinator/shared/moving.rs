@@ -87,6 +87,11 @@ impl FailedDownloads {
         self.holdup(cx).is_some_and(|holdup| holdup.data_lost)
     }
 
+    /// Whether a host has failed to get a piece that the ledger's newest commit record needs.
+    pub fn concerns_needed_piece(&self, cx: &Context) -> bool {
+        self.current(cx).any(|(_, failure)| cx.job.commit.needed().any(|piece| Some(piece.key) == failure.piece))
+    }
+
     /// A clause that says who is downloading and how far they have got, or what they can't get. It may be empty.
     pub fn describe_downloads(&self, cx: &Context) -> String {
         let stuck = self.current(cx).find(|(_, failure)| !failure.is_only_slow());

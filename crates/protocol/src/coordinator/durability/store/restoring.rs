@@ -67,7 +67,7 @@ impl Restoring {
                 Some(Stage::Failed(at)) => cx.since(at) >= AFTER_FAILURE,
                 Some(_) => false,
             };
-            if self.restored.contains(&object) && cx.store_health.fault_of(object) == Some(Fault::Unreadable) {
+            if self.was_restored_in_vain(cx, object) {
                 self.hopeless.insert(object);
             } else if is_due {
                 self.order(cx, object, &pieces);
@@ -106,6 +106,15 @@ impl Restoring {
     /// Whether this is the id of one of its orders.
     pub fn has_ordered(&self, id: CopyId) -> bool {
         self.id == Some(id.of)
+    }
+
+    fn was_restored_in_vain(&self, cx: &Context, object: ObjectName) -> bool {
+        self.restored.contains(&object) && cx.store_health.fault_of(object) == Some(Fault::Unreadable)
+    }
+
+    /// Whether an object gives errors although it was put back, and nothing else is being put back.
+    pub fn has_failed(&self, cx: &Context) -> bool {
+        self.uploads.is_empty() && self.hopeless.iter().any(|object| self.was_restored_in_vain(cx, *object))
     }
 
     pub fn may_succeed(&self) -> bool {
