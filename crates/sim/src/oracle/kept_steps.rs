@@ -27,8 +27,9 @@ impl Oracle {
         // Going back doesn't bring back the steps that had been deleted.
         let is_exact = if record.last_loss.0 > 1 { expected.ends_with(&steps) } else { steps == expected };
         demand!(is_exact, Saved, "the record of step {} keeps {steps:?}, and not {expected:?}", record.step);
-        // A deposed leader's ledger may still take records.
-        if record.id >= self.kept_on_disks.0 {
+        // A deposed leader's ledger may still take records. Its generation may be the higher, if it has accepted a loss.
+        let known = self.kept_on_disks.0;
+        if (record.id.term, record.id) >= (known.term, known) {
             let on_disks = record.kept.iter().filter(|_| record.store.is_none());
             self.kept_on_disks = (record.id, on_disks.map(|kept| kept.id).collect());
         }

@@ -52,6 +52,8 @@ pub struct Loss {
     is_final: bool,
     /// When the operator gave the command, if the fence carries one out.
     decided: Option<Time>,
+    /// It only drops steps that an earlier loss had carried on, and that no operator has given up.
+    drops_carried_steps: bool,
 }
 
 impl Applied {
@@ -273,7 +275,20 @@ impl Oracle {
     pub fn may_give_up(&mut self, fence: &CommitRecord, decided: Option<Time>) {
         let (ballot, kept) = (fence.ballot(), fence.lineage.current().kept);
         let (job, base) = (fence.job, Position::of(fence));
-        self.losses.push(Loss { ballot, job, base, recorded: fence.state(), kept, is_final: false, decided });
+        // A reserve of such steps outlives that, so `instep recover` may bring them back.
+        let is_undone = |loss: &Loss| loss.drops_carried_steps && base.is_some_and(|base| self.gives_up(loss, base));
+        self.losses = self.losses.iter().copied().filter(|loss| !is_undone(loss)).collect();
+        let recorded = fence.state();
+        self.losses.push(Loss {
+            ballot,
+            job,
+            base,
+            recorded,
+            kept,
+            is_final: false,
+            decided,
+            drops_carried_steps: false,
+        });
     }
 
     /// A loss may keep steps that were only agreed, as far as its leader knew. A later fence may give those up, if no
@@ -289,6 +304,7 @@ impl Oracle {
         let mut losses = self.losses.iter().filter(|loss| self.records.descends(ballot, loss.ballot));
         if losses.next_back().is_some_and(|loss| kept < loss.kept && kept >= loss.recorded && !is_named_since(loss)) {
             self.may_give_up(fence, None);
+            self.losses.last_mut().expect("it was just added").drops_carried_steps = true;
         }
     }
 
