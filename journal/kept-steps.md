@@ -44,7 +44,7 @@ A host that starts reads only the headers of older kept steps. `instep recover` 
 | --- | --- |
 | `kept,snapshots` 3002413 | A move from a store to none never ended, since steps were kept faster than they were copied. Now only those from before the command are copied while steps go on. |
 | `kept,snapshots` 3000356 | The oracle went by a deposed leader's record. It now goes by the newest. |
-| `kept` 3002806 | Open. A finished job's last snapshot has an object that gives errors for ever. The hosts put it back in vain, and their wait before they exit runs past the oracle's deadline. The trace shows no rule of kept steps at work, but the case was not reproduced without them. |
+| `kept` 3002806 | [Fixed since](bugs/hosts-linger-once-for-each-leader.md). A finished job's last snapshot has an object that gives errors for ever. The hosts put it back in vain, and their wait before they exit runs past the oracle's deadline. The trace shows no rule of kept steps at work, but the case was not reproduced without them. |
 
 Later sweeps had 4,000 seeds of `kept` without a failure, and two in 4,000 of `kept,snapshots`. In both, the oracle took a joiner's frozen state for the snapshot of the same step. After that fix, 3,000 further seeds passed.
 

@@ -9,3 +9,13 @@ Before [one rule](../last-copies.md) replaced the earlier ones, a learner that w
 A job that has not ended holds the host as before, since the missing disk may return and training goes on only then.
 
 **Test.** Only that seed, which `make test` runs on 13 cores or more. It has no script yet, so a change of timing will hide it.
+
+## The same with a disk that is here
+**How it showed.** Seed 1998 with `--faults StoreBack,AcceptLoss,DiskLoss,KillMachine,KillWorker,StoreDamage`. The commit record named a disk that was present, and that had come back old.
+
+**Cause.** The fix above also demanded that the record show a piece to be missing. By the record none was, so that disk's host was held while the others fetched in vain.
+
+**Fix.** The hosts' answers are enough, if the piece that they all lack is one that the newest record needs. Dropping the condition altogether would let a late report about a replaced snapshot end a sound handover.
+
+**Test.** `a_host_does_not_stay_to_hand_over_a_finished_jobs_snapshot_that_its_disk_has_lost`, which fails without the fix.
+Seed 82001034 of `--always frozen-states` was reported with the same symptom. It passes on `f71d7741`, which lists it, and on `9261a096`, so that it had this cause is not shown.

@@ -11,4 +11,4 @@
 **Test.** `no_step_is_committed_on_a_log_that_may_have_been_only_in_a_store_that_is_given_up`, and that seed in the sweep of `make test`.
 
 **What is left.** In that run, the workers that had the only state waited up to 3 s for the stranded learner before they were admitted and could save it.
-A sweep of 3,000 seeds with `--faults StoreBack,AcceptLoss,DiskLoss,KillMachine,KillWorker,StoreDamage` had one other failure, seed 1998, which is open. A finished job without a store has lost its last snapshot with its disks, and `status` names no wait.
+A sweep of 3,000 seeds with `--faults StoreBack,AcceptLoss,DiskLoss,KillMachine,KillWorker,StoreDamage` had one other failure, seed 1998, which is [fixed since](host-held-for-a-hopeless-handover.md#the-same-with-a-disk-that-is-here).

@@ -70,6 +70,9 @@ pub struct CommitRecord {
     pub changed_after: Option<AttemptId>,
     /// With a store, the last attempt after which the job has ended while that step had no snapshot.
     pub ended_after: Option<AttemptId>,
+    /// The last epoch that had one member and a committed step. The ledger's history says so too, but may be lost.
+    #[serde(default)]
+    pub lone_epoch: Option<Epoch>,
     /// A copy of [`crate::job_state::JobState::damaged`], which outlives the ledger.
     #[serde(default)]
     pub damaged: BTreeSet<ObjectName>,
@@ -148,6 +151,8 @@ pub struct CommitUpdate {
     pub result_hash: Option<ResultHash>,
     pub changed_after: Option<AttemptId>,
     pub ended_after: Option<AttemptId>,
+    #[serde(default)]
+    pub lone_epoch: Option<Epoch>,
     /// `None` if they stay as they were.
     #[serde(default)]
     pub damaged: Option<BTreeSet<ObjectName>>,
@@ -371,6 +376,7 @@ impl CommitRecord {
         next.confirmed_samples = update.confirmed.and_then(|step| self.samples_after(step)).unwrap_or_default();
         next.result_hash = update.result_hash.or(self.result_hash);
         next.changed_after = update.changed_after.or(self.changed_after);
+        next.lone_epoch = update.lone_epoch.or(self.lone_epoch);
         next.ended_after = update.ended_after.or(self.ended_after);
         if let Some(quorums) = &update.quorums {
             next.quorums.clone_from(quorums);

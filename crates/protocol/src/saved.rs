@@ -115,9 +115,6 @@ pub struct AgreedStep {
     /// Up to and including this step. Only the leader knows it, so a step that a host has merely voted for lacks it.
     #[serde(default)]
     pub non_finite: NonFiniteHistory,
-    /// The ledger's history of epochs says so too, but may have forgotten the epoch, or been lost.
-    #[serde(default)]
-    pub had_one_member: bool,
 }
 
 /// How the members of an attempt have ended it.

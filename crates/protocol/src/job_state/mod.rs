@@ -265,7 +265,6 @@ impl JobState {
             finishes,
             format: Format::NEWEST,
             non_finite: NonFiniteHistory::default(),
-            had_one_member: self.membership.len() == 1,
         }
     }
 

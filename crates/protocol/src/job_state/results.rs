@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::JobState;
 use crate::audit::Audit;
-use crate::{HostId, Step, WorkerId};
+use crate::{Epoch, HostId, Step, WorkerId};
 
 /// Hashes of the last agreed step's result that differ, while no replay can show which is right.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -95,10 +95,16 @@ impl JobState {
         is_alone && self.dispute == Dispute::None && self.hash_after(self.agreed).is_none()
     }
 
-    /// Whether the last agreed step had more than one member. If neither it nor the history says, it may have had.
+    /// Whether the last agreed step had more than one member. If its epoch is forgotten, it may have had.
     pub fn had_several_members(&self) -> bool {
-        let Some(step) = self.step(self.agreed).filter(|step| !step.had_one_member) else { return false };
-        self.history.iter().rfind(|note| note.epoch == step.epoch).is_none_or(|note| note.members > 1)
+        let Some(step) = self.step(self.agreed) else { return false };
+        !self.had_one_member(step.epoch)
+    }
+
+    /// Whether the history or the commit record says that of this epoch.
+    pub fn had_one_member(&self, epoch: Epoch) -> bool {
+        let note = self.history.iter().rfind(|note| note.epoch == epoch);
+        note.map_or(self.commit.lone_epoch == Some(epoch), |note| note.members <= 1)
     }
 
     /// Whether workers that replay the last agreed step are to hash its result, since one of its members at most is left.

@@ -141,3 +141,53 @@ fn the_worker_of_a_job_of_one_replays_its_last_step_once_after_the_ledger_is_los
         assert_eq!(job.count("snapshots loaded"), loads + 1);
     });
 }
+
+#[test]
+fn the_hosts_of_a_finished_job_do_not_wait_for_a_silent_one_that_has_every_piece() {
+    for delay in (0..400).step_by(50) {
+        Setup { last_step: Some(3), timings: 1, ..Setup::default() }.play(|job| {
+            let goodbyes =
+                job.hold(|it| matches!(it, Request::ToCoordinator { host: 0 | 1, message: ToLeader::Goodbye, .. }));
+            let last = job.intercept("the third host's goodbye", |it| {
+                matches!(it, Request::ToCoordinator { host: 2, message: ToLeader::Goodbye, .. })
+            });
+            job.power_off_host(2);
+            job.discard(last);
+            job.run_for(ms(delay));
+            job.release(goodbyes);
+            job.expect_within(secs(15), "a host leaves", |job| !job.is_running(0));
+        });
+    }
+}
+
+#[test]
+fn status_names_the_silent_host_that_the_last_host_of_a_finished_job_stays_for() {
+    Setup { hosts: 1, late_hosts: 1, last_step: Some(3), ..Setup::default() }.play(|job| {
+        let goodbye =
+            job.intercept("its goodbye", |it| matches!(it, Request::ToCoordinator { message: ToLeader::Goodbye, .. }));
+        job.start_host(1);
+        job.run_until("another host has come", |job| job.status().hosts.len() == 2);
+        job.power_off_host(1);
+        job.release(goodbye);
+        job.expect_within(secs(3), "status says why", |job| job.waiting_for().contains("to take a copy before"));
+        job.expect_within(secs(45), "the host leaves", |job| !job.is_running(0));
+    });
+}
+
+#[test]
+fn a_leaving_host_is_a_witness_again_if_the_record_that_drops_it_loses_the_other_one() {
+    Setup { hosts: 2, late_hosts: 1, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.give_notice(0);
+        let goodbye =
+            job.intercept("its goodbye", |it| matches!(it, Request::ToCoordinator { message: ToLeader::Goodbye, .. }));
+        let leaving = job.disk_id(0);
+        job.release(goodbye);
+        job.run_until("a record drops it", |job| !job.ledger().commit.quorums.witnesses.contains(&leaving));
+        job.lose_disk(1);
+        job.start_host(2);
+        let sequence = job.ledger().commit.id.sequence;
+        job.expect_within(secs(5), "records are written again", |job| job.ledger().commit.id.sequence > sequence + 1);
+        job.settle();
+    });
+}

@@ -56,7 +56,7 @@ use crate::message::{Answer, ToLeader};
 use crate::piece::PieceKind;
 use crate::saved::AgreedStep;
 use crate::status::Saving;
-use crate::{AttemptId, HostId, Step, Time};
+use crate::{AttemptId, Epoch, HostId, Step, Time};
 
 /// How often things are looked at that no message announces.
 const CHORES_EVERY: Duration = ms(50);
@@ -427,6 +427,11 @@ impl Durability {
         verdicts
     }
 
+    /// What the last hosts stay for, if that is a silent host.
+    pub fn successor_holdup(&self, cx: &Context) -> Option<String> {
+        self.last_copies.holdup(cx)
+    }
+
     /// Whether the job is leaving its store for none, and has yet to take its kept steps along.
     fn do_disks_lack_kept(&self, cx: &Context) -> bool {
         cx.job.commit.store.is_some() && self.kept_copies.has_work(cx, &self.scrub.kept)
@@ -531,6 +536,7 @@ impl Durability {
             }
             self.handover.add_to(cx, &mut update);
             update.result_hash = self.new_result_hash(cx, update.last_step(&cx.job.commit));
+            update.lone_epoch = unsaved_lone_epoch(cx, update.last_step(&cx.job.commit));
             update.changed_after = unsaved_change(cx);
             update.damaged = (cx.job.damaged != cx.job.commit.damaged).then(|| cx.job.damaged.clone());
             update.ended_after = cx.job.unsaved_end(&cx.job.commit);
@@ -559,6 +565,13 @@ impl Durability {
     pub fn next_attempt(&mut self, cx: &Context) {
         self.segments.forget_after(cx.job.agreed);
     }
+}
+
+/// The epoch of a step that is about to be committed, if it had one member and no commit record says so.
+fn unsaved_lone_epoch(cx: &Context, step: Step) -> Option<Epoch> {
+    let job = &cx.job;
+    let epoch = job.step(step).filter(|_| step > job.commit.step)?.epoch;
+    (job.had_one_member(epoch) && job.commit.lone_epoch != Some(epoch)).then_some(epoch)
 }
 
 /// The attempt after which a loop has changed the state, if the ledger has that and no commit record does.

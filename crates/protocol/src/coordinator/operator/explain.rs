@@ -117,6 +117,12 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
         RoleView::Leading(_) if let Some(reason) = cx.migration.holdup(cx.now, &cx.job) => {
             Some(Awaited::Migration.said_as(reason))
         }
+        RoleView::Leading(leader)
+            if cx.job.has_ended()
+                && let Some(reason) = leader.durability.successor_holdup(cx) =>
+        {
+            Some(Awaited::SignOfLife.said_as(reason))
+        }
         RoleView::Leading(_) if !finish::needs_its_hosts(cx) => None,
         RoleView::Leading(leader) if let Some(reason) = tie::describe_doubts(cx) => {
             let data_lost = leader.failed_downloads.holdup(cx).is_some_and(|holdup| holdup.data_lost);

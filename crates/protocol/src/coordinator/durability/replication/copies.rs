@@ -48,7 +48,8 @@ const LONGEST_WAIT: Duration = ms(30_000);
 pub fn takes_part(cx: &Context, peer: &Peer) -> bool {
     let has_workers = peer.roster.as_ref().is_some_and(|roster| !roster.alive.is_empty());
     let is_settled = cx.since(peer.connected) >= SETTLED && peer.goodbye.is_none();
-    has_workers || is_settled || cx.job.commit.quorums.witnesses.contains(&peer.info().id.disk)
+    // A host that the newest record drops may be all that is left of the set which the next one must overlap.
+    has_workers || is_settled || cx.job.commit.quorums.all().any(|set| set.contains(&peer.info().id.disk))
 }
 
 /// The hosts that can keep a copy now. See the table above.

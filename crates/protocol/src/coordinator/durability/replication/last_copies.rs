@@ -21,6 +21,7 @@ use crate::coordinator::durability::Snapshots;
 use crate::coordinator::durability::piece_map::{Counting, PieceMap, lacks_a_piece};
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::names::some_of;
 use crate::departure::{COPY_STANDSTILL, KeepReason, Verdict};
 use crate::message::Sink;
 use crate::piece::Replicas;
@@ -31,13 +32,28 @@ use crate::{DiskId, HostId, Time};
 pub struct LastCopies {
     /// When each disk's host was last a successor. It may be restarting, paused or briefly cut off since.
     successors: BTreeMap<DiskId, Time>,
+    /// The last verdicts have held a host.
+    is_holding: bool,
 }
 
 impl LastCopies {
     /// Any witness may have been a successor under the last leader.
     pub fn new(cx: &Context) -> Self {
         let witnesses = cx.job.commit.quorums.all().flatten().filter(|disk| !cx.fleet.has_departed(**disk));
-        Self { successors: witnesses.map(|disk| (*disk, cx.now)).collect() }
+        Self { successors: witnesses.map(|disk| (*disk, cx.now)).collect(), is_holding: false }
+    }
+
+    /// What hosts are held for, if all that are heard have said goodbye.
+    pub fn holdup(&self, cx: &Context) -> Option<String> {
+        if !self.is_holding || cx.fleet.heard(cx.now).any(|peer| peer.goodbye.is_none()) {
+            return None;
+        }
+        let successors = cx.fleet.iter().map(Peer::info).filter(|host| self.successors.contains_key(&host.id.disk));
+        let hosts = some_of(successors.map(|host| &*host.name))?;
+        let longest = COPY_STANDSTILL.as_secs();
+        Some(format!(
+            "a sign of life from {hosts}, to take a copy before the others exit. They wait {longest} s at most"
+        ))
     }
 
     fn note_successors(&mut self, cx: &Context) {
@@ -62,6 +78,7 @@ impl LastCopies {
         snapshots: &Snapshots,
         being_copied: Option<&Manifest>,
     ) -> BTreeMap<HostId, Verdict> {
+        self.is_holding = false;
         if cx.sink() == Sink::Store || cx.config.embedded {
             return BTreeMap::new();
         }
@@ -104,7 +121,10 @@ impl LastCopies {
                 Verdict::Release(KeepReason::LastCopy)
             }
         };
-        cx.fleet.iter().filter(|peer| peer.goodbye.is_some()).map(|peer| (peer.info().id, verdict(peer))).collect()
+        let departing = cx.fleet.iter().filter(|peer| peer.goodbye.is_some());
+        let verdicts = BTreeMap::from_iter(departing.map(|peer| (peer.info().id, verdict(peer))));
+        self.is_holding = verdicts.values().any(|verdict| *verdict == hold);
+        verdicts
     }
 
     /// Whether some host may yet take one of these `parts` from a `departing` host.
@@ -117,7 +137,8 @@ impl LastCopies {
             let is_silent = links.peek().is_some() && links.all(|peer| !cx.fleet.is_heard(cx.now, peer.info().id));
             let lacks_a_part = parts.iter().any(|part| !is_on(disk, part));
             let may_return = is_whole && lacks_a_part && (departing.has_notice() || is_silent);
-            Some(seen) >= departing.goodbye || may_return
+            let has_nothing_to_take = is_silent && !lacks_a_part && cx.job.finished;
+            (Some(seen) >= departing.goodbye && !has_nothing_to_take) || may_return
         })
     }
 }
