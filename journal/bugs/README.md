@@ -11,7 +11,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [The drill fails a run in which a member replays for lost hashers](drill-fails-for-a-replay-of-lost-hashers.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
-- [A job of one worker replays twice after its ledger has gone back](lone-replay-of-a-forgotten-epoch.md)
+- [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
@@ -187,6 +187,10 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A hook could give the optimizer more parameters without an error](hook-adds-a-group.md)
 - [A hook that gave one buffer another's tensor left the new value in both](hook-hands-a-buffer-on.md)
 - [A leaving host was held for a handover that could not happen](host-held-for-a-hopeless-handover.md)
+- [Hosts lingered for a damaged store once for each leader](hosts-linger-once-for-each-leader.md)
+- [The hosts of a finished job waited 40 s, and nothing said why](last-hosts-wait-for-a-silent-one.md)
+- [A job waited for a witness that was there](leaving-host-is-no-witness-again.md)
+- [A job of one worker replays twice after its ledger has gone back](lone-replay-of-a-forgotten-epoch.md)
 - [A host with notice stayed another 10 s for each new leader](host-with-notice-stays-for-each-leader.md)
 - [Without a store, hosts that were lost after the loop took the model along](hosts-lost-during-the-evaluation.md)
 - [After a store was given up, a step was committed on top of a log that no disk had](inherited-log-counts-as-copied.md)
