@@ -1,4 +1,4 @@
-"""Bugs in early release and in the deferred audit that a scripted scenario must catch."""
+"""Bugs in early release and in the audit that a scripted scenario must catch."""
 
 from .edits import Edit, scripted
 
@@ -20,7 +20,7 @@ STEP_PATH = [
     ),
     scripted(
         "uncovered-result-believed",
-        [Edit("protocol/src/coordinator/integrity/result_hash.rs", "is_needed.then(", "(is_needed && false).then(")],
+        [Edit("protocol/src/worker/replica.rs", "if self.wait_for_coverage().is_some() {", "if false {")],
         "a_change_in_that_block_is_refused_however_few_survive",
     ),
     scripted(

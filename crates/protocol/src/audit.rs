@@ -34,17 +34,6 @@ const HASHED_BYTES_PER_MS: u64 = 8 << 20;
 const SLOWLY_HASHED_BYTES_PER_MS: u64 = HASHED_BYTES_PER_MS / 4;
 /// Members that share busy cores end `apply` at very different times, and hashing more would only widen that gap.
 const SHORTEST_WAIT: Duration = ms(250);
-/// Fewer hosts are too likely to leave a sole survivor, which needs a hash of the whole result to tell a drift from a change.
-const HOSTS_TO_DEFER: usize = 12;
-
-impl JobState {
-    /// Whether the members of the open attempt go on as soon as each has hashed its own share of the result. A block whose
-    /// hashers are all lost then needs a replay, which only a store makes possible whichever hosts those were.
-    pub fn defers_audit(&self) -> bool {
-        let largest_host = self.membership.hosts.iter().map(|host| host.members.len()).max().unwrap_or(0);
-        self.commit.store.is_some() && largest_host * HOSTS_TO_DEFER <= self.assignment.by_rank.len()
-    }
-}
 
 /// A member waits for the others' hashes of a result about as long as it would take to hash all of it.
 pub fn wait_for_others(state_bytes: u64) -> Duration {
@@ -162,8 +151,7 @@ pub struct Hashes {
     share_hash: u64,
     /// The member's own earlier hashes of this state show that it has changed since.
     pub is_changed: bool,
-    /// The member hashed only a share of this result before its loop got it, so it can't see every change. In the
-    /// report right after `apply`, it also says that the member has not waited for the others' hashes.
+    /// The member hashed only a share of this result before its loop got it, so it can't see every change.
     pub may_miss_change: bool,
 }
 
@@ -187,11 +175,7 @@ impl Hashes {
     /// Whether a member with this share should also hash all of a result, by which it could later tell a drift from a
     /// change by its loop. It needs that only if nearly all others are lost, which is likely only among a few.
     pub fn is_whole_worthwhile(&self) -> bool {
-        self.is_one_of_few() || self.state_bytes <= SMALL_STATE_BYTES
-    }
-
-    pub fn is_one_of_few(&self) -> bool {
-        self.share.count <= FEW_SHARES
+        self.share.count <= FEW_SHARES || self.state_bytes <= SMALL_STATE_BYTES
     }
 
     /// The hash of the whole state, if the member's share is all of it.
@@ -261,16 +245,6 @@ impl Audit {
     pub fn of_hosts(&self, is_kept: impl Fn(HostId) -> bool) -> Self {
         let kept = self.by_worker.iter().filter(|(worker, _)| is_kept(worker.host));
         Self { by_worker: kept.map(|(worker, hashes)| (*worker, *hashes)).collect() }
-    }
-
-    /// The hashes of the workers that are in `other` too.
-    pub fn of_workers_in(&self, other: &Self) -> Self {
-        Self { by_worker: other.workers().filter_map(|worker| Some((worker, *self.get(worker)?))).collect() }
-    }
-
-    /// The workers that [may miss a change](Hashes::may_miss_change).
-    pub fn may_miss_change(&self) -> impl Iterator<Item = WorkerId> {
-        self.by_worker.iter().filter(|(_, hashes)| hashes.may_miss_change).map(|(worker, _)| *worker)
     }
 
     /// The hashes of whole states that no loop is known to have changed.

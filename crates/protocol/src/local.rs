@@ -140,8 +140,6 @@ pub struct AttemptStart {
     /// Some members took part in the last step, and have hashed its result. One that has replayed it
     /// after a dispute doesn't count.
     pub has_veterans: bool,
-    /// See [`crate::job_state::JobState::defers_audit`].
-    pub defers_audit: bool,
     /// If nothing changes, each later step deals this many samples before the worker's, to it, and after.
     pub seat: [u64; 3],
     /// The same for a last step that has fewer samples.

@@ -316,10 +316,6 @@ impl Control {
             Action::Send(hosts, message) => {
                 match &message {
                     ToHost::Committed(_) => world.oracle.commits_in(self.machine.record().commit.ballot()),
-                    ToHost::Replay { serial, attempt } => {
-                        let worker = instep_protocol::WorkerId { host: hosts[0], serial: *serial };
-                        world.oracle.orders_replay(worker, *attempt, self.machine.record().veteran_count());
-                    }
                     ToHost::TurnedAway(why) => {
                         self.check_rejection(world, &hosts, why);
                         for host in &hosts {

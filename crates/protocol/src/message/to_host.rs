@@ -123,11 +123,6 @@ pub enum ToHost {
     TrialRead(AttemptId),
     /// An operator has chosen this host's side of a tie.
     ForgetTies,
-    /// This worker is to load the state again, replay up to the attempt, and report its hash of the result.
-    Replay {
-        serial: Serial,
-        attempt: AttemptId,
-    },
     /// Have the workers that computed this attempt, and were then removed, hash all of its result.
     HashResult(AttemptId),
     /// These workers must go for good.

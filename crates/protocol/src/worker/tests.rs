@@ -213,7 +213,6 @@ fn start(attempt: u64, step: u64) -> AttemptStart {
         after: Cursor::default(),
         duty: SHARE,
         has_veterans: false,
-        defers_audit: false,
         seat: [0, 2, 2],
         short_seat: [0, 2, 2],
     }

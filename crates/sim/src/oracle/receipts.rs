@@ -19,7 +19,7 @@ use instep_protocol::commit::CommitRecord;
 use instep_protocol::lineage::Ballot;
 use instep_protocol::tensor::Signature;
 use instep_protocol::{AttemptId, Epoch, Step, Time, WorkerId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::records::Origin;
 use super::{Application, Applied, Harm, Oracle, Promise, Seen, Violation, broken_as, demand};
@@ -102,8 +102,6 @@ pub struct WorkerHistory {
     unknown_results: FxHashSet<AttemptId>,
     /// Those of them for which a dispute has excused a load.
     disputed_results: FxHashSet<AttemptId>,
-    /// The attempts that it was told to replay for want of hashers, each with whether that has excused a load.
-    uncovered_results: FxHashMap<AttemptId, bool>,
     /// The snapshots that it has hashed its state for since its last load, each with that state.
     pub hashed_for: Vec<(u64, Option<Position>)>,
 }
@@ -335,22 +333,6 @@ impl Oracle {
             && self.attempts[&had.attempt].members.len() > 1
     }
 
-    /// A leader tells a worker to replay a result that lacks a hash. That excuses one load, if the step had members for
-    /// four shares, and has lost enough of them for one share to have no hasher.
-    pub fn orders_replay(&mut self, worker: WorkerId, attempt: AttemptId, veterans: usize) {
-        let members = self.attempts[&attempt].members.len();
-        if members >= 8 && veterans + 2 < members {
-            self.history(worker).uncovered_results.entry(attempt).or_default();
-        }
-    }
-
-    fn take_uncovered_result(&mut self, worker: WorkerId, attempt: AttemptId) -> bool {
-        self.history(worker)
-            .uncovered_results
-            .get_mut(&attempt)
-            .is_some_and(|is_used| !std::mem::replace(is_used, true))
-    }
-
     /// A worker loads a snapshot. `was_sound` says that no fault had changed the state that this replaces.
     pub fn worker_loads(
         &mut self,
@@ -377,7 +359,6 @@ impl Oracle {
                 || (!took_part && self.records.take_lone_replay(had.attempt, worker, members))
                 || self.records.is_dropped(had.attempt, had.step)
                 || self.take_tie(worker, had.step)
-                || self.take_uncovered_result(worker, had.attempt)
                 || (took_part && self.is_unconfirmed(had))
                 || (self.is_disputed(had) && (took_part || self.take_disputed_result(now, worker, had.attempt)));
             demand!(

@@ -1,4 +1,4 @@
-//! Members go on without waiting for each other's hashes, and all hashers of one block are lost.
+//! All hashers of one block of a result are lost before they have reported it.
 //! See journal/audit-off-the-path.md.
 
 use instep_protocol::Step;
@@ -35,31 +35,28 @@ fn lose_with_their_hashes(job: &mut Script, lost: &'static [usize]) {
 fn expect_the_change_to_be_refused(job: &mut Script) {
     job.expect_throughout(secs(60), "no step rests on the change", |job| job.ledger().agreed == Step(6));
     assert!(job.ledger().has_changed_state() && job.count("errors for a changed state") > 0);
-    assert!(job.has_logged("replays a step whose hashers were lost"));
 }
 
 #[test]
-fn no_member_waits_for_hashes_or_replays_because_one_host_is_lost() {
+fn no_member_replays_because_one_host_is_lost() {
     twelve_hosts().play(|job| {
         run_into_step_six(job);
-        let (loads, sums) = (job.count("snapshots loaded"), job.count("results hashed by all members together"));
+        let loads = job.count("snapshots loaded");
         lose_with_their_hashes(job, &[1]);
-        job.run_for(ms(100));
-        assert_eq!(job.count("results hashed by all members together"), sums);
         job.run_until_committed(7);
         assert_eq!(job.count("snapshots loaded"), loads);
     });
 }
 
 #[test]
-fn one_worker_replays_a_result_whose_hashers_are_lost() {
+fn nobody_replays_a_result_whose_hashers_are_lost() {
     for last_step in [None, Some(6)] {
         Setup { last_step, ..twelve_hosts() }.play(|job| {
             run_into_step_six(job);
             let loads = job.count("snapshots loaded");
             lose_with_their_hashes(job, &HASHERS);
             job.expect_within(secs(15), "the job goes on", |job| job.committed() >= 9 || job.snapshot() == Some(6));
-            assert_eq!(job.count("snapshots loaded"), loads + 1);
+            assert_eq!(job.count("snapshots loaded"), loads);
             job.settle();
         });
     }
@@ -78,7 +75,7 @@ fn a_change_in_that_block_is_refused_however_few_survive() {
 }
 
 #[test]
-fn the_replay_needs_no_log_while_steps_are_committed_by_snapshot() {
+fn the_same_holds_while_steps_are_committed_by_snapshot() {
     for is_changed in [false, true] {
         Setup { save: SaveMode::Snapshots, ..twelve_hosts() }.play(|job| {
             job.run_until("step 5 is agreed", |job| job.ledger().agreed == Step(5));
@@ -91,7 +88,7 @@ fn the_replay_needs_no_log_while_steps_are_committed_by_snapshot() {
                 expect_the_change_to_be_refused(job);
             } else {
                 job.run_until_committed(9);
-                assert_eq!(job.count("snapshots loaded"), loads + 1);
+                assert_eq!(job.count("snapshots loaded"), loads);
             }
         });
     }
@@ -108,18 +105,6 @@ fn a_change_is_refused_if_the_hashers_are_lost_with_the_leader_that_had_their_re
         HASHERS.into_iter().for_each(|host| job.kill_host(host));
         job.kill_coordinator(0);
         job.start_coordinator(0);
-        expect_the_change_to_be_refused(job);
-    });
-}
-
-#[test]
-fn another_worker_replays_if_the_first_is_lost() {
-    twelve_hosts().play(|job| {
-        run_into_step_six(job);
-        survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
-        lose_with_their_hashes(job, &HASHERS);
-        job.run_until("a member leaves to replay", |job| job.ledger().membership.len() == 8);
-        job.kill_host(0);
         expect_the_change_to_be_refused(job);
     });
 }
@@ -159,14 +144,27 @@ fn a_drift_among_the_survivors_is_healed_and_is_no_error() {
     });
 }
 
-/// A limit: journal/bugs/drift-taken-for-a-change.md.
-#[test]
-#[should_panic(expected = "the state was changed outside `apply`")]
-fn a_sole_survivor_of_many_hosts_that_has_drifted_gets_no_error() {
-    twelve_hosts().play(|job| {
+/// One member drifts, and all others are lost, before or after they have reported their hashes.
+fn heal_a_sole_survivor(state_bytes: u64, have_reported: bool) {
+    const OTHERS: &[usize] = &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
+    Setup { state_bytes, ..twelve_hosts() }.play(|job| {
         run_into_step_six(job);
         job.make_drift(0, 0);
-        lose_with_their_hashes(job, &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
+        if have_reported {
+            job.run_until("the step is applied", |job| (0..12).all(|host| job.applied_on(host) == [Step(6)]));
+            job.run_for(ms(50));
+            OTHERS.iter().for_each(|host| job.power_off_host(*host));
+        } else {
+            lose_with_their_hashes(job, OTHERS);
+        }
         job.run_until_committed(9);
+        assert_eq!(job.count("drifts healed"), 1);
     });
+}
+
+#[test]
+fn a_sole_survivor_of_many_hosts_that_has_drifted_gets_no_error() {
+    for (state_bytes, have_reported) in [(1 << 30, false), (32 << 20, false), (32 << 20, true)] {
+        heal_a_sole_survivor(state_bytes, have_reported);
+    }
 }

@@ -11,4 +11,3 @@ pub mod returning_members;
 pub mod second_opinion;
 pub mod tie;
 pub mod unconfirmed_result;
-pub mod uncovered_result;

@@ -4,7 +4,6 @@
 //! | the reports | what follows |
 //! | --- | --- |
 //! | cover every block | the members are told, and let their loops have the state |
-//! | leave a block uncovered, and the members have not waited | see [`super::uncovered_result`] |
 //! | agree, two on each block | the hash is known |
 //! | of two members differ | a dispute goes into the ledger, and then the hashes, in case those members are lost |
 //! | the same, and no majority decides | see [`super::tie`] and [`JobState::must_replay`] |
@@ -24,7 +23,6 @@ use super::returning_members::ReturningMembers;
 use super::second_opinion;
 use super::tie::TieRead;
 use super::unconfirmed_result::{TrialRead, has_left_with_its_disk, is_beyond_rebuilding, lacks_saved_data};
-use super::uncovered_result::{Purpose, UncoveredResult};
 use crate::audit::{Audit, Coverage, Finding, Hashes};
 use crate::clock::ms;
 use crate::commit::ResultHash;
@@ -33,7 +31,7 @@ use crate::coordinator::durability::{Protection, ReportedHashes};
 use crate::coordinator::shared::lateness::usual_lateness;
 use crate::coordinator::shared::moving::FailedDownloads;
 use crate::coordinator::shared::names::some_of;
-use crate::job_state::{Body, Cause, Contest, Dispute, JobState, Replay};
+use crate::job_state::{Cause, Contest, Dispute, JobState, Replay};
 use crate::message::{Awaited, Holdup, ToHost};
 use crate::{AttemptId, HostId, Time, WorkerId};
 
@@ -69,9 +67,6 @@ pub struct ResultHashes {
     /// It begins with the trial read.
     second_opinion: Option<second_opinion::Wait>,
     tie_read: TieRead,
-    uncovered: Option<UncoveredResult>,
-    /// No replay can cover what the reports lack.
-    is_coverage_waived: bool,
     /// The sole voter's hash of the whole state. Its report after `apply` may have been of a share only.
     sole_hash: Option<(WorkerId, u64)>,
     /// The same, if that worker has only replayed the step. It drops that state once there is a dispute.
@@ -115,7 +110,6 @@ impl ResultHashes {
             self.since = cx.now;
         }
         let was_complete = self.coverage.is_complete();
-        let is_awaited = audit.may_miss_change().next().is_none();
         self.coverage.add(&audit);
         self.audit.merge(audit);
         self.replays.extend(replays.iter().map(|replay| replay.hash));
@@ -127,48 +121,8 @@ impl ResultHashes {
             && let Some(sum) = self.audit.sum()
         {
             self.first_sum = Some(sum);
-            if is_awaited {
-                // Members that have left with this step wait for it too.
-                cx.send_to_all(ToHost::ResultCovered { attempt, sum });
-            }
-        }
-        let sum = self.first_sum.filter(|_| cx.job.dispute == Dispute::None);
-        self.uncovered.take_if(|it| self.replays.contains(&it.hash) || sum.is_some());
-    }
-
-    /// The check that the hash on which `audit` agrees needs, if the loops may have changed the state unseen.
-    fn uncovered(&self, job: &JobState, audit: &Audit, purpose: Purpose) -> Option<UncoveredResult> {
-        let is_covered = self.confirmed.is_some() || (job.dispute == Dispute::None && self.first_sum.is_some());
-        if is_covered || self.is_coverage_waived || !self.is_wanted(job) {
-            return None;
-        }
-        // Each of these workers has compared its own share.
-        let (reports, mut compared) = (self.audit.of_workers_in(audit), Coverage::default());
-        compared.add(&reports);
-        let workers = Vec::from_iter(reports.may_miss_change());
-        let hash = audit.sum().or_else(|| audit.majority()).filter(|hash| !self.replays.contains(hash))?;
-        let is_needed = !workers.is_empty() && !compared.is_complete() && !job.must_replay();
-        is_needed.then(|| UncoveredResult::new(hash, workers, purpose))
-    }
-
-    /// Whether nothing may rest on `audit` until a replay has covered the result. If so, this sees to that.
-    pub fn poll_uncovered(&mut self, job: &JobState, audit: &Audit, purpose: Purpose) -> bool {
-        let Some(check) = self.uncovered(job, audit, purpose) else { return false };
-        if self.uncovered.as_ref().is_none_or(|running| running.hash != check.hash) {
-            self.uncovered = Some(check);
-        }
-        true
-    }
-
-    /// The entry that this check needs next.
-    pub fn decide_uncovered(&mut self, cx: &mut Context) -> Option<Body> {
-        let check = self.uncovered.as_ref().filter(|_| self.is_wanted(&cx.job))?;
-        if self.reported_replays.iter().all(|replay| Some(replay.worker) != check.replayer()) {
-            check.due_removal(&cx.job)
-        } else if check.must_record_change(&cx.job) {
-            Some(Body::StateChanged)
-        } else {
-            self.uncovered.take()?.convict(cx)
+            // Members that have left with this step wait for it too.
+            cx.send_to_all(ToHost::ResultCovered { attempt, sum });
         }
     }
 
@@ -275,9 +229,6 @@ impl ResultHashes {
     /// What the job waits for while the result [is in question](Self::is_in_question).
     pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
         let step = cx.job.agreed;
-        if let Some(check) = self.uncovered.as_ref().filter(|_| self.is_wanted(&cx.job)) {
-            return Some(Awaited::SecondHash.said_as(check.describe(cx)));
-        }
         if !self.is_contested(&cx.job) {
             if let Some(wait) = self.tie_read.describe(cx).filter(|_| self.is_wanted(&cx.job)) {
                 return Some(Awaited::Arbiter.said_as(wait));
@@ -402,7 +353,6 @@ impl ResultHashes {
     pub fn handle_trial_read_done(&mut self, host: HostId, attempt: AttemptId) {
         if attempt == self.attempt {
             self.tie_read.handle_done(host);
-            self.uncovered.iter_mut().for_each(|check| check.handle_trial_read_done(host));
             self.lone_replay.handle_trial_read_done(host);
         }
         if let Some(read) = self.trial_read.as_mut().filter(|read| read.worker.host == host && attempt == self.attempt)
@@ -414,8 +364,7 @@ impl ResultHashes {
     /// The worker whose host is reading the saved data.
     pub fn awaited_reader(&self, job: &JobState) -> Option<WorkerId> {
         let survivor = self.trial_read.as_ref().filter(|_| self.needs_second_hash(job)).map(|read| read.worker);
-        let replayer = self.uncovered.as_ref().filter(|_| self.is_wanted(job)).and_then(UncoveredResult::replayer);
-        survivor.or(self.lone_replay.doubt(job).map(|doubt| doubt.replay.worker)).or(replayer)
+        survivor.or(self.lone_replay.doubt(job).map(|doubt| doubt.replay.worker))
     }
 
     /// The wait for another worker's hash, once the trial read has left nothing else to wait for.
@@ -451,15 +400,6 @@ impl ResultHashes {
             self.lone_replay = LoneReplay::None;
         }
         self.lone_replay.handle_tick(cx, downloads);
-        if self.is_wanted(&cx.job) && self.uncovered.take_if(|check| !check.advance(cx, downloads)).is_some() {
-            self.is_coverage_waived = true;
-            cx.note(format!(
-                "warning: part of the result of step {} was not hashed before the loops got it, and the saved data can't be read to check it",
-                cx.job.agreed
-            ));
-        }
-        // It begins again if one of its workers comes back.
-        self.uncovered.take_if(|check| check.replayer().is_none());
         if self.is_unchecked(&cx.job) {
             self.returning.handle_tick(cx);
             self.has_lacked_piece |= awaits_snapshot(cx);
@@ -647,14 +587,6 @@ impl ReportedHashes for ResultHashes {
 
     fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {
         self.unconfirmed_voter(cx, audit).or_else(|| Some(self.unrepeated_replay(cx, audit)?.worker))
-    }
-
-    fn is_uncovered(&self, job: &JobState, audit: &Audit) -> bool {
-        self.uncovered(job, audit, Purpose::Snapshot).is_some()
-    }
-
-    fn cover_by_replay(&mut self, job: &JobState, audit: &Audit) {
-        self.poll_uncovered(job, audit, Purpose::Snapshot);
     }
 
     fn poll_unconfirmed(&mut self, cx: &Context, audit: &Audit) -> bool {

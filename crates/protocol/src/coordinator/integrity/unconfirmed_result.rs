@@ -70,12 +70,8 @@ impl TrialRead {
         Self { worker, has_succeeded: false, asked: None, excused: now }
     }
 
-    pub fn is_request_due(&self, cx: &Context) -> bool {
-        self.asked.is_none_or(|asked| cx.since(asked) >= ASK_EVERY)
-    }
-
     pub fn ask(&mut self, cx: &mut Context) {
-        if self.is_request_due(cx) {
+        if self.asked.is_none_or(|asked| cx.since(asked) >= ASK_EVERY) {
             self.asked = Some(cx.now);
             cx.send(self.worker.host, ToHost::TrialRead(cx.job.last_agreed));
         }

@@ -9,7 +9,6 @@ use crate::coordinator::ending::{early_leavers, finish};
 use crate::coordinator::integrity::changed_state;
 use crate::coordinator::integrity::healing::{heal, order_replay, refuse_changes, reload_all};
 use crate::coordinator::integrity::result_hash::ResultHashes;
-use crate::coordinator::integrity::uncovered_result::Purpose;
 use crate::coordinator::membership::{admission, failure_detector};
 use crate::coordinator::operator::decisions;
 use crate::coordinator::shared::members;
@@ -52,9 +51,6 @@ impl Leader {
             return None;
         }
         if let Some(body) = self.changed_state.decide(cx, tick) {
-            return Some(body);
-        }
-        if let Some(body) = self.result_hashes.decide_uncovered(cx) {
             return Some(body);
         }
         if is_in_question {
@@ -132,8 +128,7 @@ impl Leader {
                 return retry(Cause::Audit);
             }
             Some(Finding::Agreed(_) | Finding::Drifted(_))
-                if self.result_hashes.poll_uncovered(&cx.job, &negotiation.audit, Purpose::Step)
-                    || self.result_hashes.poll_unconfirmed(cx, &negotiation.audit) =>
+                if self.result_hashes.poll_unconfirmed(cx, &negotiation.audit) =>
             {
                 return None;
             }

@@ -23,8 +23,6 @@ pub(super) enum Doubt {
     Disputed,
     /// No hash of this attempt's result has a majority, and the worker's was `hash`.
     Tied { attempt: AttemptId, hash: u64 },
-    /// The leader wants a replay's hash of this attempt's result. See `coordinator/integrity/uncovered_result.rs`.
-    Uncovered(AttemptId),
 }
 
 impl Worker {
@@ -68,9 +66,7 @@ impl Worker {
         let (job, dropped_replay) = (&cx.job, self.dropped_replay(cx, serial));
         self.doubt.take_if(|doubt| match *doubt {
             Doubt::Disputed => !job.must_replay() && dropped_replay.is_none(),
-            Doubt::Tied { attempt, .. } | Doubt::Uncovered(attempt) => {
-                attempt != job.last_agreed || job.hash_after(job.agreed).is_some()
-            }
+            Doubt::Tied { attempt, .. } => attempt != job.last_agreed || job.hash_after(job.agreed).is_some(),
         });
         if self.doubt.is_none() && self.opened.is_none() && (dropped_replay.is_some() || self.must_replay(cx, serial)) {
             self.doubt = Some(Doubt::Disputed);
@@ -79,10 +75,6 @@ impl Worker {
         match doubt {
             Doubt::Disputed => {
                 self.handle_tie(cx.job.agreed, dropped_replay.or(own_hash));
-                cx.tell(serial, ToWorker::Unconfirmed);
-            }
-            Doubt::Uncovered(_) => {
-                self.handle_tie(cx.job.agreed, None);
                 cx.tell(serial, ToWorker::Unconfirmed);
             }
             Doubt::Tied { hash, .. } => self.handle_tie(cx.job.agreed, Some(hash)),
@@ -102,14 +94,6 @@ impl Host {
         } else {
             worker.handle_tie(step, Some(hash));
             cx.tell(serial, ToWorker::Drifted);
-        }
-    }
-
-    /// The order is repeated until the leader has the hash.
-    pub(in crate::host) fn handle_replay_order(&mut self, serial: Serial, attempt: AttemptId) {
-        let Some(worker) = self.workers.get_mut(&serial) else { return };
-        if worker.must_report.replace(attempt) != Some(attempt) {
-            worker.doubt = Some(Doubt::Uncovered(attempt));
         }
     }
 

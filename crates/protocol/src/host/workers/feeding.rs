@@ -72,7 +72,7 @@ impl Worker {
         let took_part = self.opened.take() == Some(attempt);
         let saved = cx.job.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
         let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
-        let reports = !took_part && (self.must_report == Some(attempt) || (!is_member && is_hash_wanted(cx, step)));
+        let reports = !took_part && !is_member && is_hash_wanted(cx, step);
         let hash_now = if took_part {
             self.checks.handle_took_part();
             false

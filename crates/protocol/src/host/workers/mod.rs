@@ -72,8 +72,6 @@ pub struct Worker {
     /// dispute. A dispute that begins then may be about this state, whether or not its hash was reported.
     outlived_members: Option<AttemptId>,
     doubt: Option<Doubt>,
-    /// It has been told to replay this attempt, and to report the hash of the result.
-    must_report: Option<AttemptId>,
     /// What `JobState::repeats_of` said when it was last given a step.
     repeats: usize,
     checks: StateChecks,
@@ -352,7 +350,7 @@ impl Host {
                 }
             }
             ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed } => {
-                // The leader must first know whether this worker could have missed a change.
+                // The snapshot is judged by the hashes from before the loops got the state.
                 self.result_hashes.report(cx);
                 self.result_hashes.handle_answer(cx, serial, snapshot, (!may_be_borrowed).then_some(hashes));
                 if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {

@@ -151,12 +151,6 @@ pub trait ReportedHashes {
     /// The worker on whose word alone `audit` would settle the newest result, if that is not enough.
     fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId>;
 
-    /// Whether the loops may have changed a part of the state before `audit` was taken, of which no earlier hash is left.
-    fn is_uncovered(&self, job: &JobState, audit: &Audit) -> bool;
-
-    /// Has a replay supply that hash.
-    fn cover_by_replay(&mut self, job: &JobState, audit: &Audit);
-
     /// Whether nothing may rest on `audit` yet, since it has a [sole voter](Self::sole_voter). If so, this begins the trial read.
     fn poll_unconfirmed(&mut self, cx: &Context, audit: &Audit) -> bool;
 }

@@ -311,17 +311,6 @@ impl Taking {
         let known = saved.or(self.remembered_hash).or(newest.hash.filter(|_| step == record.agreed));
         let copied = if self.do_sizes_differ { Copied::Differently } else { self.slices.copied() };
         self.is_unconfirmed = false;
-        // A step that is coming must first show whether the loop has changed the state, which a replay would undo.
-        let is_step_coming = !newest.is_held_back && newest.comparison == Comparison::Shares;
-        if let Some(audit) = self.proof.answers().filter(|_| known.is_none() && step == record.agreed)
-            && reported.is_uncovered(record, audit)
-        {
-            if !is_step_coming {
-                reported.cover_by_replay(record, audit);
-            }
-            self.moved = cx.now;
-            return Ok(None);
-        }
         if let Some(audit) = self.proof.answers().filter(|_| known.is_none() && step == record.agreed)
             && let Some(voter) = reported.sole_voter(cx, audit)
         {
@@ -336,6 +325,8 @@ impl Taking {
                     "no second worker has confirmed it, so it is kept only for `instep recover`".into(),
                 ));
             }
+            // A step that is coming must first show whether the loop has changed the state, which a replay would undo.
+            let is_step_coming = !newest.is_held_back && newest.comparison == Comparison::Shares;
             if !is_step_coming && reported.poll_unconfirmed(cx, audit) {
                 self.moved = cx.now;
             }
