@@ -20,8 +20,13 @@ STEP_PATH = [
     ),
     scripted(
         "uncovered-result-believed",
-        [Edit("protocol/src/worker/replica.rs", "if self.wait_for_coverage().is_some() {", "if false {")],
+        [Edit("protocol/src/worker/replica.rs", "(self.covered != Some(attempt)).then(", "false.then(")],
         "a_change_in_that_block_is_refused_however_few_survive",
+    ),
+    scripted(
+        "whole-hash-stays-on-its-host",
+        [Edit("protocol/src/host/integrity/result_hashes.rs", "self.sum.or(self.whole)", "self.sum")],
+        "a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too",
     ),
     scripted(
         "tie-forgotten-at-a-takeover",

@@ -81,6 +81,11 @@ pub enum ToAgent {
         attempt: AttemptId,
         hashes: Hashes,
     },
+    /// It has then hashed all of that result, which is small, before its loop got it.
+    HashedWhole {
+        attempt: AttemptId,
+        hash: u64,
+    },
     /// It had rank 0 in a step that it is about to apply.
     Scalars(crate::scalars::Scalars),
     /// Its loop goes further than the finished job did, so it waits for the state.
@@ -267,6 +272,8 @@ pub enum ToWorker<B> {
     CompareInitialState(u64),
     /// The job has a hash of all of this attempt's result, so the loop may have the state.
     ResultCovered(AttemptId),
+    /// This host has another member's [`ToAgent::HashedWhole`], so the worker needn't take such a hash itself.
+    HashedOnHost(AttemptId),
     /// See [`crate::message::ToHost::SnapshotFailed`].
     SnapshotFailed {
         is_unproved: bool,
@@ -363,6 +370,7 @@ impl<B> ToWorker<B> {
             Self::CompareInitialState(hash) => ToWorker::CompareInitialState(hash),
             Self::FailingSamples(samples) => ToWorker::FailingSamples(samples),
             Self::ResultCovered(attempt) => ToWorker::ResultCovered(attempt),
+            Self::HashedOnHost(attempt) => ToWorker::HashedOnHost(attempt),
             Self::Drifted => ToWorker::Drifted,
             Self::HashResult { attempt, step } => ToWorker::HashResult { attempt, step },
             Self::Unconfirmed => ToWorker::Unconfirmed,

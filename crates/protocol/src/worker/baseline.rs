@@ -41,11 +41,11 @@ impl Baseline {
     }
 
     /// Hashes all of that result too, at no cost to later comparisons.
-    pub fn hash_whole_result<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
-        if self.whole_result.is_none() {
-            self.whole_result = Some(process.audit(step, Duty::Whole)?);
+    pub fn hash_whole_result<P: Process>(&mut self, process: &mut P, step: Step) -> Result<Hashes, P::Error> {
+        match self.whole_result {
+            Some(hashes) => Ok(hashes),
+            None => Ok(*self.whole_result.insert(process.audit(step, Duty::Whole)?)),
         }
-        Ok(())
     }
 
     /// Has every later comparison use the hash of all of that result, since nobody else may have a hash of some part.

@@ -149,6 +149,7 @@ impl<B> Worker<B> {
             }
             ToWorker::Progress => self.transfer_reports += 1,
             ToWorker::ResultCovered(attempt) => self.replica.handle_covered(attempt),
+            ToWorker::HashedOnHost(attempt) => self.replica.handle_hashed_on_host(attempt),
             ToWorker::Unconfirmed => self.replica.handle_unconfirmed(),
             ToWorker::StopWaiting => self.has_stopped_waiting = true,
             message => self.inbox.push_back(message),
@@ -179,7 +180,8 @@ impl<B> Worker<B> {
     }
 
     /// How long to wait for [`ToWorker::ResultCovered`], if a step has just been applied and that has not come yet. The
-    /// loop must not get the state before it has, or before [`Self::hash_uncovered_result`] is called.
+    /// loop must not get the state before it has, or before [`Self::hash_uncovered_result`] is called. With a small state it is
+    /// zero, so only the messages that have arrived already count.
     pub fn wait_for_coverage(&self) -> Option<Duration> {
         self.replica.wait_for_coverage()
     }

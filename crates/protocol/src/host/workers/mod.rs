@@ -232,6 +232,7 @@ fn shows_state(message: &ToAgent) -> bool {
         message,
         ToAgent::Close { .. }
             | ToAgent::Hashed { .. }
+            | ToAgent::HashedWhole { .. }
             | ToAgent::Replayed { .. }
             | ToAgent::HashedForSnapshot { .. }
             | ToAgent::Copied { .. }
@@ -368,6 +369,14 @@ impl Host {
                 // One message serves all of the host's members. If some are slow, the next tick sends the others'.
                 if self.result_hashes.count() >= self.crew.0.len() {
                     self.result_hashes.report(cx);
+                }
+                return;
+            }
+            ToAgent::HashedWhole { attempt, hash } => {
+                if self.result_hashes.keep_whole_hash(cx, attempt, hash) {
+                    for other in self.crew.0.iter().filter(|other| **other != serial) {
+                        cx.tell(*other, ToWorker::HashedOnHost(attempt));
+                    }
                 }
                 return;
             }
