@@ -29,6 +29,11 @@ STEP_PATH = [
         "a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too",
     ),
     scripted(
+        "hash-given-up-with-a-step",
+        [Edit("protocol/src/coordinator/recovery/resume.rs", "inherit_hash(agreed)", "inherit_hash(Step(0))")],
+        "a_lone_successor_replays_once_if_the_members_had_agreed_on_a_further_step",
+    ),
+    scripted(
         "tie-forgotten-at-a-takeover",
         [
             Edit(

@@ -14,6 +14,19 @@ const SPARE_MISSED_WITHIN_MS: u64 = 4_000;
 const MOST_HASHES_FOR_A_SPARE: u64 = 128;
 
 impl JobState {
+    /// The members' hash of the newest result, if they had agreed on a further step, which was given up.
+    pub fn inherited_hash(&self) -> Option<ResultHash> {
+        let newest = self.farewell_hashes.iter().rfind(|it| it.attempt.index <= self.last_agreed.index);
+        newest.filter(|it| it.attempt == self.last_agreed).copied()
+    }
+
+    /// The steps after `last` are about to be given up, and the first of them may have the only hash of its result.
+    pub(crate) fn inherit_hash(&mut self, last: Step) {
+        if let Some((last, next)) = self.step(last).zip(self.step(last.next())) {
+            self.keep_hashes(0, Step(0), Some(ResultHash { attempt: last.attempt, hash: next.state_hash }));
+        }
+    }
+
     /// As [`Self::hash_after`], for a state that `attempt` has led to, which may be from before the log.
     pub fn hash_of_result(&self, step: Step, attempt: AttemptId) -> Option<u64> {
         let is_ours = attempt == self.last_agreed || self.step(step).is_some_and(|it| it.attempt == attempt);

@@ -87,7 +87,7 @@ pub struct JobState {
     pub farewells: VecDeque<(HostId, AttemptId)>,
     /// Without a store, the members' hashes of the last two results before each such removal. A host that was cut off may
     /// offer one of those states as a [`Reserve`] long after the log has lost its hash. So may a spare that has stopped
-    /// following, for which those of the last four seconds are kept.
+    /// following, for which those of the last four seconds are kept. Any job may have an [inherited hash](Self::inherited_hash).
     pub farewell_hashes: VecDeque<ResultHash>,
     /// A spare has stopped following during the newest step. Its links may have that result, so that hash is kept too.
     pub has_lost_listener: bool,

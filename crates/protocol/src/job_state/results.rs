@@ -116,6 +116,7 @@ impl JobState {
         let attempt = if step == self.agreed { Some(self.last_agreed) } else { self.step(step).map(|it| it.attempt) };
         let saved = self.commit.result_hash.filter(|saved| Some(saved.attempt) == attempt);
         let proved = self.commit.snapshot.as_ref().filter(|it| it.step == step).map(|it| it.state_hash);
+        let saved = saved.or_else(|| self.inherited_hash().filter(|_| step == self.agreed));
         self.step(step.next()).map(|next| next.state_hash).or(proved).or(saved.map(|saved| saved.hash))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
-use instep_protocol::message::{DecisionKind, ToLeader};
+use instep_protocol::message::DecisionKind;
 use instep_sim::script::{Node, Request, Setup, ms, secs};
 
 fn advancing() -> Setup {
@@ -112,16 +112,17 @@ fn it_is_kept_if_that_host_reaches_the_new_leader_at_once() {
 fn a_lone_successor_replays_once_if_the_members_had_agreed_on_a_further_step() {
     Setup { hosts: 2, late_hosts: 1, min_workers: 1, store: true, compute: ms(100), ..advancing() }.play(|job| {
         job.run_until_committed(3);
-        let reports = job.hold(|it| matches!(it, Request::ToCoordinator { message: ToLeader::Hashed { .. }, .. }));
-        job.run_until("a step is committed without its hash", |job| {
-            let ledger = job.ledger();
-            job.committed() == ledger.agreed.0 && ledger.agreed.0 > 3 && ledger.hash_after(ledger.agreed).is_none()
-        });
-        let (committed, puts) = (job.committed(), job.hold(|it| matches!(it, Request::Put { .. })));
-        job.release(reports);
+        let committed = job.status().agreed.0 + 1;
+        job.run_until("a step is agreed", |job| job.status().agreed.0 == committed);
+        let pauses = [0, 1].map(|host| job.pause_worker(host, 0));
+        job.run_until_committed(committed);
+        let puts = job.hold(|it| matches!(it, Request::Put { .. }));
+        pauses.into_iter().for_each(|pause| job.end(pause));
         job.run_until("the next step is agreed", |job| job.ledger().agreed.0 > committed);
         (0..2).for_each(|host| job.kill_host(host));
         job.discard(puts);
+        let commit = job.ledger().commit.clone();
+        assert_eq!(commit.hash_after(commit.step, commit.position().attempt), None);
         let loads = job.count("snapshots loaded");
         job.start_host(2);
         job.run_until_committed(committed + 3);

@@ -541,7 +541,7 @@ impl Durability {
     /// The hash of a step's result goes in the record that commits the step, or in a later one.
     fn new_result_hash(&self, cx: &Context, step: Step) -> Option<ResultHash> {
         let hash = if step == cx.job.agreed {
-            self.result_hash.filter(|hash| hash.attempt == cx.job.last_agreed)
+            self.result_hash.filter(|hash| hash.attempt == cx.job.last_agreed).or_else(|| cx.job.inherited_hash())
         } else {
             // The next step has it, but is given up if every host dies before its commit.
             let (this, next) = (cx.job.step(step)?, cx.job.step(step.next())?);

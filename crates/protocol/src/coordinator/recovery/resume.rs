@@ -48,6 +48,7 @@ pub fn resume(
     let position = commit.position();
     let agreed = steps.last().map_or(position.step, |last| last.step);
     if known.is_none_or(|known| known.agreed != agreed) {
+        state.inherit_hash(agreed);
         // The membership is of another step, and so is what the state remembers of removed hosts.
         disband(&mut state);
         state.farewells.clear();
