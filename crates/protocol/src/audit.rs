@@ -47,10 +47,10 @@ const SHORTEST_WAIT: Duration = ms(250);
 const MANY_HOSTS: usize = 12;
 
 impl JobState {
-    /// Whether one member's hash of all of a small result serves the others on its host.
-    pub fn has_one_whole_hash_a_host(&self) -> bool {
+    /// Whether one member's hash of all of a small result serves the others on its host, and the leader announces no sum of it.
+    pub fn has_many_hosts(&self) -> bool {
         let largest_host = self.membership.hosts.iter().map(|host| host.members.len()).max().unwrap_or(0);
-        largest_host > 1 && largest_host * MANY_HOSTS <= self.assignment.by_rank.len()
+        largest_host > 0 && largest_host * MANY_HOSTS <= self.assignment.by_rank.len()
     }
 }
 

@@ -17,7 +17,8 @@ impl JobState {
     /// The members' hash of the newest result, if they had agreed on a further step, which was given up.
     pub fn inherited_hash(&self) -> Option<ResultHash> {
         let newest = self.farewell_hashes.iter().rfind(|it| it.attempt.index <= self.last_agreed.index);
-        newest.filter(|it| it.attempt == self.last_agreed).copied()
+        // Every initial state has the same attempt, so a later one would be judged by the hash of the first.
+        newest.filter(|it| it.attempt == self.last_agreed && !self.is_at_its_beginning()).copied()
     }
 
     /// The steps after `last` are about to be given up, and the first of them may have the only hash of its result.

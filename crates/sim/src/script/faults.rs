@@ -149,6 +149,13 @@ impl Script {
         })
     }
 
+    /// One worker gets its messages for so long, and acts on none, as if it were inside a slow `apply`.
+    pub fn delay_worker(&mut self, host: usize, worker: usize, time: Duration) {
+        let pid = self.workers_of(host)[worker];
+        self.user(host, worker).busy = true;
+        self.cluster.world.after(time, Event::Worker(pid, worker::Input::Wake));
+    }
+
     /// Pauses a coordinator.
     pub fn pause_coordinator(&mut self, coordinator: usize) -> Ongoing {
         self.begin(&format!("c{coordinator} is paused"), Reach::Shared, |Cluster { world, .. }, until| {

@@ -115,7 +115,7 @@ fn a_lone_successor_replays_once_if_the_members_had_agreed_on_a_further_step() {
         let committed = job.status().agreed.0 + 1;
         job.run_until("a step is agreed", |job| job.status().agreed.0 == committed);
         let pauses = [0, 1].map(|host| job.pause_worker(host, 0));
-        job.run_until_committed(committed);
+        job.run_until("it is committed", |job| job.status().committed.0 == committed);
         let puts = job.hold(|it| matches!(it, Request::Put { .. }));
         pauses.into_iter().for_each(|pause| job.end(pause));
         job.run_until("the next step is agreed", |job| job.ledger().agreed.0 > committed);

@@ -169,28 +169,26 @@ fn a_sole_survivor_of_many_hosts_that_has_drifted_gets_no_error() {
     }
 }
 
-/// Each block has two hashers, so the members of two hosts can't cover the state by their shares.
+/// The shares of hosts 0 and 2 cover only two of the four blocks.
 fn small_state_on_hosts_of_two() -> Setup {
-    Setup { workers_per_host: 2, state_bytes: 12 << 20, blocks: 12, ..twelve_hosts() }
+    Setup { workers_per_host: 2, state_bytes: 12 << 20, ..twelve_hosts() }
 }
 
 /// The second worker of each host applies step 6 late, and relies on the first's hash. Then all but `kept` hosts die with their reports.
-fn rely_on_the_first_worker(job: &mut Script, kept: usize) {
+fn rely_on_the_first_worker(job: &mut Script, kept: &'static [usize]) {
     job.hold(
-        move |it| matches!(it, Request::ToCoordinator { host, message: ToLeader::Hashed { .. }, .. } if host >= kept),
+        move |it| matches!(it, Request::ToCoordinator { host, message: ToLeader::Hashed { .. }, .. } if !kept.contains(&host)),
     );
     job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
     let whole_hashes = job.count("results hashed whole by one of many members");
-    let pauses = Vec::from_iter((0..12).map(|host| job.pause_worker(host, 1)));
-    job.run_for(ms(20));
-    pauses.into_iter().for_each(|pause| job.end(pause));
+    (0..12).for_each(|host| job.delay_worker(host, 1, ms(20)));
     job.run_until("the step is applied", |job| (0..12).all(|host| job.applied_on(host) == [Step(6); 2]));
     assert_eq!(job.count("results hashed whole by one of many members"), whole_hashes + 12);
-    (kept..12).for_each(|host| job.power_off_host(host));
+    (0..12).filter(|host| !kept.contains(host)).for_each(|host| job.power_off_host(host));
 }
 
 fn change_on_two_hosts(job: &mut Script, block: usize) {
-    for (host, worker) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+    for (host, worker) in [(0, 0), (0, 1), (2, 0), (2, 1)] {
         job.make_change_state(host, worker, block);
     }
 }
@@ -200,8 +198,8 @@ fn one_member_of_each_host_hashes_a_small_result_whole_and_nobody_replays_after_
     for loses_first_hashers in [false, true] {
         small_state_on_hosts_of_two().play(|job| {
             run_into_step_six(job);
-            rely_on_the_first_worker(job, 2);
-            (0..2).filter(|_| loses_first_hashers).for_each(|host| job.kill_worker(host, 0));
+            rely_on_the_first_worker(job, &[0, 2]);
+            [0, 2].into_iter().filter(|_| loses_first_hashers).for_each(|host| job.kill_worker(host, 0));
             // The oracle objects to any reload of a sound member.
             job.expect_within(secs(5), "the job goes on", |job| job.committed() >= 9);
         });
@@ -210,12 +208,12 @@ fn one_member_of_each_host_hashes_a_small_result_whole_and_nobody_replays_after_
 
 #[test]
 fn a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too() {
-    for block in 0..12 {
+    for (block, lost) in (0..4).flat_map(|block| [(block, 0), (block, 1), (block, 2)]) {
         Setup { timings: 1, ..small_state_on_hosts_of_two() }.play(|job| {
             run_into_step_six(job);
             change_on_two_hosts(job, block);
-            rely_on_the_first_worker(job, 2);
-            (0..block % 3).for_each(|host| job.kill_worker(host, 0));
+            rely_on_the_first_worker(job, &[0, 2]);
+            [0, 2].into_iter().take(lost).for_each(|host| job.kill_worker(host, 0));
             expect_the_change_to_be_refused(job);
         });
     }
@@ -223,12 +221,12 @@ fn a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too() {
 
 #[test]
 fn nor_does_such_a_change_get_into_the_last_snapshot() {
-    for block in 0..12 {
+    for (block, lost) in (0..4).flat_map(|block| [(block, 0), (block, 1), (block, 2)]) {
         Setup { last_step: Some(6), timings: 1, ..small_state_on_hosts_of_two() }.play(|job| {
             run_into_step_six(job);
             change_on_two_hosts(job, block);
-            rely_on_the_first_worker(job, 2);
-            (0..block % 3).for_each(|host| job.kill_worker(host, 0));
+            rely_on_the_first_worker(job, &[0, 2]);
+            [0, 2].into_iter().take(lost).for_each(|host| job.kill_worker(host, 0));
             // The oracle compares every snapshot with the step's result.
             job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
         });
@@ -237,7 +235,7 @@ fn nor_does_such_a_change_get_into_the_last_snapshot() {
 
 #[test]
 fn a_first_hasher_or_another_that_drifts_during_a_mass_loss_is_healed() {
-    for (kept, worker) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+    for (kept, worker) in [(&[0][..], 0), (&[0], 1), (&[0, 2], 1), (&[0, 2], 0)] {
         Setup { timings: 4, ..small_state_on_hosts_of_two() }.play(|job| {
             run_into_step_six(job);
             job.make_drift(0, worker);
@@ -255,7 +253,7 @@ fn a_drifted_sole_survivor_that_has_relied_on_anothers_hash_gets_no_error() {
     small_state_on_hosts_of_two().play(|job| {
         run_into_step_six(job);
         job.make_drift(0, 1);
-        rely_on_the_first_worker(job, 1);
+        rely_on_the_first_worker(job, &[0]);
         job.kill_worker(0, 0);
         job.run_until_committed(9);
     });

@@ -23,7 +23,7 @@ use super::returning_members::ReturningMembers;
 use super::second_opinion;
 use super::tie::TieRead;
 use super::unconfirmed_result::{TrialRead, has_left_with_its_disk, is_beyond_rebuilding, lacks_saved_data};
-use crate::audit::{Audit, Coverage, Finding, Hashes};
+use crate::audit::{Audit, Coverage, Finding, Hashes, SMALL_STATE_BYTES};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
@@ -122,8 +122,10 @@ impl ResultHashes {
             && let Some(sum) = self.audit.sum()
         {
             self.first_sum = Some(sum);
-            // Members that have left with this step wait for it too.
-            cx.send_to_all(ToHost::ResultCovered { attempt, sum });
+            if self.audit.state_bytes() > SMALL_STATE_BYTES || !cx.job.has_many_hosts() {
+                // Members that have left with this step wait for it too.
+                cx.send_to_all(ToHost::ResultCovered { attempt, sum });
+            }
         }
     }
 
