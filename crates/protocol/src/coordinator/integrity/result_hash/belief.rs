@@ -1,0 +1,118 @@
+//! A result that no replay can check: when its single hash is believed, and when it is in question or contested.
+
+use std::collections::BTreeSet;
+
+use super::{ResultHashes, awaits_snapshot};
+use crate::HostId;
+use crate::coordinator::Context;
+use crate::coordinator::integrity::unconfirmed_result::lacks_saved_data;
+use crate::coordinator::shared::names::some_of;
+use crate::job_state::{Contest, Dispute, JobState};
+use crate::message::{Awaited, Holdup};
+
+impl ResultHashes {
+    /// Whether a single hash of the newest result has been enough at some time.
+    pub fn has_believed(&self, job: &JobState) -> bool {
+        self.is_one_hash_enough && self.attempt == job.last_agreed
+    }
+
+    /// Whether no replay can check the newest result, and no hash of it is saved yet.
+    pub fn is_unchecked(&self, job: &JobState) -> bool {
+        self.is_one_hash_enough && self.is_wanted(job) && job.dispute == Dispute::None
+    }
+
+    /// Whether nothing but a reserve may rest on such a result, since a second hash of it differs or is on its way.
+    pub fn is_in_question(&mut self, cx: &Context) -> bool {
+        self.is_unchecked(&cx.job) && {
+            self.add_up(cx);
+            self.is_contested || self.awaited_host(cx).is_some() || self.awaits_disks(cx) || self.can_be_checked(cx)
+        }
+    }
+
+    /// Whether the hosts that have the missing pieces seem to be coming back.
+    fn awaits_disks(&self, cx: &Context) -> bool {
+        awaits_snapshot(cx) && self.returning.are_hosts_restarting(cx) && !self.has_two_alike(&cx.job)
+    }
+
+    /// Whether those pieces are back, so that there is no longer any reason to believe a single hash.
+    fn can_be_checked(&self, cx: &Context) -> bool {
+        self.has_lacked_piece && !lacks_saved_data(cx) && !self.has_two_alike(&cx.job)
+    }
+
+    /// Whether two workers agree on the whole result, with the survivor or against it. That needs no replay.
+    fn has_two_alike(&self, job: &JobState) -> bool {
+        self.is_seconded(job) || self.whole_hashes().majority().is_some()
+    }
+
+    fn awaited_host(&self, cx: &Context) -> Option<HostId> {
+        self.returning.awaited(cx).filter(|_| !self.is_seconded(&cx.job))
+    }
+
+    /// Whether another worker has the only veteran's hash of the whole result, which is as much as any result needs.
+    pub(super) fn is_seconded(&self, job: &JobState) -> bool {
+        let whole = self.whole_hashes();
+        whole.of_veterans(job).sum().is_some_and(|own| whole.majority() == Some(own) || self.replays.contains(&own))
+    }
+
+    pub fn is_contested(&self, job: &JobState) -> bool {
+        self.is_contested && self.is_unchecked(job)
+    }
+
+    /// The hashes of a result that is contested, or would be if its members were lost, if the ledger lacks some of them.
+    pub fn unrecorded_contest(&self, job: &JobState) -> Option<Contest> {
+        let recorded = job.contest.as_deref().map_or(0, Contest::hash_count);
+        let is_disputed = self.is_wanted(job) && job.dispute == Dispute::Open && !job.must_replay();
+        let is_due = (is_disputed && recorded == 0 && self.audit.is_contradictory())
+            || (self.is_contested(job) && self.audit.len() + self.later.len() + self.replays.len() > recorded);
+        is_due.then(|| Contest {
+            reports: self.audit.clone(),
+            later: self.later.clone(),
+            replays: self.replays.clone(),
+        })
+    }
+
+    /// What the job waits for while the result [is in question](Self::is_in_question).
+    pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
+        let step = cx.job.agreed;
+        if !self.is_contested(&cx.job) {
+            if let Some(wait) = self.tie_read.describe(cx).filter(|_| self.is_wanted(&cx.job)) {
+                return Some(Awaited::Arbiter.said_as(wait));
+            }
+            if self.is_unchecked(&cx.job) && self.awaits_disks(cx) {
+                return Some(Awaited::HashReports.said_as(format!(
+                    "more hosts to come back with the saved data, for a few seconds, since only one member has hashed the result of step {step}"
+                )));
+            }
+            let host = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.job))?;
+            return Some(Awaited::HashReports.said_as(format!(
+                "{} to report its workers' hashes of the result of step {step}",
+                cx.fleet.name(host)
+            )));
+        }
+        let whole = self.whole_hashes();
+        let differing = if whole.is_contradictory() || !self.audit.is_contradictory() { &whole } else { &self.audit };
+        let hosts = BTreeSet::from_iter(differing.workers().map(|worker| worker.host));
+        let names = Vec::from_iter(hosts.into_iter().map(|host| cx.fleet.name(host)));
+        Some(Awaited::Arbiter.said_as(format!(
+            "the saved data or a further member's hash, to show whose result of step {step} is right: that of {} is contradicted. \
+             To choose yourself, stop the host that you don't trust, and run `instep recover`",
+            some_of(names.iter().map(String::as_str)).unwrap_or_default()
+        )))
+    }
+
+    /// Stops believing a single hash once the result can be checked. Returns whether it has, since that hash may have proved a snapshot.
+    pub fn withdraw_belief(&mut self, cx: &mut Context) -> bool {
+        if !self.is_unchecked(&cx.job) || !self.can_be_checked(cx) {
+            return false;
+        }
+        // A contest has a trial read of its own.
+        self.add_up(cx);
+        if self.is_contested {
+            return false;
+        }
+        self.is_one_hash_enough = false;
+        (self.confirmed, self.added_in, self.second_opinion) = (None, None, None);
+        cx.note(format!("the saved data is back, so the result of step {} will be checked", cx.job.agreed));
+        true
+    }
+}
