@@ -17,6 +17,8 @@ use crate::{Layout, Tuning};
 
 /// One core carries 0.5 to 1 GB/s of results, and up to twice that on the wire. More lanes would only wait for memory.
 pub const MOST_LANES: usize = 32;
+/// The first so many lanes each need this many times fewer bytes. One lane takes 20 ms for 4 MiB that come at once.
+const FIRST_LANES: u64 = 4;
 /// Moving a byte between hosts costs about as much as summing it from so many workers.
 const WIRE_COST: u64 = 6;
 /// A wider fleet forms a grid, in which a host has no more peers than this.
@@ -82,9 +84,13 @@ impl LanePlan {
 
     /// How many lanes are in use once an attempt has so many bytes of results.
     pub fn lanes_for(&self, bytes: u64) -> usize {
-        let by_work = bytes.saturating_mul(WIRE_COST + self.workers_a_host) / self.striping.lane_work;
-        let by_links = bytes / (self.striping.link_bytes * self.hosts.min(MOST_PEERS));
-        by_work.saturating_sub(1).min(by_links).clamp(1, self.most_lanes as u64) as usize
+        let lanes = |bytes: u64| {
+            let by_work = bytes.saturating_mul(WIRE_COST + self.workers_a_host) / self.striping.lane_work;
+            let by_links = bytes / (self.striping.link_bytes * self.hosts.min(MOST_PEERS));
+            by_work.saturating_sub(1).min(by_links)
+        };
+        let first = lanes(bytes.saturating_mul(FIRST_LANES)).min(FIRST_LANES);
+        lanes(bytes).max(first).clamp(1, self.most_lanes as u64) as usize
     }
 
     /// The bytes of all rounds so far.
@@ -137,9 +143,10 @@ mod tests {
     }
 
     #[test]
-    fn a_small_step_has_one_lane_and_a_large_one_has_one_for_each_core() {
-        for (hosts, workers) in [(2, 2), (32, 16), (1000, 1)] {
-            assert_eq!([4 << 20, 5 << 30].map(|bytes| plan(hosts, workers, 12).lanes_for(bytes)), [1, 12]);
+    fn a_small_step_has_one_lane_unless_hosts_are_few_and_a_large_one_has_one_for_each_core() {
+        for (hosts, workers, lanes) in [(2, 2, 4), (8, 2, 4), (32, 16, 1), (1000, 1, 1)] {
+            let plan = plan(hosts, workers, 12);
+            assert_eq!([1 << 20, 4 << 20, 5 << 30].map(|bytes| plan.lanes_for(bytes)), [1, lanes, 12]);
         }
     }
 
