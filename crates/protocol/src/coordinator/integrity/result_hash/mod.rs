@@ -31,7 +31,7 @@ use crate::audit::{Audit, Coverage, Finding, SMALL_STATE_BYTES};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
-use crate::coordinator::durability::Protection;
+use crate::coordinator::durability::{Protection, ReportedHashes};
 use crate::coordinator::shared::lateness::usual_lateness;
 use crate::job_state::{Cause, Contest, Dispute, JobState, Replay};
 use crate::message::ToHost;
