@@ -25,8 +25,19 @@ STEP_PATH = [
     ),
     scripted(
         "whole-hash-stays-on-its-host",
-        [Edit("protocol/src/host/integrity/result_hashes.rs", "self.sum.or(self.whole)", "self.sum")],
+        [Edit("protocol/src/host/integrity/result_hashes.rs", "if is_kept {", "if false {")],
         "a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too",
+    ),
+    scripted(
+        "snapshot-ignores-a-lone-earlier-hash",
+        [
+            Edit(
+                "protocol/src/coordinator/durability/snapshots/proof.rs",
+                "(!may_be_borrowed).then(",
+                "(may_be_borrowed && false).then(",
+            )
+        ],
+        "nor_does_such_a_change_get_into_the_last_snapshot",
     ),
     scripted(
         "hash-given-up-with-a-step",

@@ -84,7 +84,7 @@ pub enum ToAgent {
     /// It has then hashed all of that result, which is small, before its loop got it.
     HashedWhole {
         attempt: AttemptId,
-        hash: u64,
+        hashes: Hashes,
     },
     /// It had rank 0 in a step that it is about to apply.
     Scalars(crate::scalars::Scalars),

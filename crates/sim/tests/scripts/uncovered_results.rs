@@ -187,9 +187,19 @@ fn rely_on_the_first_worker(job: &mut Script, kept: &'static [usize]) {
     (0..12).filter(|host| !kept.contains(host)).for_each(|host| job.power_off_host(host));
 }
 
-fn change_on_two_hosts(job: &mut Script, block: usize) {
-    for (host, worker) in [(0, 0), (0, 1), (2, 0), (2, 1)] {
-        job.make_change_state(host, worker, block);
+/// For each block, the loops change it, and one or two hosts are left, with or without the workers that have hashed all of it.
+fn after_a_change_and_a_mass_loss(last_step: Option<u64>, expect: fn(&mut Script)) {
+    let losses: [(&[usize], usize); 4] = [(&[0, 2], 0), (&[0, 2], 2), (&[0], 0), (&[0], 1)];
+    for (block, (kept, lost_hashers)) in (0..4).flat_map(|block| losses.map(|it| (block, it))) {
+        Setup { last_step, timings: 1, ..small_state_on_hosts_of_two() }.play(|job| {
+            run_into_step_six(job);
+            for (host, worker) in kept.iter().flat_map(|host| [(*host, 0), (*host, 1)]) {
+                job.make_change_state(host, worker, block);
+            }
+            rely_on_the_first_worker(job, kept);
+            kept.iter().take(lost_hashers).for_each(|host| job.kill_worker(*host, 0));
+            expect(job);
+        });
     }
 }
 
@@ -208,29 +218,15 @@ fn one_member_of_each_host_hashes_a_small_result_whole_and_nobody_replays_after_
 
 #[test]
 fn a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too() {
-    for (block, lost) in (0..4).flat_map(|block| [(block, 0), (block, 1), (block, 2)]) {
-        Setup { timings: 1, ..small_state_on_hosts_of_two() }.play(|job| {
-            run_into_step_six(job);
-            change_on_two_hosts(job, block);
-            rely_on_the_first_worker(job, &[0, 2]);
-            [0, 2].into_iter().take(lost).for_each(|host| job.kill_worker(host, 0));
-            expect_the_change_to_be_refused(job);
-        });
-    }
+    after_a_change_and_a_mass_loss(None, expect_the_change_to_be_refused);
 }
 
+/// The oracle compares every snapshot with its step's result.
 #[test]
 fn nor_does_such_a_change_get_into_the_last_snapshot() {
-    for (block, lost) in (0..4).flat_map(|block| [(block, 0), (block, 1), (block, 2)]) {
-        Setup { last_step: Some(6), timings: 1, ..small_state_on_hosts_of_two() }.play(|job| {
-            run_into_step_six(job);
-            change_on_two_hosts(job, block);
-            rely_on_the_first_worker(job, &[0, 2]);
-            [0, 2].into_iter().take(lost).for_each(|host| job.kill_worker(host, 0));
-            // The oracle compares every snapshot with the step's result.
-            job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
-        });
-    }
+    after_a_change_and_a_mass_loss(Some(6), |job| {
+        job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6))
+    });
 }
 
 #[test]

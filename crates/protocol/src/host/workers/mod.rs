@@ -372,8 +372,8 @@ impl Host {
                 }
                 return;
             }
-            ToAgent::HashedWhole { attempt, hash } => {
-                if self.crew.0.len() > 1 && self.result_hashes.keep_whole_hash(cx, attempt, hash) {
+            ToAgent::HashedWhole { attempt, hashes } => {
+                if self.crew.0.len() > 1 && self.result_hashes.keep_whole_hash(cx, serial, attempt, hashes) {
                     for other in self.crew.0.iter().filter(|other| **other != serial) {
                         cx.tell(*other, ToWorker::HashedOnHost(attempt));
                     }

@@ -105,6 +105,15 @@ impl Proof {
         finding.filter(|finding| !matches!(finding, Finding::Agreed(_)))
     }
 
+    /// The veterans, if they agree on another state than `reported`, which is from before the loops got it but has only one
+    /// voter. Either that one has drifted, or the loops have changed a block that they had not hashed. A replay shows which.
+    pub fn tie_with(&self, job: &JobState, reported: u64) -> Option<Finding> {
+        let veterans = self.answers().filter(|_| self.comparison == Comparison::Whole)?.of_veterans(job);
+        let common = veterans.sum().filter(|common| *common != reported)?;
+        let may_be_borrowed = self.unborrowed.of_veterans(job).is_empty();
+        (!may_be_borrowed).then(|| Finding::Tied(veterans.workers().map(|worker| (worker, common)).collect()))
+    }
+
     /// `known` is the hash of the step's result, if it is saved or the next step's members have agreed on it.
     ///
     /// | comparison | the workers asked | `known` | the copy must have |

@@ -340,6 +340,10 @@ impl Taking {
                 _ => Ok(None),
             };
         }
+        let unconfirmed = newest.unconfirmed.filter(|_| known.is_none() && step == record.agreed);
+        if let Some(tie) = unconfirmed.and_then(|hash| self.proof.tie_with(record, hash)) {
+            return Err(Failure::Drifted(tie));
+        }
         match self.proof.verdict(record, known, copied) {
             Verdict::Proved(hash) => Ok(Some(hash)),
             Verdict::MayBeBorrowed(hash) => self.judge_borrowed(cx, newest, hash),

@@ -50,7 +50,6 @@ pub struct ResultHashes {
     audit: Audit,
     coverage: Coverage,
     /// The sum of the first reports that covered every block. The hosts are sent it, and repeat it to a new leader.
-    /// Until then, it is one member's hash of all of a small result, if the others on its host rely on that.
     first_sum: Option<u64>,
     /// Of workers that have replayed the step.
     replays: BTreeSet<u64>,
