@@ -54,7 +54,8 @@ impl Host {
         let job = &self.cx.job;
         // A contest opens no attempt, so a restored ledger may have this one and still lack it.
         let is_same = job.attempt == inquiry.attempt && job.contest.is_none();
-        let is_sought = inquiry.undecided_attempt == Some(job.last_agreed);
+        let is_sought =
+            inquiry.undecided_attempt == Some(job.last_agreed) || inquiry.undecided_term == Some(job.commit.ballot());
         let is_known = !is_sought && (is_same || job.attempt.index < inquiry.attempt.index);
         let inventory = Inventory {
             has_followed: job.job.is_some(),
@@ -80,12 +81,15 @@ impl Host {
         Some(self.attempt.as_ref()?.results()?.attempt)
     }
 
-    /// Whether this host's answer would settle the record's [undecided attempt](JobState::undecided_attempt). Following that
-    /// term would make its workers drop a step, or hear that it is refused although it may yet be adopted.
+    /// Whether this host's answer would settle the record's [undecided attempt](JobState::undecided_attempt) or term. Following that
+    /// leader would make its workers drop a step, or hear that it is refused although it may yet be adopted.
     fn can_decide_attempt(&self, record: &JobState) -> bool {
-        let Some(attempt) = record.undecided_attempt else { return false };
+        let (job, voted) = (&self.cx.job, self.voted_attempt());
+        let knows_attempt = record.undecided_attempt.is_some_and(|it| job.last_agreed == it || voted == Some(it));
+        let knows_term =
+            record.undecided_term == Some(job.commit.ballot()) && (job.agreed > record.agreed || voted.is_some());
         let has_state = self.workers.values().any(|worker| worker.applied() >= Some(record.commit.step));
-        has_state && (self.cx.job.last_agreed == attempt || self.voted_attempt() == Some(attempt))
+        has_state && (knows_attempt || knows_term)
     }
 
     pub(super) fn handle_welcome(&mut self, link: Link, record: JobState, store: Option<String>) {

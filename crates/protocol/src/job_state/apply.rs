@@ -100,7 +100,7 @@ impl JobState {
         (self.dispute, self.contest) = (Dispute::None, None);
         self.dropped_replays.clear();
         self.newcomers.clear();
-        self.undecided_attempt = None;
+        (self.undecided_attempt, self.undecided_term) = (None, None);
         self.assignment.by_rank.clear();
         (self.finished, self.closed, self.deserted) = (false, false, false);
         self.forecast.take_if(|forecast| !forecast.loss.is_nothing());
@@ -163,7 +163,9 @@ impl JobState {
         self.limits = proposal.limits.unwrap_or(self.limits);
         self.stopped |= proposal.stop;
         self.finished &= proposal.join.is_empty();
-        self.undecided_attempt.take_if(|_| !proposal.join.is_empty());
+        if !proposal.join.is_empty() {
+            (self.undecided_attempt, self.undecided_term) = (None, None);
+        }
         self.closed &= self.finished;
 
         let (step, reason) = (self.agreed.next(), proposal.reason.clone());

@@ -19,6 +19,7 @@ pub use self::results::{Contest, Dispute, Replay};
 use crate::commit::{CommitRecord, ResultHash};
 use crate::cursor::{Cursor, Pace, SampleAssignment};
 use crate::format::Format;
+use crate::lineage::Ballot;
 use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership};
 use crate::non_finite::NonFiniteHistory;
@@ -155,6 +156,9 @@ pub struct JobState {
     /// the leader start again, until another worker has the job's state. See `coordinator/recovery/released.rs`.
     #[serde(default)]
     pub undecided_attempt: Option<AttemptId>,
+    /// The same for all further steps of this earlier term, whose last entries the ledger has lost.
+    #[serde(default)]
+    pub undecided_term: Option<Ballot>,
 }
 
 impl JobState {

@@ -27,6 +27,8 @@ pub struct Inquiry {
     pub attempt: AttemptId,
     /// See [`JobState::undecided_attempt`].
     pub undecided_attempt: Option<AttemptId>,
+    /// See [`JobState::undecided_term`].
+    pub undecided_term: Option<Ballot>,
     /// The origins of pieces of later steps that its ledger has begun and given up. Such pieces are reported apart.
     pub given_up: Vec<u64>,
     /// The attempts of reserves that only the [hash archive](crate::hash_archive) can judge.

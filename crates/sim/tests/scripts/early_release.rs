@@ -5,7 +5,7 @@ use instep_protocol::coordinator::SaveMode;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToHost;
-use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn advancing() -> Setup {
     let setup = Setup { store: true, late_hosts: 1, finish: Finish::Advance, state_bytes: 1 << 30, ..Setup::default() };
@@ -121,6 +121,36 @@ fn it_keeps_the_step_if_it_has_the_only_state() {
                 job.start_coordinator(0);
             }
             job.run_for(secs(10));
+            job.end(pause);
+            job.run_until_committed(9);
+            assert_eq!(reloads(job), 0);
+        });
+    }
+}
+
+/// See journal/bugs/only-state-ahead-of-an-old-ledger.md.
+#[test]
+fn it_also_keeps_it_if_the_ledger_comes_back_old_or_empty() {
+    for (is_empty, takeovers) in [(false, 1), (true, 1), (true, 2)] {
+        advancing().play(|job| {
+            job.run_until_committed(1);
+            let backup = if is_empty { LedgerBackup::EMPTY } else { job.back_up_ledger() };
+            let holds = release_to(job, &[1]);
+            let pause = job.pause_host(1);
+            [0, 2].into_iter().for_each(|host| job.lose_disk(host));
+            job.damage_store(|store| store.objects.clear());
+            job.damage_disk(1, |disk| disk.pieces.clear());
+            job.kill_coordinator(0);
+            holds.into_iter().for_each(|hold| job.discard(hold));
+            job.restore_ledger(backup);
+            job.start_coordinator(0);
+            job.start_host(3);
+            job.run_for(secs(15));
+            if takeovers == 2 {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+                job.run_for(secs(10));
+            }
             job.end(pause);
             job.run_until_committed(9);
             assert_eq!(reloads(job), 0);

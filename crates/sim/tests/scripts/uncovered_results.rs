@@ -182,7 +182,9 @@ fn rely_on_the_first_worker(job: &mut Script, kept: &'static [usize]) {
     job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
     let whole_hashes = job.count("results hashed whole by one of many members");
     (0..12).for_each(|host| job.delay_worker(host, 1, ms(20)));
-    job.run_until("the step is applied", |job| (0..12).all(|host| job.applied_on(host) == [Step(6); 2]));
+    job.run_until("the step is applied", |job| {
+        (0..12).all(|host| job.applied_on(host).iter().all(|step| *step == Step(6)))
+    });
     assert_eq!(job.count("results hashed whole by one of many members"), whole_hashes + 12);
     (0..12).filter(|host| !kept.contains(host)).for_each(|host| job.power_off_host(host));
 }
@@ -227,6 +229,24 @@ fn nor_does_such_a_change_get_into_the_last_snapshot() {
     after_a_change_and_a_mass_loss(Some(6), |job| {
         job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6))
     });
+}
+
+/// Their loops have not ended, so nothing else suggests that the state may be borrowed.
+#[test]
+fn nor_into_one_that_too_few_members_save() {
+    for block in 0..4 {
+        let setup = Setup { workers_per_host: 3, min_workers: 3, timings: 1, ..small_state_on_hosts_of_two() };
+        Setup { save: SaveMode::Snapshots, ..setup }.play(|job| {
+            job.run_until("step 5 is agreed", |job| job.ledger().agreed == Step(5));
+            job.run_for(ms(200));
+            (0..3).for_each(|worker| job.make_change_state(0, worker, block));
+            job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
+            (0..12).for_each(|host| job.delay_worker(host, 2, ms(20)));
+            rely_on_the_first_worker(job, &[0]);
+            job.pause_worker(0, 0);
+            job.run_for(secs(30));
+        });
+    }
 }
 
 #[test]

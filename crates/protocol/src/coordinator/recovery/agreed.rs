@@ -56,7 +56,7 @@ impl Recovery {
     /// The agreed steps after `commit` that the hosts can still save.
     pub(super) fn held_steps(&self, cx: &Context, commit: &CommitRecord) -> Vec<Arc<AgreedStep>> {
         let mut steps = self.held_steps_of_known_state(cx, commit);
-        steps.extend(self.late_step(cx, commit, &steps));
+        steps.extend(self.late_steps(cx, commit, &steps).unwrap_or_default());
         steps
     }
 

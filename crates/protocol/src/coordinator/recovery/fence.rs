@@ -133,6 +133,8 @@ impl Recovery {
         let mut state = resume::resume(&cx.job, known, Arc::new(fence), steps);
         let unchanged = known.filter(|known| known.last_agreed == state.last_agreed && !is_new_generation);
         state.undecided_attempt = unchanged.and_then(|known| self.undecided_attempt(known, &commit));
+        let keeps_known_steps = !is_new_generation && !is_cut && (known.is_none() || unchanged.is_some());
+        state.undecided_term = self.undecided_term(cx, known, &commit).filter(|_| keeps_known_steps);
         // Attempts don't show which of these is the newest. The leader reads the objects again.
         state.damaged = self.states.values().chain([&cx.job]).flat_map(|it| &it.damaged).copied().collect();
         if let Some(mut reserve) = reserve {

@@ -186,6 +186,7 @@ impl Recovery {
             newest,
             attempt,
             undecided_attempt: job.undecided_attempt,
+            undecided_term: job.undecided_term,
             given_up,
             sought_hashes,
             sought_descents,
