@@ -106,3 +106,26 @@ fn it_is_kept_if_that_host_needs_three_seconds_to_notice_that_its_leader_has_gon
 fn it_is_kept_if_that_host_reaches_the_new_leader_at_once() {
     lose_the_members_and_the_leader_beside_a_new_host(Duration::ZERO);
 }
+
+/// Only the step that is given up has a hash of the last committed result. See journal/bugs/hash-given-up-with-a-step.md.
+#[test]
+fn a_lone_successor_replays_once_if_the_members_had_agreed_on_a_further_step() {
+    Setup { hosts: 2, late_hosts: 1, min_workers: 1, store: true, compute: ms(100), ..advancing() }.play(|job| {
+        job.run_until_committed(3);
+        let committed = job.status().agreed.0 + 1;
+        job.run_until("a step is agreed", |job| job.status().agreed.0 == committed);
+        let pauses = [0, 1].map(|host| job.pause_worker(host, 0));
+        job.run_until("it is committed", |job| job.status().committed.0 == committed);
+        let puts = job.hold(|it| matches!(it, Request::Put { .. }));
+        pauses.into_iter().for_each(|pause| job.end(pause));
+        job.run_until("the next step is agreed", |job| job.ledger().agreed.0 > committed);
+        (0..2).for_each(|host| job.kill_host(host));
+        job.discard(puts);
+        let commit = job.ledger().commit.clone();
+        assert_eq!(commit.hash_after(commit.step, commit.position().attempt), None);
+        let loads = job.count("snapshots loaded");
+        job.start_host(2);
+        job.run_until_committed(committed + 3);
+        assert_eq!(job.count("snapshots loaded"), loads + 1);
+    });
+}
