@@ -27,7 +27,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+os.environ["OMP_NUM_THREADS"] = "1"  # The check trains some models itself, and a pool of threads crawls under load.
 
+import aimed
 import jobs
 import paths
 import procedures
@@ -43,7 +45,7 @@ TOOLS = INSTEP, "etcd", "s3_server", "unshare", "nsenter", "ip", "nft", "tc", "t
 
 
 def plan(chance):
-    everything = jobs.plan(chance) | procedures.plan() | paths.plan()
+    everything = jobs.plan(chance) | procedures.plan() | paths.plan() | aimed.plan()
     return dict(sorted(everything.items(), key=lambda item: callable(item[1][1])))  # The long campaigns begin first.
 
 

@@ -81,6 +81,11 @@ pub enum ToAgent {
         attempt: AttemptId,
         hashes: Hashes,
     },
+    /// It has then hashed all of that result, which is small, before its loop got it.
+    HashedWhole {
+        attempt: AttemptId,
+        hashes: Hashes,
+    },
     /// It had rank 0 in a step that it is about to apply.
     Scalars(crate::scalars::Scalars),
     /// Its loop goes further than the finished job did, so it waits for the state.
@@ -140,8 +145,6 @@ pub struct AttemptStart {
     /// Some members took part in the last step, and have hashed its result. One that has replayed it
     /// after a dispute doesn't count.
     pub has_veterans: bool,
-    /// See [`crate::job_state::JobState::defers_audit`].
-    pub defers_audit: bool,
     /// If nothing changes, each later step deals this many samples before the worker's, to it, and after.
     pub seat: [u64; 3],
     /// The same for a last step that has fewer samples.
@@ -269,6 +272,8 @@ pub enum ToWorker<B> {
     CompareInitialState(u64),
     /// The job has a hash of all of this attempt's result, so the loop may have the state.
     ResultCovered(AttemptId),
+    /// This host has another member's [`ToAgent::HashedWhole`], so the worker needn't take such a hash itself.
+    HashedOnHost(AttemptId),
     /// See [`crate::message::ToHost::SnapshotFailed`].
     SnapshotFailed {
         is_unproved: bool,
@@ -365,6 +370,7 @@ impl<B> ToWorker<B> {
             Self::CompareInitialState(hash) => ToWorker::CompareInitialState(hash),
             Self::FailingSamples(samples) => ToWorker::FailingSamples(samples),
             Self::ResultCovered(attempt) => ToWorker::ResultCovered(attempt),
+            Self::HashedOnHost(attempt) => ToWorker::HashedOnHost(attempt),
             Self::Drifted => ToWorker::Drifted,
             Self::HashResult { attempt, step } => ToWorker::HashResult { attempt, step },
             Self::Unconfirmed => ToWorker::Unconfirmed,

@@ -66,8 +66,6 @@ pub struct Worker {
     /// dispute. A dispute that begins then may be about this state, whether or not its hash was reported.
     outlived_members: Option<AttemptId>,
     doubt: Option<Doubt>,
-    /// It has been told to replay this attempt, and to report the hash of the result.
-    must_report: Option<AttemptId>,
     /// What `JobState::repeats_of` said when it was last given a step.
     repeats: usize,
     checks: StateChecks,
@@ -234,6 +232,7 @@ fn shows_state(message: &ToAgent) -> bool {
         message,
         ToAgent::Close { .. }
             | ToAgent::Hashed { .. }
+            | ToAgent::HashedWhole { .. }
             | ToAgent::Replayed { .. }
             | ToAgent::HashedForSnapshot { .. }
             | ToAgent::Copied { .. }
@@ -345,7 +344,7 @@ impl Host {
                 }
             }
             ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed } => {
-                // The leader must first know whether this worker could have missed a change.
+                // The snapshot is judged by the hashes from before the loops got the state.
                 self.result_hashes.report(cx);
                 self.result_hashes.handle_answer(cx, serial, snapshot, (!may_be_borrowed).then_some(hashes));
                 if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
@@ -370,6 +369,14 @@ impl Host {
                 // One message serves all of the host's members. If some are slow, the next tick sends the others'.
                 if self.result_hashes.count() >= self.crew.0.len() {
                     self.result_hashes.report(cx);
+                }
+                return;
+            }
+            ToAgent::HashedWhole { attempt, hashes } => {
+                if self.crew.0.len() > 1 && self.result_hashes.keep_whole_hash(cx, serial, attempt, hashes) {
+                    for other in self.crew.0.iter().filter(|other| **other != serial) {
+                        cx.tell(*other, ToWorker::HashedOnHost(attempt));
+                    }
                 }
                 return;
             }
