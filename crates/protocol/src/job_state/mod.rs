@@ -19,6 +19,7 @@ pub use self::results::{Contest, Dispute, Replay};
 use crate::commit::{CommitRecord, ResultHash};
 use crate::cursor::{Cursor, Pace, SampleAssignment};
 use crate::format::Format;
+use crate::lineage::Ballot;
 use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership};
 use crate::non_finite::NonFiniteHistory;
@@ -87,7 +88,7 @@ pub struct JobState {
     pub farewells: VecDeque<(HostId, AttemptId)>,
     /// Without a store, the members' hashes of the last two results before each such removal. A host that was cut off may
     /// offer one of those states as a [`Reserve`] long after the log has lost its hash. So may a spare that has stopped
-    /// following, for which those of the last four seconds are kept.
+    /// following, for which those of the last four seconds are kept. Any job may have an [inherited hash](Self::inherited_hash).
     pub farewell_hashes: VecDeque<ResultHash>,
     /// A spare has stopped following during the newest step. Its links may have that result, so that hash is kept too.
     pub has_lost_listener: bool,
@@ -155,6 +156,9 @@ pub struct JobState {
     /// the leader start again, until another worker has the job's state. See `coordinator/recovery/released.rs`.
     #[serde(default)]
     pub undecided_attempt: Option<AttemptId>,
+    /// The same for all further steps of this earlier term, whose last entries the ledger has lost.
+    #[serde(default)]
+    pub undecided_term: Option<Ballot>,
 }
 
 impl JobState {

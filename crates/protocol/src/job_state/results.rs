@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::JobState;
 use crate::audit::Audit;
-use crate::{HostId, Step, WorkerId};
+use crate::{Epoch, HostId, Step, WorkerId};
 
 /// Hashes of the last agreed step's result that differ, while no replay can show which is right.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,7 +98,13 @@ impl JobState {
     /// Whether the last agreed step had more than one member. If its epoch is forgotten, it may have had.
     pub fn had_several_members(&self) -> bool {
         let Some(step) = self.step(self.agreed) else { return false };
-        self.history.iter().rfind(|note| note.epoch == step.epoch).is_none_or(|note| note.members > 1)
+        !self.had_one_member(step.epoch)
+    }
+
+    /// Whether the history or the commit record says that of this epoch.
+    pub fn had_one_member(&self, epoch: Epoch) -> bool {
+        let note = self.history.iter().rfind(|note| note.epoch == epoch);
+        note.map_or(self.commit.lone_epoch == Some(epoch), |note| note.members <= 1)
     }
 
     /// Whether workers that replay the last agreed step are to hash its result, since one of its members at most is left.
@@ -116,6 +122,7 @@ impl JobState {
         let attempt = if step == self.agreed { Some(self.last_agreed) } else { self.step(step).map(|it| it.attempt) };
         let saved = self.commit.result_hash.filter(|saved| Some(saved.attempt) == attempt);
         let proved = self.commit.snapshot.as_ref().filter(|it| it.step == step).map(|it| it.state_hash);
+        let saved = saved.or_else(|| self.inherited_hash().filter(|_| step == self.agreed));
         self.step(step.next()).map(|next| next.state_hash).or(proved).or(saved.map(|saved| saved.hash))
     }
 }

@@ -29,6 +29,10 @@ impl Baseline {
         self.of(Duty::Whole).or(self.all().next().map(|(_, hashes)| hashes))
     }
 
+    pub fn is_first_of(&self, duty: Duty) -> bool {
+        self.first.is_some_and(|(first, _)| first == duty)
+    }
+
     pub fn has_whole_result(&self) -> bool {
         self.whole_result.is_some()
     }
@@ -41,11 +45,11 @@ impl Baseline {
     }
 
     /// Hashes all of that result too, at no cost to later comparisons.
-    pub fn hash_whole_result<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
-        if self.whole_result.is_none() {
-            self.whole_result = Some(process.audit(step, Duty::Whole)?);
+    pub fn hash_whole_result<P: Process>(&mut self, process: &mut P, step: Step) -> Result<Hashes, P::Error> {
+        match self.whole_result {
+            Some(hashes) => Ok(hashes),
+            None => Ok(*self.whole_result.insert(process.audit(step, Duty::Whole)?)),
         }
-        Ok(())
     }
 
     /// Has every later comparison use the hash of all of that result, since nobody else may have a hash of some part.
