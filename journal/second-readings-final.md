@@ -59,6 +59,8 @@ These changed tests that were written after 759261fb. By the rule on fault tests
 | `a6f5a50b` | The samples of api.md and pytorch.md go, and so do their cases. | Accepted. The README's samples still run, and so does the test that every page's samples are run. |
 | `e796b772` | The planner's unit test has the new cuts of a wide fleet. | Accepted. It is no fault test, and is as exact. |
 | `972df236` | The oracle lets a reserve bring back agreed steps, and takes the kept steps from the newest term. | Accepted, by reading. A loss that an operator accepted still stands, and the steps that come back are judged like any others. If a recovery ever began a lower term, the oracle would go on demanding the older kept steps. |
+| `58320ee8` | The scripts for lost hashers demand that nobody replays, and the oracle's excuse goes. | Accepted, and stricter. An expected failure now passes. |
+| `bdef21bb` | A unit test has the new numbers of lanes. | Accepted. It is no fault test, and is as exact. |
 
 `08ea5657` makes the drill hold a fault that would destroy a second etcd disk until the first member votes again. That can delay one fault of `test_faults_on_control_machines`. It is accepted as `9261a096` is, and a fault that is still held at the end fails the drill.
 

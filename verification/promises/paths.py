@@ -7,6 +7,7 @@ As in jobs.py, `job.control` leaves a job's trigger out.
 import bisect
 import collections
 import contextlib
+import functools
 import math
 import os
 import signal
@@ -22,7 +23,7 @@ from jobs import PATIENT, not_again, unless_control
 
 BY_SNAPSHOT, TO_SNAPSHOTS, TO_THE_LOG = "commits by snapshot", "a switch to snapshots", "a switch to the log"
 DELEGATES, ZONES, LANES, EARLY = "delegates", "zones", "several lanes", "a step that is released before the ledger has it"
-UNCOVERED, FROM_MEMORY, HERD = "a replay for lost hashers", "a join from memory", "a herd"
+UNCOVERED, FROM_MEMORY, HERD = "a result whose hashers are lost", "a join from memory", "a herd"
 EVALUATION, NOTICE, MIGRATION, BUDGET = "a shared evaluation", "a notice in a file", "a migration", "a full budget"
 KEPT, FORK, RELAYED = "an export of a kept step", "a fork", "a member that is heard through another host"
 # These say only that nothing changes on a path, so they hold if a record that took it breaks no other.
@@ -154,20 +155,19 @@ def released_step(job):
     job.end()
 
 
-def hashers_are_lost(job, trouble=None):
-    """Nine hosts of twelve are killed before they have hashed a step, so that some block of its result has no hash."""
-    first, others = job.hosts[0], job.hosts[3:]
+def hashers_are_lost(job, trouble=None, left=3):
+    """Most hosts of twelve are killed before they have hashed a step, so that some block of its result has no hash."""
+    first, others = job.hosts[0], job.hosts[left:]
     job.note("allow", type="UsageError") if trouble == "change" else None
     job.begin()
     step = job.hold() + 1
     orders = {"drift": {"drift": [job.worker(first)["by"], step]}, "change": {"change": step}, None: {}}[trouble]
     if not job.control:
         job.order(stall=[[host.name for host in others], step], **orders)
-        job.need(lambda: len(job.newest("stall")) >= len(others), "the others to wait in `apply`")
+        job.need(lambda: len(job.newest("stall")) >= len(others) * job.each, "the others to wait in `apply`")
         time.sleep(1)
     with job.killed(others) as text:
-        job.order(**{} if job.control else {"stall": [[], step]})
-        if until(lambda: job.control or "who were to hash" in job.reason(), 10) and not job.control:
+        if not job.control and all(event["step"] < step for event in job.newest("apply", hosts=others)):
             job.note("path", name=UNCOVERED)
         job.order()
         time.sleep(10)
@@ -492,6 +492,11 @@ def plan():
         f"hashers_are_lost_after_a_{trouble}": (dict(twelve), lambda job, it=trouble: hashers_are_lost(job, it))
         for trouble in ("drift", "change")
     }
+    for trouble in None, "drift", "change":
+        # With two workers, one hashes the whole result for its host. With 36 MB, all wait for the leader's sum.
+        for name, layout, left in ("pairs", dict(each=2), 2), ("large", dict(size=9_000_000), 3), ("alone", {}, 1):
+            faults = functools.partial(hashers_are_lost, trouble=trouble, left=left)
+            variants[f"hashers_{name}" + f"_{trouble}" * bool(trouble)] = twelve | layout, faults
     unlogged = dict(hosts=4, store="s3", size=1_000_000, flags=f"{PATIENT} {snapshots}", takes=[FROM_MEMORY, BY_SNAPSHOT])
     variants["joins_without_a_log"] = unlogged, joins_from_memory
     variants["joiner_is_left_alone"] = dict(unlogged, hosts=3, compute=0.1), joiner_is_left_alone
