@@ -32,6 +32,14 @@ Fragments were given the names that they lack. Every flag of every command still
 | A stream resumes at its row group | 14 streams with filters, maps, batches, casts, concatenation and empty groups, from every third item | All gave the items of a plain read. |
 | Lightning's counts and torchmetrics | Three sizes that divide neither by the accumulation nor by the step, on two workers | The sums, the mean, the accuracy and the number of steps were exact. |
 | Hung members are killed once another has joined | Four members work between steps for longer than their `timeout`, and one host joins. | All four are restarted, as the manual says. Inside `job.evaluate` none is. |
+| A worker is killed 20 s after a notice | The store's data is destroyed during an evaluation of 30 s, and every host gets its notice. Twice one host is lost first. | The hosts put the data back before they left. |
+| P2's fix, `b96e46bd` | Five late writes. Coordinators that are restarted in turn, 0.8 to 3 s apart. | The job went on each time, and no such restart lifted the stop. |
+| P1's fix, `14764bd0` | Both jobs, with a new seed | Both held. |
+| A snapshot's pages are kept | 80 MB, committed by snapshot, through five losses of one or all hosts | Held. |
+| Nobody replays for lost hashers | 9 to 11 of 12 hosts are lost in `apply`, with one or two workers each, and 16 or 36 MB. A survivor drifts, or the loops change the state, or neither. | All 12 jobs held, with the judge's two further excuses removed. Only a sole survivor replayed. |
+| A lone replay is not repeated | `joiner_is_left_alone`, which had needed that excuse | Held without it. |
+
+A campaign of 52 hosts with delegates, which is wide enough for a grid of two levels and for two groups, held through 25 faults.
 
 ## The review's own mistakes
 The first limit on the bytes between zones was that for f32, and the job sends int32. The first form of `released_to_some` took a receipt after a takeover for an early one.
