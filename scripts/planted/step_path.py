@@ -14,6 +14,17 @@ STEP_PATH = [
         "whichever_voter_returns_first_decides_an_undecided_attempt",
     ),
     scripted(
+        "old-ledger-gives-the-only-state-up",
+        [
+            Edit(
+                "protocol/src/host/following.rs",
+                "(knows_attempt || knows_term)",
+                "(knows_attempt || knows_term && false)",
+            )
+        ],
+        "it_also_keeps_it_if_the_ledger_comes_back_old_or_empty",
+    ),
+    scripted(
         "released-without-a-store",
         [Edit("protocol/src/early_release.rs", "self.commit.store.is_some()", "true")],
         "no_step_is_released_early_without_a_store_or_in_commit",
@@ -37,7 +48,7 @@ STEP_PATH = [
                 "(may_be_borrowed && false).then(",
             )
         ],
-        "nor_does_such_a_change_get_into_the_last_snapshot",
+        "nor_into_a_kept_step_that_too_few_members_save",
     ),
     scripted(
         "hash-given-up-with-a-step",

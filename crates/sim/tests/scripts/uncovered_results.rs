@@ -3,6 +3,7 @@
 
 use instep_protocol::Step;
 use instep_protocol::coordinator::SaveMode;
+use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToLeader;
 use instep_sim::script::{Request, Script, Setup, ms, secs};
@@ -233,12 +234,11 @@ fn nor_does_such_a_change_get_into_the_last_snapshot() {
 
 /// Their loops have not ended, so nothing else suggests that the state may be borrowed.
 #[test]
-fn nor_into_one_that_too_few_members_save() {
+fn nor_into_a_kept_step_that_too_few_members_save() {
     for block in 0..4 {
         let setup = Setup { workers_per_host: 3, min_workers: 3, timings: 1, ..small_state_on_hosts_of_two() };
-        Setup { save: SaveMode::Snapshots, ..setup }.play(|job| {
-            job.run_until("step 5 is agreed", |job| job.ledger().agreed == Step(5));
-            job.run_for(ms(200));
+        Setup { keep: Some(KeepPolicy { every: 6, last: 3 }), ..setup }.play(|job| {
+            run_into_step_six(job);
             (0..3).for_each(|worker| job.make_change_state(0, worker, block));
             job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
             (0..12).for_each(|host| job.delay_worker(host, 2, ms(20)));
