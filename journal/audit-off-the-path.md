@@ -1,42 +1,58 @@
 # Taking the audit off the step's path
 
 ## The problem
-After `apply`, each member hashed its share of the state. Then it either hashed the whole state, if that had at most 32 MiB, or waited until the leader had
-everybody's hashes. Only then did its loop get the state. So 512 workers with 12 MiB each read 6 GB more in every step, and workers with a larger state all waited
-for the slowest `apply`. Both served one rare case: every hasher of some block is lost before it has reported, and the loops then change that block unseen.
+After `apply`, each member hashes its share of the state. In 759261fb it then hashed the whole state, if that had at most 32 MiB, or waited until the leader had
+a hash of every block. Only then did its loop get the state. So 512 workers with 12 MiB each read 6 GB more in every step, which is 22% of the machine's processor time.
+Both serve one rare case: every hasher of some block is lost before it has reported, and the loops then change that block unseen.
+
+Such a change shows only against a hash of that block from before the loops got it. A survivor can take that hash, wait for it, or compute it again by a replay. We found no fourth way.
 
 ## The options
-| option | verdict |
-| --- | --- |
-| Hash the share on another thread, behind the loop | It would race with the loop, whose changes are what the hash is to find. |
-| Believe the survivors if a block has no hash | A change by the loops would get into the model unseen. |
-| Hash each block on three hosts in place of two | Not built. It makes every share half as large again, on the path, and only makes the replay rarer. Two hashers are half of the ranks apart, so with twelve hosts they never share one. Among 512 workers with 12 MiB, each block has ten anyway. |
-| **Go on at once, and replay the step in the rare case** | Chosen. |
+The times are median steps without faults on a quiet Zen 3 with 32 cores, in single runs of 6 to 8 s. The two columns for each job are two sittings, which differ by a few ms.
+The switches are in 84061433 and d82b1653, which are merged without their changes.
+
+| option | main job, ms | | medium.toml, ms | | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 759261fb | 335.7 | | | | |
+| Go on at once, and have one member replay in the rare case: the *deferred audit* | 319.9 | 322.6 | 386 | | Built in 9c2f5e5a, and removed. See below. |
+| Every member hashes a small state whole, on three threads | 402.8 | | | | The caller waits for threads that wait for a core. |
+| The same on one thread | 343.3 | | 425, with a limit of 128 MiB | | Slower than 759261fb. It would have cost six points of goodput. |
+| Wait for a hash of every block | | | 440 | 403 | **Kept for large states.** |
+| **The first member of each host to end `apply` hashes a small state whole** | | 324.5 | | 400, with a limit of 128 MiB | **Chosen.** The limit stays at 32 MiB. |
+| Hash on another thread, behind the loop | | | | | It would race with the loop, whose changes are what the hash is to find. |
+| Believe the survivors if a block has no hash | | | | | A change by the loops would get into the model unseen. |
+| More hashers for each block | | | | | It only makes the case rarer. waves.toml has seven, and lost them all. |
+
+The machine's own host was busy during the first sitting's runs of medium.toml.
+
+## Why the deferred audit went
+It made a healthy survivor reload, [against promise D7](bugs/drill-fails-for-a-replay-of-lost-hashers.md). It also [took a sole survivor's drift for a change](bugs/drift-taken-for-a-change.md) at any size of state.
+With it went a part of the leader, a message, a state of the host's workers, and an excuse in the simulator's oracle.
 
 ## The design
-With a store, and no host that has more than a twelfth of the members, a member goes on as soon as it has hashed its share (`JobState::defers_audit`). If the next step ends
-and a block still has no hash from before the loops, the leader holds that step's agreement, and any snapshot, until one worker has replayed the step
-(`coordinator/integrity/uncovered_result.rs`). While steps are committed by snapshot, the hosts have the results in memory, so the replay needs no other rule.
-If the saved data can't be read, the members have the only state, and are believed if they agree.
+A host is what is lost, so one whole hash on each host is enough. A member with a small state looks at its messages once, without waiting. Unless its host has such a hash already, it takes one.
+The host tells its other members, and reports that hash in place of the member's share. So any host that survives covers every block, and the leader needs no new rule to compare them.
+
+Where members have cores of their own, they end `apply` together and all hash, side by side. That takes 0.4 ms for 12 MiB on a Zen 5. Where they share cores, few do: 69 to 88 of the main job's 512 in a step.
+Among fewer than twelve hosts every member hashes, since a sole survivor needs a hash of its own.
+
+Nobody waits for the sum of a small state, so among many hosts the leader no longer announces it. With that broadcast, a starved wide fleet in the simulator had a healthy host removed.
+Such a member compares its whole hash only when the shares change, since until then nobody is lost.
+
+A snapshot whose hashers contradict an earlier hash that has only one voter is a tie, which a replay decides (`Proof::tie_with`).
 
 A worker whose last hash took over 0.4 ms tells its agent that it has submitted everything before it hashes again, so the last round runs beside that hash.
-
-## What each change gains
-The median step on a quiet machine with 32 cores, in single runs of 10 to 12 s, with one change switched off at a time ([how](wake-ups.md#how-it-was-measured)).
-
-| | calm.toml with a store | medium.toml |
-| --- | --- | --- |
-| all changes | 320 ms | 387 to 393 ms |
-| without the deferred audit | 394 ms | 421 ms |
-| without the message before the closing hash | it is not sent | 389 ms |
-
-The message could gain the 0.7 ms that the closing hash takes there, which these runs can't resolve. At 15.8 GB that hash takes about 23 ms, by arithmetic.
+That could gain 0.7 ms in medium.toml, which our runs can't resolve (389 ms without, 387 to 393 with). At 15.8 GB that hash takes about 23 ms, by arithmetic.
 
 ## What it costs
-If all but one of twelve or more hosts are lost in one step, and the survivor drifts in that very step, it gets the error for a changed state and is not healed.
-[That limit](bugs/drift-taken-for-a-change.md) used to apply only to states above 32 MiB. No wrong step is committed.
+Against the deferred audit, about 2 ms of the main job's step, and about 15 ms of medium.toml's. So for a large state **the audit is on the path again.**
+The stand-ins share cores, and end `apply` tens of milliseconds apart: medium.toml's last worker spends 53 ms between `apply` and its step. But the workers then submit at different times, and the last round takes 38 ms in place of 64.
+With equal `apply` times the wait is one round trip to the leader, which we have not timed.
 
-After a loss of many hosts at once, one healthy member may replay, and [the drill then fails the run](bugs/drill-fails-for-a-replay-of-lost-hashers.md).
+## Wrong guesses
+- We had credited the deferred audit with 74 ms of the main job's step. 60 of those were the threads of the whole hash, which 759261fb did not have.
+- Alone on a core, the whole hash takes 0.42 ms, so we expected to lose under a point by giving it back to every member. With 512 at once the step took 23 ms more.
+- Hashing the blocks in reverse, to find the last ones in the cache, took the same 0.42 ms. Prefetching took 0.99.
 
 ## Tests
 `crates/sim/tests/scripts/uncovered_results.rs`.

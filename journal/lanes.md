@@ -7,7 +7,7 @@ That prototype, **the floor**, sums, encrypts, sends and hashes, but negotiates 
 
 ## The design
 A **lane** is a thread with its own runtime, `Exchange`, `Links` and connections. It takes whole shards, and moves each in **stripes** of 128 KiB for each host, so that a chunk is summed, encrypted and sent while it is in that core's cache.
-The control loop sees only the trait `Collective`. A connection carries both directions, which halves a wide fleet's handshakes. A step of 4 MiB has one lane.
+The control loop sees only the trait `Collective`. A connection carries both directions, which halves a wide fleet's handshakes. A step of 4 MiB among 32 hosts has one lane.
 
 | rule | why it holds |
 | --- | --- |
@@ -58,8 +58,8 @@ The machine's own host was busy at times, most of all in the first run. The peer
 The aims were 0.5 of the peer on two hosts, 0.9 on four, and 1.4 times the floor. So instep wins by using more cores. On the same 8, four hosts of one lose to Gloo, and even the floor only draws.
 With twelve cores a host in place of three, a step took 123 and 124 ms in place of 249 and 279. That is 2.0 and 2.3 times the rate, for an aim of 2.5. The floor gains 1.9 times, which points to memory, but no counter was read.
 
-**Small steps without compute got slower.** 4 MiB among eight hosts of two took 30.4, 28.2 and 27.0 ms, against 27.8, 23.8 and 24.7 for 759261fb, with 14% less CPU time. It was found last, and its cause is not isolated.
-Such a step has one lane where it had two threads, so try a second lane when cores are idle (`LanePlan::lanes_for`).
+**Small steps without compute got slower.** 4 MiB among eight hosts of two took 30.4, 28.2 and 27.0 ms, against 27.8, 23.8 and 24.7 for 759261fb, with 14% less CPU time. It had one lane where it had two threads.
+So the first four lanes now need a quarter of the bytes, and that step [takes 24.5 ms](runs/figures-goodput.md). The main job still has one.
 
 Each change by itself, on 2 hosts of 2, with one run without it:
 

@@ -4,6 +4,8 @@
 The main job computes for 300 ms, and its slowest worker for 305.6. A goodput of 0.94 needs a mean step of 319 ms with every fault included, so about 313 ms without them.
 With [the audit](audit-off-the-path.md) and [the ledger](early-release.md) off the path, a calm step takes 320 ms.
 
+[The later figures](runs/figures-goodput.md) follow the removal of the deferred audit, which these runs had.
+
 ## How it was measured
 The commit "Add marks and switches that measure each change to the step's path by itself" is in the history, merged without its changes. It makes every process log the time of each hop, and has a switch for each change.
 Its `ablate.py` runs the drills and prints the medians. All figures are from a quiet machine with 32 cores, which runs the whole fleet. Each is of a single run of 8 to 35 s.

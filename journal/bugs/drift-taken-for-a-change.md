@@ -31,4 +31,6 @@ A member's hashes have one more field.
 
 **Review.** An independent review read when the whole result is hashed and compared, also after a change of shares and for a snapshot, and found nothing. It ran no script of its own.
 
-**Since then.** A job with a store and twelve or more hosts [no longer hashes a small state whole](../audit-off-the-path.md#what-it-costs), so what is left applies to it at any size.
+**Since then.** For a while, a job with twelve or more hosts hashed no small state whole, and what is left applied to it at any size. Now [one member of each host does](../audit-off-the-path.md), so hosts of one worker are as they were.
+On twelve or more hosts of several workers, a small state can still get the needless error. That takes a drift in the very step in which every other host is lost, and the member that hashed for the last host must be lost too, or be the one that has drifted.
+A whole hash by every member would close that, at 7% of the main job. `a_drifted_sole_survivor_that_has_relied_on_anothers_hash_gets_no_error` in `uncovered_results.rs` is expected to fail.

@@ -1,0 +1,69 @@
+# The figures for goodput, and what stands in the way
+
+Unless a row says otherwise, a figure is of **one run** on a quiet Zen 3 with 32 cores, which runs the whole fleet. The code is 1b36e8b5 with the marks and switches of d82b1653, and the seed is 31001.
+That commit's `ablate.py` runs the drills. Every run passed the checker, and no healthy worker was removed or reloaded. The runs are shorter than the workload files say, and the stand-in's clock is unchanged.
+Runs of 759261fb, and of the switches in 84061433, are from a sitting an hour earlier.
+
+| what | aim | reached | |
+| --- | --- | --- | --- |
+| lumenfold-s3.toml, 50 s, with four losses and no pause | 0.94 | 0.923 | missed |
+| its commit lag at the 99th percentile, s | 1.1 | 0.97 | held |
+| the runtime's cores there | 759261fb's, which has 5.6 without faults | 6.4 | missed |
+| medium.toml, 6 s without faults | 0.90 | 0.75 | missed |
+| negotiation.toml, 4 s, million reports a second | 10 | 7.1 and 7.3; 759261fb 8.1 and 8.4 | missed, and slower |
+| grey.toml, 60 s | 0.90 | 0.905 | held, narrowly |
+| the median stall of a silent loss (four), s | 0.13 | 0.054 | held |
+| of a pause (six, 6 s apart, and no other fault) | 0.15 | 0.065 | held |
+| of a join (two or three, likewise) | 0.01 | 0.036 | missed |
+| fixed-batch.toml, 30 s, with two losses | | 0.894 | |
+| the main job on 24 PyTorch hosts, 36 s ([d3549602](figures-pytorch.md)) | 0.92 | 0.816, 0.805, 0.807 | missed |
+| a step of 400 small tensors over DDP's (the same) | 1.0 | 1.29, 1.09, 1.52 | missed |
+| a step of distilgpt2 over DDP's | 1.0 | no quiet figure | |
+| the bytes to and from a device, over the gradients' | 2.3 | 2.26, [counted earlier on a CPU](../torch-accelerator.md) | not run again |
+| a step of the 1.3B model on a GPU, over plain PyTorch's | 1.3 | no GPU could be had | not run |
+| the share of the calm pace beside a thin line | 0.85 | 0.96 to 1.06, earlier and on a loaded machine | not run again |
+
+## Where a calm step goes
+Beyond the slowest worker's compute, in ms. These are medians, of the worker that submits last. [An earlier trace](../wake-ups.md) has the changes before these, each with its own gain.
+
+| | main job | grey.toml | medium.toml |
+| --- | --- | --- | --- |
+| from the release until that worker begins `apply` | 2.6 | 2.0 | 1.6 |
+| between `apply` and its step, mostly [the audit](../audit-off-the-path.md) | 8.7 | 9.3 | 52.7 |
+| its `submit` calls | 1.3 | 0.8 | 3.7 |
+| until the last local sum is done | 0.8 | 0.5 | 31.0 |
+| the exchange | 3.9 | 4.4 | 7.2 |
+| votes | 0.4 | 0.5 | 0.3 |
+| **in all** | **17.3** | **16.4** | **95.7** |
+
+## The misses
+**The main job.** Of the 3.2 s that the run lost beyond compute, calm steps took 2.75, the four losses 0.36, and the joins 0.04. So faults no longer matter. The aim allows about 10 ms in a calm step.
+Without any whole hash the step is only 2 ms shorter, since all hosts then end together and the last round takes longer. The rest is 512 workers on 32 cores, at both ends of the step.
+
+**Cores.** The job takes 4% more steps than under 759261fb. In a profile of each, control threads have 7.0% of the samples where they had 5.0%, and the all-reduce 14.3% where it had 16.2%.
+The figure is noisy: the same code took 5.0 cores in one calm run, and 6.4 to 6.8 in six others, with and without faults.
+
+**medium.toml** has 96 MiB of state, so its members wait for each other's hashes. Without that wait its step took 386 ms, or 0.78, since [half of its bytes come at the very end](../wake-ups.md#where-a-calm-step-goes).
+
+**negotiation.toml** is bound by the processor. Workers have 58% of the samples, control threads 27% (759261fb: 23%) and lanes 9%. The four largest functions, with 18% together, read the stand-in's 400 names and shapes.
+The regression comes from the control threads' priority, which [the short failure timeout](../failure-detector.md) needs. Reaching the aim would take a quarter of all the work away, and no part of the runtime has over 4%.
+
+**A join.** The drill takes the longest gap within 6 s, so its figure is that of the slowest among twenty calm steps. By the marks, a step that admits a host takes 4 to 5 ms more than a calm one.
+
+**A pause** was missed before, at 0.19 s, by single pauses whose windows had losses too. No code has changed for it. The survivors waited 17 to 213 ms for the abort, and the next attempt took 69 to 134 ms.
+
+## What was tried, each by itself
+| change | without | with | verdict |
+| --- | --- | --- | --- |
+| One whole hash a host, and not one a member; main job, ms over no whole hash | 23.4 | 1.9 | Kept. |
+| No threads for a hash of up to 32 MiB; main job, when every member hashes | 402.8 ms | 343.3 ms | Kept. |
+| Up to four lanes for a small step among few hosts; 4 MiB without compute, 8 hosts of 2 | 30.8 ms | 24.5 and 24.3 ms; 25.8 with two | Kept. 759261fb took 26.8 and 27.0. It takes 6.1 and 8.4 cores, where 759261fb took 6.2 and 6.3. |
+| Sums that read up to 8 MiB stay on their lane; main job | 6.4 to 6.8 cores, and once 5.0 | 5.9 twice, with the same step | Kept, after the runs above. |
+| Control threads at ordinary priority; negotiation | 7.9, 7.3, 7.1 | 8.4, 8.4, 7.4 | Not kept. The main job's losses would stall it for longer. |
+| Control threads that keep their priority and preempt nobody (`SCHED_BATCH`) | 7.1, 7.3; main job 324.5 ms | 7.0, 7.4; 330.1 ms | No gain. |
+| No SHA-256 in the workers, as a bound on what computing keys lazily could gain | 7.1, 7.3 | 7.5, 7.4 | Too little. |
+| Waking workers only when the agent has no further event | 7.3 | 7.1 | No gain, in a disturbed run. |
+| No quicker polling in the last third of a step; main job | 343.3 ms, 6.7 cores | 348.5 ms, 6.7 cores | No gain. |
+| Ordinary stores for the workers' copies; main job | 343.3 ms | 359.8 ms | Worse, in a disturbed run. |
+
+Under a fixed global batch, survivors still [compute the step again](../fixed-batch.md). After each of the two losses that took 0.36 s.
