@@ -9,6 +9,9 @@ const BOOST: i32 = 10;
 /// `CAP_SYS_NICE` or a raised `ulimit -e` nothing changes, and the failure timeout follows the longer silences. Threads that
 /// it starts don't inherit that. See journal/failure-detector.md.
 pub fn raise_thread_priority() {
+    if instep_protocol::is_off('n') {
+        return;
+    }
     let parameters = libc::sched_param { sched_priority: 0 };
     // SAFETY: both calls are about the calling thread, and the second only reads `parameters`.
     let is_ordinary = unsafe {

@@ -175,7 +175,7 @@ impl Hashes {
     /// Whether a member with this share should also hash all of a result, by which it could later tell a drift from a
     /// change by its loop. It needs that only if nearly all others are lost, which is likely only among a few.
     pub fn is_whole_worthwhile(&self) -> bool {
-        self.share.count <= FEW_SHARES || self.state_bytes <= SMALL_STATE_BYTES
+        self.share.count <= FEW_SHARES || self.state_bytes <= crate::knob("SMALL").map_or(SMALL_STATE_BYTES, |it| it << 20)
     }
 
     /// The hash of the whole state, if the member's share is all of it.

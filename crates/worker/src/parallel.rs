@@ -15,7 +15,7 @@ pub fn combine<P, R: Default + Send>(
     work: impl Fn(P) -> R + Sync,
     add: impl Fn(R, R) -> R + Sync,
 ) -> R {
-    if bytes < 2 * BYTES_PER_THREAD {
+    if bytes as u64 <= instep_protocol::knob("PAR").unwrap_or(32) << 20 {
         return pieces.map(work).fold(R::default(), add);
     }
     let pieces = Mutex::new(pieces);

@@ -327,7 +327,7 @@ impl Arena {
 /// bandwidth is what a host full of workers runs out of.
 pub(crate) fn copy_past_cache(to: &mut [u8], from: &[u8]) {
     #[cfg(target_arch = "x86_64")]
-    if from.len() >= 4096 && to.len() == from.len() && is_x86_feature_detected!("avx") {
+    if from.len() >= 4096 && !instep_protocol::is_off('s') && to.len() == from.len() && is_x86_feature_detected!("avx") {
         // SAFETY: the processor has AVX, as just checked.
         return unsafe { stream(to, from) };
     }

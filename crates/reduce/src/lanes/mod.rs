@@ -37,7 +37,7 @@ pub struct Striping {
 
 impl Default for Striping {
     fn default() -> Self {
-        Self { part_bytes: 128 << 10, lane_work: 12 << 20, link_bytes: 512 << 10, window_bytes: 4 << 20 }
+        Self { part_bytes: 128 << 10, lane_work: instep_protocol::knob("LW").unwrap_or(12) << 20, link_bytes: instep_protocol::knob("LB").unwrap_or(512) << 10, window_bytes: 4 << 20 }
     }
 }
 
