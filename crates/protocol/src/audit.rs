@@ -194,7 +194,7 @@ impl Hashes {
     /// Whether a member with this share should also hash all of a result, by which it could later tell a drift from a
     /// change by its loop. It needs that only if nearly all others are lost, which is likely only among a few.
     pub fn is_whole_worthwhile(&self) -> bool {
-        self.is_one_of_few() || self.state_bytes <= SMALL_STATE_BYTES
+        self.is_one_of_few() || self.state_bytes <= crate::knob("SMALL").map_or(SMALL_STATE_BYTES, |it| it << 20)
     }
 
     pub fn is_one_of_few(&self) -> bool {
