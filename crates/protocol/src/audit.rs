@@ -42,7 +42,7 @@ impl JobState {
     /// hashers are all lost then needs a replay, which only a store makes possible whichever hosts those were.
     pub fn defers_audit(&self) -> bool {
         let largest_host = self.membership.hosts.iter().map(|host| host.members.len()).max().unwrap_or(0);
-        self.commit.store.is_some() && largest_host * HOSTS_TO_DEFER <= self.assignment.by_rank.len()
+        !crate::is_off('a') && self.commit.store.is_some() && largest_host * HOSTS_TO_DEFER <= self.assignment.by_rank.len()
     }
 }
 

@@ -62,3 +62,9 @@ pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postc
         _ => Err(postcard::Error::DeserializeBadEncoding),
     }
 }
+
+/// Whether the change with this letter is switched off, for `ablate.py`.
+pub fn is_off(letter: char) -> bool {
+    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("INSTEP_OFF").unwrap_or_default());
+    OFF.contains(letter)
+}
