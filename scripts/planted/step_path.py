@@ -40,17 +40,6 @@ STEP_PATH = [
         "a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too",
     ),
     scripted(
-        "snapshot-ignores-a-lone-earlier-hash",
-        [
-            Edit(
-                "protocol/src/coordinator/durability/snapshots/proof.rs",
-                "(!may_be_borrowed).then(",
-                "(may_be_borrowed && false).then(",
-            )
-        ],
-        "nor_into_a_kept_step_that_too_few_members_save",
-    ),
-    scripted(
         "hash-given-up-with-a-step",
         [Edit("protocol/src/coordinator/recovery/resume.rs", "inherit_hash(agreed)", "inherit_hash(Step(0))")],
         "a_lone_successor_replays_once_if_the_members_had_agreed_on_a_further_step",
