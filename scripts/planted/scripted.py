@@ -220,7 +220,15 @@ SCRIPTED = [
     ),
     scripted(
         "no-hash-without-members",
-        [Edit("protocol/src/host/integrity/state_checks.rs", "!has_veterans || is_awaited ||", "is_awaited ||")],
+        # A hash that is wanted as a second opinion would hide it.
+        [
+            Edit("protocol/src/host/integrity/state_checks.rs", "!has_veterans || is_awaited ||", "is_awaited ||"),
+            Edit(
+                "protocol/src/host/workers/feeding.rs",
+                "is_checked_by_spares() || cx.job.wants_second_opinion()",
+                "is_checked_by_spares()",
+            ),
+        ],
         "a_learner_that_replays_the_newest_step_after_the_members_have_died_keeps_its_state",
     ),
     scripted(

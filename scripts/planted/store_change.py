@@ -39,7 +39,7 @@ STORE_CHANGE = [
     scripted(
         "change-is-done-before-the-snapshot",
         [Edit(DECISIONS, "(is_new_place_filled(cx) && ", "((is_new_place_filled(cx) || true) && ")],
-        "a_first_store_commits_no_step_and_the_command_does_not_return_until_it_has_a_snapshot",
+        "the_command_waits_however_long_the_first_store_takes_for_its_snapshot",
     ),
     scripted(
         "closing-record-drops-agreed-steps",

@@ -67,6 +67,10 @@ impl Finishing {
         Self { advancing: Advancing::SomeSteps(steps), ..self }
     }
 
+    pub fn dropping_one_in(self, drop_one_in: Option<u32>) -> Self {
+        Self { drop_one_in, ..self }
+    }
+
     /// How this worker ends its next step.
     pub fn next_finish(&mut self, worker: Pid) -> Finish {
         let advances = match self.advancing {

@@ -64,6 +64,8 @@ pub struct Setup {
     pub mixes_finishes: bool,
     /// In place of that, each worker calls `commit` in one step of so many, at random, and otherwise `advance`.
     pub commits_one_in: Option<u32>,
+    /// One in so many of the shards that are passed on to a listening host is dropped.
+    pub drops_one_in: Option<u32>,
     /// The job's last step, if it has one.
     pub last_step: Option<u64>,
     /// The `samples` of `join`.
@@ -117,6 +119,7 @@ impl Default for Setup {
             finish: Finish::Commit,
             mixes_finishes: false,
             commits_one_in: None,
+            drops_one_in: None,
             last_step: None,
             samples: None,
             micro_batches: None,
@@ -166,6 +169,7 @@ impl Setup {
         let finishing = Finishing::fixed(self.finish, self.store_delay, self.disk_delay, seed);
         let finishing = if self.mixes_finishes { finishing.mixed() } else { finishing };
         let finishing = self.commits_one_in.into_iter().fold(finishing, Finishing::committing_one_in);
+        let finishing = finishing.dropping_one_in(self.drops_one_in);
         let dice = Dice::new(Rng::with_seed(seed), self.steady);
         let mut world = World::with(self.scenario(&perturbation), finishing, dice, verbosity);
         world.after(ms(100), Event::Inspect);

@@ -145,6 +145,20 @@ fn a_first_store_commits_no_step_and_the_command_does_not_return_until_it_has_a_
 }
 
 #[test]
+fn the_command_waits_however_long_the_first_store_takes_for_its_snapshot() {
+    Setup { state_bytes: 96 << 20, ..Setup::default() }.play(|job| {
+        let store = job.new_store();
+        job.begin_decision(change_to(Some(store)), false);
+        run_until_closed(job);
+        // A host's probe has the index 0.
+        let puts = job.hold(|request| matches!(request, Request::Put { name, .. } if name.index > 0));
+        job.expect_throughout(secs(6), "the command waits", |job| !matches!(job.answer(), Some(Answer::Done(_))));
+        job.release(puts);
+        assert!(matches!(job.await_decision(), Answer::Done(_)));
+    });
+}
+
+#[test]
 fn the_same_command_takes_a_job_back_from_a_store_that_its_hosts_cannot_write_to() {
     for had_store in [false, true] {
         Setup { store: had_store, finish: Finish::Advance, ..Setup::default() }.play(|job| {

@@ -1,6 +1,7 @@
 //! Waits that random sweeps found to be too long. See journal/bugs/failing-seeds.md.
 
 use instep_protocol::Step;
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind, SnapshotReport, ToHost, ToLeader};
 use instep_protocol::piece::PieceKind;
@@ -189,5 +190,18 @@ fn a_leaving_host_is_a_witness_again_if_the_record_that_drops_it_loses_the_other
         let sequence = job.ledger().commit.id.sequence;
         job.expect_within(secs(5), "records are written again", |job| job.ledger().commit.id.sequence > sequence + 1);
         job.settle();
+    });
+}
+
+/// See journal/bugs/joiner-behind-short-steps.md.
+#[test]
+#[should_panic(expected = "the joiner is admitted")]
+fn a_joiner_that_misses_shards_catches_up_with_steps_of_a_millisecond_that_are_committed_by_snapshot() {
+    let setup = Setup { hosts: 2, late_hosts: 1, store: true, save: SaveMode::Snapshots, ..Setup::default() };
+    let setup = Setup { compute: ms(1), state_bytes: 40, prefers_frozen_states: true, timings: 1, ..setup };
+    Setup { finish: Finish::Advance, drops_one_in: Some(4), ..setup }.play(|job| {
+        job.run_steps(100);
+        job.start_host(2);
+        job.expect_within(secs(15), "the joiner is admitted", |job| job.ledger().membership.len() == 3);
     });
 }
