@@ -238,7 +238,7 @@ BUGS = [
     Bug("commit-before-witnesses", UNWITNESSED, "blackouts", ("simulator",)),
     Bug("commit-when-agreed", EARLY_APPLY, "blackouts", ("simulator",)),
     Bug("receipt-when-agreed", EARLY_RECEIPT, "blackouts", ("simulator",)),
-    Bug("receipt-by-step-number", RECEIPT_BY_NUMBER, "blackouts", ("simulator",)),
+    scripted("receipt-by-step-number", RECEIPT_BY_NUMBER, "a_step_that_a_worker_was_told_is_given_up_gets_no_receipt"),
     Bug("held-step-given-up", HELD_STEP_GIVEN_UP, "takeovers", ("simulator",)),
     Bug("no-sync", NO_SYNC, "blackouts", ("drill",)),
     Bug("no-sync-bare", NO_SYNC + NO_DIRECT_WRITES, "blackouts", ("drill",)),

@@ -36,7 +36,7 @@ RECOVERY = [
         # The random skip would hide it.
         [
             Edit(FENCE, "listing.map_or(0, Listing::unread)", "listing.map_or(0, Listing::unread).min(1)"),
-            Edit(FENCE, "if has_lost_records || damaged > 0 {", "if has_lost_records {"),
+            Edit(FENCE, "if has_lost_records || damaged > 0 {", "if false {"),
         ],
         "the_epochs_of_a_fence_that_is_lost_below_a_damaged_record_are_not_used_again",
     ),

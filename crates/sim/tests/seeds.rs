@@ -119,3 +119,17 @@ fn a_seed_gives_the_same_run_every_time() {
         );
     }
 }
+
+/// See journal/bugs/open-seeds-of-the-long-sweeps.md. A change of timing may hide any one of them.
+#[test]
+#[should_panic(expected = "open seeds fail")]
+fn the_open_seeds_of_the_long_sweeps_pass() {
+    let always = |rarity| Mix::Always(vec![rarity], Box::new(Mix::Full));
+    let seeds = [
+        (1_003_035_844, always(Rarity::Kept)),
+        (1_001_030_937, Mix::Everyday),
+        (1_005_029_149, always(Rarity::FrozenStates)),
+    ];
+    let failures = Vec::from_iter(seeds.iter().filter_map(|(seed, mix)| run(*seed, mix, Verbosity::Silent).err()));
+    assert!(failures.is_empty(), "open seeds fail: {failures:#?}");
+}
