@@ -46,4 +46,4 @@ The links allow 0.95. Plain averaging used them for only 60% of its time, and wi
 ## What failed
 - **The first benchmark capped by address on one loopback.** Since connections carry both directions, it charged the four hosts 3.0, 2.0, 1.0 and 0 GB, which made plain averaging twice as slow as it should be. Each host now has its own link.
 - **Without the padding,** that benchmark gave DiLoCo 0.75, 0.81 and 0.87 at 60 Mbit/s, and plain averaging 0.27, at loads of 65 to 100.
-- **The one try on a quiet machine** ran past its time limit before it had printed anything. So there is no quiet figure.
+- **The one try on a quiet machine** ran past its time limit before it had printed anything. [A later one](runs/figures-pytorch.md) had 0.93 in each of three runs.

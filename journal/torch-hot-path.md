@@ -6,6 +6,8 @@ A profile had no single cause: reading the state (11%), the guard (8%), checksum
 `benchmarks/adapter/ddp.py` has the models that are named below. `instep drill --stand-in torch` puts the adapter into the main job.
 
 ## Results
+[Later figures and changes](runs/figures-pytorch.md) have a file of their own. One of those does raise a threshold of `malloc`, which was rejected below.
+
 **Two of the aims were missed:** the step is still slower than DDP's, and the main job has 0.83 where 0.92 was wanted.
 These are three runs of commit c507b974 on a quiet machine with 32 cores (AMD EPYC). Up to five comparisons with DDP ran side by side there, which widens their spread. The drill ran beside the test of joins.
 

@@ -41,7 +41,7 @@ with the three frameworks side by side on ten cores each. Times are means, in ms
 | Lightning | 2,244, 2,005 | 1,952, 2,081 | 0.87, 1.04 |
 | Accelerate | 2,279, 2,096 | 1,957, 2,092 | 0.86, 1.00 |
 
-The aim was 1.05 at most, and one of the twelve missed it. The two runs differ by more than that margin, so they show only that the two are about level.
+The aim was 1.05 at most, and one of the twelve missed it. The two runs differ by more than that margin, so they show only that the two are about level. [Three later runs](runs/figures-pytorch.md) agree.
 
 A profile of the main thread found one cost that was the integration's own. Lightning's `log` moves its metric to the device in every call, and we called it again for each metric's sum: 4.6 of 71 ms, under the profiler.
 Known metrics are now updated directly, which the table includes. That change was not timed by itself. The rest is the adapter's check of the optimizer and the scheduler.
