@@ -3,11 +3,13 @@
 use instep_sim::{Fault, Mix, Rarity, Verbosity, run, sweep};
 
 const SEEDS_PER_CORE: u64 = 600;
+/// A smaller sample misses some of the rare events that the first test demands.
+const FULL_SAMPLE: u64 = 19_200;
 
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = sweep(0..(SEEDS_PER_CORE * cores as u64).max(4_000), &Mix::Full, cores);
+    let summary = sweep(0..FULL_SAMPLE, &Mix::Full, cores);
     let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
     assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
 
