@@ -3,11 +3,13 @@
 use instep_sim::{Fault, Mix, Rarity, Verbosity, run, sweep};
 
 const SEEDS_PER_CORE: u64 = 600;
+/// A smaller sample misses some of the rare events that the first test demands.
+const FULL_SAMPLE: u64 = 19_200;
 
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = sweep(0..(SEEDS_PER_CORE * cores as u64).max(4_000), &Mix::Full, cores);
+    let summary = sweep(0..FULL_SAMPLE, &Mix::Full, cores);
     let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
     assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
 
@@ -118,4 +120,18 @@ fn a_seed_gives_the_same_run_every_time() {
             "seed {seed}"
         );
     }
+}
+
+/// See journal/bugs/open-seeds-of-the-long-sweeps.md. A change of timing may hide any one of them.
+#[test]
+#[should_panic(expected = "open seeds fail")]
+fn the_open_seeds_of_the_long_sweeps_pass() {
+    let always = |rarity| Mix::Always(vec![rarity], Box::new(Mix::Full));
+    let seeds = [
+        (1_003_035_844, always(Rarity::Kept)),
+        (1_001_030_937, Mix::Everyday),
+        (1_005_029_149, always(Rarity::FrozenStates)),
+    ];
+    let failures = Vec::from_iter(seeds.iter().filter_map(|(seed, mix)| run(*seed, mix, Verbosity::Silent).err()));
+    assert!(failures.is_empty(), "open seeds fail: {failures:#?}");
 }
