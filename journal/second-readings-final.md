@@ -61,6 +61,11 @@ These changed tests that were written after 759261fb. By the rule on fault tests
 | `972df236` | The oracle lets a reserve bring back agreed steps, and takes the kept steps from the newest term. | Accepted, by reading. A loss that an operator accepted still stands, and the steps that come back are judged like any others. If a recovery ever began a lower term, the oracle would go on demanding the older kept steps. |
 | `58320ee8` | The scripts for lost hashers demand that nobody replays, and the oracle's excuse goes. | Accepted, and stricter. An expected failure now passes. |
 | `bdef21bb` | A unit test has the new numbers of lanes. | Accepted. It is no fault test, and is as exact. |
+| `0941d288` | A sweep always has the 19,200 seeds that it had on 32 cores. | Accepted. That is more on fewer cores, and fewer only on over 32. |
+| `56e55ff2` | A notice no longer kills a member in a long step. | Accepted. It takes back a rule of the same day that aborted a healthy step, and keeps each bound for a worker that is removed. |
+| `cdf4e8fc` | A script forces its snapshot with a kept step. | Accepted, and stricter, since it had tried no snapshot before. |
+
+`f06f247c`, which removes two excuses from the check of the promises, is this review's own change, and is not judged here.
 
 `08ea5657` makes the drill hold a fault that would destroy a second etcd disk until the first member votes again. That can delay one fault of `test_faults_on_control_machines`. It is accepted as `9261a096` is, and a fault that is still held at the end fails the drill.
 
