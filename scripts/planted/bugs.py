@@ -87,9 +87,9 @@ HOSTS_OBEY_ANYONE = [
 # The leader takes the newest snapshot for the remains of one that was given up, and deletes it.
 NEEDED_DELETED = [
     Edit(
-        "protocol/src/coordinator/durability/retention/wanted.rs",
-        "record.snapshot_id().into_iter()",
-        "record.snapshot_id().into_iter().take(0)",
+        "protocol/src/coordinator/durability/retention/objects.rs",
+        "Class::Foreign | Class::Needed => false,",
+        "Class::Foreign | Class::Needed => self.committed.snapshot_id() == Some(object.id),",
     )
 ]
 
@@ -100,7 +100,7 @@ ONE_COPY_OF_LOG = [
 ]
 # No snapshot is taken to replace a lost copy, as long as another is left.
 COPIES_NOT_REPLACED = [
-    Edit(COPIES, "lacks_copies |= !are_enough(", "lacks_copies |= left.is_empty() && !are_enough("),
+    Edit(COPIES, "lacks_copies |= !are_enough(", "lacks_copies |= holders.is_empty() && !are_enough("),
 ]
 # A disk that was late is given no copies for 30 s, however few that leaves.
 LATE_DISKS_LEFT_OUT = [

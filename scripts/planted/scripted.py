@@ -348,6 +348,6 @@ SCRIPTED = [
                 "if !may_be_borrowed || true {",
             )
         ],
-        "a_state_that_cannot_be_proved_at_a_break_is_copied_only_once",
+        "two_members_that_have_borrowed_alike_prove_no_snapshot_when_the_others_are_lost_with_their_hashes",
     ),
 ]

@@ -377,6 +377,21 @@ fn a_state_that_cannot_be_proved_at_a_break_is_copied_only_once() {
 }
 
 #[test]
+fn two_members_that_have_borrowed_alike_prove_no_snapshot_when_the_others_are_lost_with_their_hashes() {
+    Setup { hosts: 8, store: true, state_bytes: LARGE, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.run_for(ms(10));
+        let agreed = job.ledger().agreed;
+        job.hold(|it| matches!(it, Request::ToCoordinator { host: 2.., message: ToLeader::Hashed { .. }, .. }));
+        (0..2).for_each(|host| job.make_leave_with_borrowed_state(host, 0));
+        job.run_until("the step is applied", |job| (0..2).all(|host| job.applied_on(host)[0] > agreed));
+        (2..8).for_each(|host| job.kill_host(host));
+        job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
+        assert_eq!(job.snapshot(), Some(0));
+    });
+}
+
+#[test]
 fn a_break_saves_the_only_copy_although_the_other_members_were_lost_with_their_hashes() {
     Setup { hosts: 4, store: true, state_bytes: LARGE, steady: true, ..Setup::default() }.play(|job| {
         let lose_the_snapshot_and_leave = |job: &mut Script, host, worker| {
