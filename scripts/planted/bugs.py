@@ -84,7 +84,7 @@ HOSTS_OBEY_ANYONE = [
     ),
 ]
 
-# The leader takes the newest snapshot for the remains of one that was given up, and deletes it.
+# The leader deletes the newest snapshot.
 NEEDED_DELETED = [
     Edit(
         "protocol/src/coordinator/durability/retention/objects.rs",
