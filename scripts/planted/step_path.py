@@ -14,6 +14,17 @@ STEP_PATH = [
         "whichever_voter_returns_first_decides_an_undecided_attempt",
     ),
     scripted(
+        "old-ledger-gives-the-only-state-up",
+        [
+            Edit(
+                "protocol/src/host/following.rs",
+                "(knows_attempt || knows_term)",
+                "(knows_attempt || knows_term && false)",
+            )
+        ],
+        "it_also_keeps_it_if_the_ledger_comes_back_old_or_empty",
+    ),
+    scripted(
         "released-without-a-store",
         [Edit("protocol/src/early_release.rs", "self.commit.store.is_some()", "true")],
         "no_step_is_released_early_without_a_store_or_in_commit",
@@ -27,17 +38,6 @@ STEP_PATH = [
         "whole-hash-stays-on-its-host",
         [Edit("protocol/src/host/integrity/result_hashes.rs", "if is_kept {", "if false {")],
         "a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too",
-    ),
-    scripted(
-        "snapshot-ignores-a-lone-earlier-hash",
-        [
-            Edit(
-                "protocol/src/coordinator/durability/snapshots/proof.rs",
-                "(!may_be_borrowed).then(",
-                "(may_be_borrowed && false).then(",
-            )
-        ],
-        "nor_does_such_a_change_get_into_the_last_snapshot",
     ),
     scripted(
         "hash-given-up-with-a-step",
