@@ -1,6 +1,6 @@
 # Open findings
 
-The bugs that are open are ranked under [Known issues](../docs/limitations.md) in the README, and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
+The bugs that are open are ranked in [docs/limitations.md](../docs/limitations.md), and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
 This page has the smaller findings that are still open, worst first, by what they can cost a user. None is known to lose a committed step by itself, or to give a wrong answer.
 The entries were last compared with the code just after `9b1c4605`, mostly by reading. A † marks one that rests on an earlier run, which was not repeated.
 
@@ -9,7 +9,6 @@ Each of these leaves less slack, so that a further fault costs more.
 - Without a store, a host that is silent for a quarter of a second stops counting, so steps may be committed with fewer than `--copies` copies until it is heard again.
   They still [need two](../docs/promises.md#copies-without-a-store). `survives` says so, and a snapshot follows when the host returns.
 - A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
-- A job that has finished, or has no members, replaces no lost copy, as [the promises](../docs/promises.md#what-holds-right-now) say. Only the last members' hosts [hand their snapshot over](bugs/last-members-leave-with-every-copy.md) as they leave.
 - A witness whose disk is late is left out for 30 s if the others survive as many lost disks. "Fewer than half of the hosts" then means half of the others.
 - The leader looks for a segment's objects by name only. If a store confirms a put and truncates it, the step gets its receipt, and the damage is left to the scrub, whose listing has the sizes.
 - In a bucket, another job's commit record can be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records). That job's ledger and hosts repair it.
@@ -17,14 +16,6 @@ Each of these leaves less slack, so that a further fault costs more.
 - Nothing was run against Amazon's S3. Uploads over TLS were tried once by hand, against a local server, and no test covers them.
 
 ## Waits and lost time
-
-### Seeds that fail on `005b9ed6`
-[The sweeps](sweeps.md#on-005b9ed6) have the details, and [a test](bugs/failing-seeds.md) that runs all five is expected to fail.
-- Everyday seed 920053667: without a store, the only member's machine restarts after the last step. The job keeps waiting for the dead process, and the hosts have not exited 20 s later.
-- Full seed 921053277: without a store, a copy that was lost with a disk has not been replaced after nearly 5 s, so one more lost disk would lose steps.
-- Everyday seed 920019314: when a finished job is run again, a host stays for over 20 s after its snapshot has been copied.
-- Everyday seed 920019250: when a finished job is run again, `status` gives no reason while the workers wait for the leader to read the snapshot.
-- Full seed 921041158: `instep recover` takes 23 s to refuse because of an unreadable object.
 
 ### Waits that need an operator
 - No room is reserved for a snapshot in a bucket, whose quota can't be read. If what is needed fills it, the job waits for an operator.

@@ -14,6 +14,7 @@ Two source files had to be opened: the notices', since the manual did not name t
 | A new job began from the DDP script's checkpoint, with `start_step=120`. | A killed worker, and `kill -9` of all, after which it had three workers in place of two. | It began at step 121 and sample 7,680, and its schedule ended at step 600. |
 | A job on each of MinIO and the repository's mocks of `gs://` and `az://`, with `--notices aws`, `gcp` and `azure` against a server on loopback. | A kill, a join, a notice to every host, and new hosts. | Each summed its 4,000 samples exactly, and was exported and forked. The host that was timed was out 0.7, 0.8 and 1.1 s after its notice. |
 | The Slurm recipe, on a `slurmctld` with two nodes. | `scontrol requeue`, a killed host, and the time limit's signal. | It completed after two restarts, with a receipt for each of 38,400 samples, once. |
+| The two `kubectl` commands of deploy/README.md, against `kube-apiserver` 1.34 without nodes. | | All six objects were created, and `parallelism` could be changed. |
 | Prometheus scraped the fleet with the alert rules, and the live page was opened in Chromium. | Every host was killed. | The page was right. Finding 2. |
 | distilgpt2 was fine-tuned with each trainer's example, on a fleet with a store. | A kill, a join, and `kill -9` of all. | `export --weights` loaded with `from_pretrained`. All 77 tensors equalled those that the program had saved, and none the pretrained one. |
 | A small Trainer's job was forked, and run with `load_best_model_at_end` and with four bad arguments. | | The fork trained the same bits, and each bad argument got its error. |
@@ -29,5 +30,5 @@ Two source files had to be opened: the notices', since the manual did not name t
 
 ## What was not done
 - No emulator served `gs://` or `az://`. `gcp-storage-emulator` answers 501 to the XML API, and neither Azurite nor `fake-gcs-server` was to be had.
-- Grafana was not opened, and Kubernetes, Docker and SkyPilot were not run.
+- Grafana was not opened, no pod ran, and Docker and SkyPilot were not run.
 - The fine-tuned weights were not compared with those of a stock trainer. The trainers' own tests do that for small models.
