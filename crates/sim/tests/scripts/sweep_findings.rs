@@ -108,3 +108,86 @@ fn the_hosts_of_a_second_run_do_not_stay_for_a_copy_that_has_succeeded() {
         job.expect_within(secs(5), "its host leaves again", |job| !job.is_running(1));
     });
 }
+
+/// The other hosts keep being started again, so one of them is always trying to fetch the state.
+#[test]
+fn a_host_does_not_stay_to_hand_over_a_finished_jobs_snapshot_that_its_disk_has_lost() {
+    Setup { last_step: Some(3), ..Setup::default() }.play(|job| {
+        job.run_until("the hosts leave", |job| have_all_left(job, 3));
+        (0..3).for_each(|host| job.kill_host(host));
+        job.lose_pieces(0);
+        (1..3).for_each(|host| job.lose_disk(host));
+        for host in 0..3 {
+            job.start_host(host);
+            job.run_for(secs(3));
+        }
+        job.expect_within(secs(15), "the first host leaves", |job| !job.is_running(0));
+    });
+}
+
+#[test]
+fn the_worker_of_a_job_of_one_replays_its_last_step_once_after_the_ledger_is_lost() {
+    Setup { hosts: 1, store: true, finish: Finish::Commit, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.run_until("a step is committed, and the hash of its result is not", |job| {
+            let ledger = job.ledger();
+            ledger.commit.step == ledger.agreed && ledger.hash_after(ledger.agreed).is_none()
+        });
+        job.black_out();
+        job.restore_ledger(LedgerBackup::EMPTY);
+        let loads = job.count("snapshots loaded");
+        job.start_all();
+        job.run_steps(2);
+        assert_eq!(job.count("snapshots loaded"), loads + 1);
+    });
+}
+
+#[test]
+fn the_hosts_of_a_finished_job_do_not_wait_for_a_silent_one_that_has_every_piece() {
+    for delay in (0..400).step_by(50) {
+        Setup { last_step: Some(3), timings: 1, ..Setup::default() }.play(|job| {
+            let goodbyes =
+                job.hold(|it| matches!(it, Request::ToCoordinator { host: 0 | 1, message: ToLeader::Goodbye, .. }));
+            let last = job.intercept("the third host's goodbye", |it| {
+                matches!(it, Request::ToCoordinator { host: 2, message: ToLeader::Goodbye, .. })
+            });
+            job.power_off_host(2);
+            job.discard(last);
+            job.run_for(ms(delay));
+            job.release(goodbyes);
+            job.expect_within(secs(15), "a host leaves", |job| !job.is_running(0));
+        });
+    }
+}
+
+#[test]
+fn status_names_the_silent_host_that_the_last_host_of_a_finished_job_stays_for() {
+    Setup { hosts: 1, late_hosts: 1, last_step: Some(3), ..Setup::default() }.play(|job| {
+        let goodbye =
+            job.intercept("its goodbye", |it| matches!(it, Request::ToCoordinator { message: ToLeader::Goodbye, .. }));
+        job.start_host(1);
+        job.run_until("another host has come", |job| job.status().hosts.len() == 2);
+        job.power_off_host(1);
+        job.release(goodbye);
+        job.expect_within(secs(3), "status says why", |job| job.waiting_for().contains("to take a copy before"));
+        job.expect_within(secs(45), "the host leaves", |job| !job.is_running(0));
+    });
+}
+
+#[test]
+fn a_leaving_host_is_a_witness_again_if_the_record_that_drops_it_loses_the_other_one() {
+    Setup { hosts: 2, late_hosts: 1, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.give_notice(0);
+        let goodbye =
+            job.intercept("its goodbye", |it| matches!(it, Request::ToCoordinator { message: ToLeader::Goodbye, .. }));
+        let leaving = job.disk_id(0);
+        job.release(goodbye);
+        job.run_until("a record drops it", |job| !job.ledger().commit.quorums.witnesses.contains(&leaving));
+        job.lose_disk(1);
+        job.start_host(2);
+        let sequence = job.ledger().commit.id.sequence;
+        job.expect_within(secs(5), "records are written again", |job| job.ledger().commit.id.sequence > sequence + 1);
+        job.settle();
+    });
+}

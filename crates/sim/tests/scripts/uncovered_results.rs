@@ -1,4 +1,4 @@
-//! Members go on without waiting for each other's hashes, and all hashers of one block are lost.
+//! All hashers of one block of a result are lost before they have reported it.
 //! See journal/audit-off-the-path.md.
 
 use instep_protocol::Step;
@@ -35,31 +35,28 @@ fn lose_with_their_hashes(job: &mut Script, lost: &'static [usize]) {
 fn expect_the_change_to_be_refused(job: &mut Script) {
     job.expect_throughout(secs(60), "no step rests on the change", |job| job.ledger().agreed == Step(6));
     assert!(job.ledger().has_changed_state() && job.count("errors for a changed state") > 0);
-    assert!(job.has_logged("replays a step whose hashers were lost"));
 }
 
 #[test]
-fn no_member_waits_for_hashes_or_replays_because_one_host_is_lost() {
+fn no_member_replays_because_one_host_is_lost() {
     twelve_hosts().play(|job| {
         run_into_step_six(job);
-        let (loads, sums) = (job.count("snapshots loaded"), job.count("results hashed by all members together"));
+        let loads = job.count("snapshots loaded");
         lose_with_their_hashes(job, &[1]);
-        job.run_for(ms(100));
-        assert_eq!(job.count("results hashed by all members together"), sums);
         job.run_until_committed(7);
         assert_eq!(job.count("snapshots loaded"), loads);
     });
 }
 
 #[test]
-fn one_worker_replays_a_result_whose_hashers_are_lost() {
+fn nobody_replays_a_result_whose_hashers_are_lost() {
     for last_step in [None, Some(6)] {
         Setup { last_step, ..twelve_hosts() }.play(|job| {
             run_into_step_six(job);
             let loads = job.count("snapshots loaded");
             lose_with_their_hashes(job, &HASHERS);
             job.expect_within(secs(15), "the job goes on", |job| job.committed() >= 9 || job.snapshot() == Some(6));
-            assert_eq!(job.count("snapshots loaded"), loads + 1);
+            assert_eq!(job.count("snapshots loaded"), loads);
             job.settle();
         });
     }
@@ -78,7 +75,7 @@ fn a_change_in_that_block_is_refused_however_few_survive() {
 }
 
 #[test]
-fn the_replay_needs_no_log_while_steps_are_committed_by_snapshot() {
+fn the_same_holds_while_steps_are_committed_by_snapshot() {
     for is_changed in [false, true] {
         Setup { save: SaveMode::Snapshots, ..twelve_hosts() }.play(|job| {
             job.run_until("step 5 is agreed", |job| job.ledger().agreed == Step(5));
@@ -91,7 +88,7 @@ fn the_replay_needs_no_log_while_steps_are_committed_by_snapshot() {
                 expect_the_change_to_be_refused(job);
             } else {
                 job.run_until_committed(9);
-                assert_eq!(job.count("snapshots loaded"), loads + 1);
+                assert_eq!(job.count("snapshots loaded"), loads);
             }
         });
     }
@@ -108,18 +105,6 @@ fn a_change_is_refused_if_the_hashers_are_lost_with_the_leader_that_had_their_re
         HASHERS.into_iter().for_each(|host| job.kill_host(host));
         job.kill_coordinator(0);
         job.start_coordinator(0);
-        expect_the_change_to_be_refused(job);
-    });
-}
-
-#[test]
-fn another_worker_replays_if_the_first_is_lost() {
-    twelve_hosts().play(|job| {
-        run_into_step_six(job);
-        survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
-        lose_with_their_hashes(job, &HASHERS);
-        job.run_until("a member leaves to replay", |job| job.ledger().membership.len() == 8);
-        job.kill_host(0);
         expect_the_change_to_be_refused(job);
     });
 }
@@ -159,14 +144,133 @@ fn a_drift_among_the_survivors_is_healed_and_is_no_error() {
     });
 }
 
+/// One member drifts, and all others are lost, before or after they have reported their hashes.
+fn heal_a_sole_survivor(state_bytes: u64, have_reported: bool) {
+    const OTHERS: &[usize] = &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
+    Setup { state_bytes, ..twelve_hosts() }.play(|job| {
+        run_into_step_six(job);
+        job.make_drift(0, 0);
+        if have_reported {
+            job.run_until("the step is applied", |job| (0..12).all(|host| job.applied_on(host) == [Step(6)]));
+            job.run_for(ms(50));
+            OTHERS.iter().for_each(|host| job.power_off_host(*host));
+        } else {
+            lose_with_their_hashes(job, OTHERS);
+        }
+        job.run_until_committed(9);
+        assert_eq!(job.count("drifts healed"), 1);
+    });
+}
+
+#[test]
+fn a_sole_survivor_of_many_hosts_that_has_drifted_gets_no_error() {
+    for (state_bytes, have_reported) in [(1 << 30, false), (32 << 20, false), (32 << 20, true)] {
+        heal_a_sole_survivor(state_bytes, have_reported);
+    }
+}
+
+/// The shares of hosts 0 and 2 cover only two of the four blocks.
+fn small_state_on_hosts_of_two() -> Setup {
+    Setup { workers_per_host: 2, state_bytes: 12 << 20, ..twelve_hosts() }
+}
+
+/// The second worker of each host applies step 6 late, and relies on the first's hash. Then all but `kept` hosts die with their reports.
+fn rely_on_the_first_worker(job: &mut Script, kept: &'static [usize]) {
+    job.hold(
+        move |it| matches!(it, Request::ToCoordinator { host, message: ToLeader::Hashed { .. }, .. } if !kept.contains(&host)),
+    );
+    job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
+    let whole_hashes = job.count("results hashed whole by one of many members");
+    (0..12).for_each(|host| job.delay_worker(host, 1, ms(20)));
+    job.run_until("the step is applied", |job| {
+        (0..12).all(|host| job.applied_on(host).iter().all(|step| *step == Step(6)))
+    });
+    assert_eq!(job.count("results hashed whole by one of many members"), whole_hashes + 12);
+    (0..12).filter(|host| !kept.contains(host)).for_each(|host| job.power_off_host(host));
+}
+
+/// For each block, the loops change it, and one or two hosts are left, with or without the workers that have hashed all of it.
+fn after_a_change_and_a_mass_loss(last_step: Option<u64>, expect: fn(&mut Script)) {
+    let losses: [(&[usize], usize); 4] = [(&[0, 2], 0), (&[0, 2], 2), (&[0], 0), (&[0], 1)];
+    for (block, (kept, lost_hashers)) in (0..4).flat_map(|block| losses.map(|it| (block, it))) {
+        Setup { last_step, timings: 1, ..small_state_on_hosts_of_two() }.play(|job| {
+            run_into_step_six(job);
+            for (host, worker) in kept.iter().flat_map(|host| [(*host, 0), (*host, 1)]) {
+                job.make_change_state(host, worker, block);
+            }
+            rely_on_the_first_worker(job, kept);
+            kept.iter().take(lost_hashers).for_each(|host| job.kill_worker(*host, 0));
+            expect(job);
+        });
+    }
+}
+
+#[test]
+fn one_member_of_each_host_hashes_a_small_result_whole_and_nobody_replays_after_a_mass_loss() {
+    for loses_first_hashers in [false, true] {
+        small_state_on_hosts_of_two().play(|job| {
+            run_into_step_six(job);
+            rely_on_the_first_worker(job, &[0, 2]);
+            [0, 2].into_iter().filter(|_| loses_first_hashers).for_each(|host| job.kill_worker(host, 0));
+            // The oracle objects to any reload of a sound member.
+            job.expect_within(secs(5), "the job goes on", |job| job.committed() >= 9);
+        });
+    }
+}
+
+#[test]
+fn a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too() {
+    after_a_change_and_a_mass_loss(None, expect_the_change_to_be_refused);
+}
+
+/// The oracle compares every snapshot with its step's result.
+#[test]
+fn nor_does_such_a_change_get_into_the_last_snapshot() {
+    after_a_change_and_a_mass_loss(Some(6), |job| {
+        job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6))
+    });
+}
+
+/// Their loops have not ended, so nothing else suggests that the state may be borrowed.
+#[test]
+fn nor_into_one_that_too_few_members_save() {
+    for block in 0..4 {
+        let setup = Setup { workers_per_host: 3, min_workers: 3, timings: 1, ..small_state_on_hosts_of_two() };
+        Setup { save: SaveMode::Snapshots, ..setup }.play(|job| {
+            job.run_until("step 5 is agreed", |job| job.ledger().agreed == Step(5));
+            job.run_for(ms(200));
+            (0..3).for_each(|worker| job.make_change_state(0, worker, block));
+            job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
+            (0..12).for_each(|host| job.delay_worker(host, 2, ms(20)));
+            rely_on_the_first_worker(job, &[0]);
+            job.pause_worker(0, 0);
+            job.run_for(secs(30));
+        });
+    }
+}
+
+#[test]
+fn a_first_hasher_or_another_that_drifts_during_a_mass_loss_is_healed() {
+    for (kept, worker) in [(&[0][..], 0), (&[0], 1), (&[0, 2], 1), (&[0, 2], 0)] {
+        Setup { timings: 4, ..small_state_on_hosts_of_two() }.play(|job| {
+            run_into_step_six(job);
+            job.make_drift(0, worker);
+            rely_on_the_first_worker(job, kept);
+            job.run_until_committed(20);
+            assert_eq!(job.count("drifts healed"), 1);
+        });
+    }
+}
+
 /// A limit: journal/bugs/drift-taken-for-a-change.md.
 #[test]
 #[should_panic(expected = "the state was changed outside `apply`")]
-fn a_sole_survivor_of_many_hosts_that_has_drifted_gets_no_error() {
-    twelve_hosts().play(|job| {
+fn a_drifted_sole_survivor_that_has_relied_on_anothers_hash_gets_no_error() {
+    small_state_on_hosts_of_two().play(|job| {
         run_into_step_six(job);
-        job.make_drift(0, 0);
-        lose_with_their_hashes(job, &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
+        job.make_drift(0, 1);
+        rely_on_the_first_worker(job, &[0]);
+        job.kill_worker(0, 0);
         job.run_until_committed(9);
     });
 }

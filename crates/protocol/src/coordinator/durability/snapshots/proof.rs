@@ -105,6 +105,15 @@ impl Proof {
         finding.filter(|finding| !matches!(finding, Finding::Agreed(_)))
     }
 
+    /// The veterans, if they agree on another state than `reported`, which is from before the loops got it but has only one
+    /// voter. Either that one has drifted, or the loops have changed a block that they had not hashed. A replay shows which.
+    pub fn tie_with(&self, job: &JobState, reported: u64) -> Option<Finding> {
+        let veterans = self.answers().filter(|_| self.comparison == Comparison::Whole)?.of_veterans(job);
+        let common = veterans.sum().filter(|common| *common != reported)?;
+        let may_be_borrowed = self.unborrowed.of_veterans(job).is_empty();
+        (!may_be_borrowed).then(|| Finding::Tied(veterans.workers().map(|worker| (worker, common)).collect()))
+    }
+
     /// `known` is the hash of the step's result, if it is saved or the next step's members have agreed on it.
     ///
     /// | comparison | the workers asked | `known` | the copy must have |
@@ -150,12 +159,6 @@ pub trait ReportedHashes {
 
     /// The worker on whose word alone `audit` would settle the newest result, if that is not enough.
     fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId>;
-
-    /// Whether the loops may have changed a part of the state before `audit` was taken, of which no earlier hash is left.
-    fn is_uncovered(&self, job: &JobState, audit: &Audit) -> bool;
-
-    /// Has a replay supply that hash.
-    fn cover_by_replay(&mut self, job: &JobState, audit: &Audit);
 
     /// Whether nothing may rest on `audit` yet, since it has a [sole voter](Self::sole_voter). If so, this begins the trial read.
     fn poll_unconfirmed(&mut self, cx: &Context, audit: &Audit) -> bool;
