@@ -15,6 +15,7 @@ Two source files had to be opened: the notices', since the manual did not name t
 | A job on each of MinIO and the repository's mocks of `gs://` and `az://`, with `--notices aws`, `gcp` and `azure` against a server on loopback. | A kill, a join, a notice to every host, and new hosts. | Each summed its 4,000 samples exactly, and was exported and forked. The host that was timed was out 0.7, 0.8 and 1.1 s after its notice. |
 | The Slurm recipe, on a `slurmctld` with two nodes. | `scontrol requeue`, a killed host, and the time limit's signal. | It completed after two restarts, with a receipt for each of 38,400 samples, once. |
 | The two `kubectl` commands of deploy/README.md, against `kube-apiserver` 1.34 without nodes. | | All six objects were created, and `parallelism` could be changed. |
+| `make test-deploy` and `make test-wheel`, on c9fcb41c. The second installs the wheel and a git URL outside the checkout. | Those of their tests and drills. | 30 and 2 tests passed. A first `make test-wheel` had failed its check of the version, because the reader had merged while it ran. |
 | Prometheus scraped the fleet with the alert rules, and the live page was opened in Chromium. | Every host was killed. | The page was right. Finding 2. |
 | distilgpt2 was fine-tuned with each trainer's example, on a fleet with a store. | A kill, a join, and `kill -9` of all. | `export --weights` loaded with `from_pretrained`. All 77 tensors equalled those that the program had saved, and none the pretrained one. |
 | A small Trainer's job was forked, and run with `load_best_model_at_end` and with four bad arguments. | | The fork trained the same bits, and each bad argument got its error. |
@@ -27,6 +28,9 @@ Two source files had to be opened: the notices', since the manual did not name t
 4. `--dir s3://bucket/x` wrote a local folder called `s3:`, and `fork` reported that it had forked into the bucket.
 5. Small things: a fork from a misspelt store did not name it; a job that had kept no step yet was said to lack `--keep-every`; a killed export left its hidden file; the Slurm recipe left its scratch folders; an epoch's reason did not say who had left.
 6. The manual did not say how to rehearse a notice, or that a drill outside a checkout needs etcd.
+
+The reader tried 1 to 4 again after their fixes, and none recurred. A run on a store with an unfinished fork now waits and names the cure, and one on such a directory fails at once.
+Those under 5 were fixed too and not tried again, except that Slurm's scratch folders still stay after a preemption. The manual now has 6.
 
 ## What was not done
 - No emulator served `gs://` or `az://`. `gcp-storage-emulator` answers 501 to the XML API, and neither Azurite nor `fake-gcs-server` was to be had.
