@@ -150,3 +150,44 @@ The trace does not split it further. Nothing was tried against it, and these net
 The question: of the 100 to 200 ms that a calm wide step takes beyond its compute, how much is chunks in transit, how much is spent in hosts, and how much on the way to and from the leader?
 And do fewer levels, fewer chunks or another congestion control shorten it? On one machine a chunk's transit takes no time, so only a network can say.
 The smallest fleet with the miss is 256 hosts, at a core for every two: 16 machines with 8 cores, and four small ones for the coordinators and the store.
+
+The commit b17cb5e5 notes every chunk's departure and arrival, and its `benchmarks/wide_trace.py` aligns the clocks and walks back from the last host to have its results. These are means over 10 to 12 calm steps of three runs with default settings:
+
+| on the critical path, ms | | | |
+| --- | --- | --- | --- |
+| the entry reaches that host, after the first | 4 | 5 | 9 |
+| its compute, until it starts the round | 301 | 297 | 297 |
+| **six chunks in transit, one after another** | **128** | **138** | **135** |
+| summing and passing on, in all hosts on the way | 1 | 2 | 4 |
+| the last vote goes up through a delegate, and the next entry comes down | 6 | 5 | 8 |
+| the step | 440 | 446 | 453 |
+
+**So the guess above was wrong.** The last host has submitted 16 to 22 ms after the median one. It looked 40 ms late to the leader because its report travels with the last rounds' chunks, and that is off the path.
+A chunk between machines takes 3 ms in the median and 40 ms at p99, against 0.2 and 4 within a machine. In one run a chunk to the worst machine took 17 ms in the median, and to most others 2.3.
+Each machine moves 31 MiB a step each way through a tunnel in user space, and every level waits for the slowest. In all 24 runs some machine lost 20 to 59% of its processor time to the hypervisor, seldom the same one.
+
+What was tried, as the median step of a calm run of 9 s. Seven runs with default settings had 389 to 443 ms, so one run says little.
+
+| change | ms | verdict |
+| --- | --- | --- |
+| CUBIC in place of BBR | 487, 459 | worse |
+| one circle of up to 36 above the second level, which saves two hops | 447 | none |
+| parts four times as large: 22 chunks a step for a host, in place of 50 | 442 | none |
+| almost no requests for overdue chunks | 390 | none: a host sends under one in two steps anyway |
+| rounds 40 ms apart | 457 | none |
+| the last 40 ms of tensors in one round | 461 | none |
+| **rounds 50 ms apart, and the last 25 ms in one round** | 391, 370, 418, 392, 356 | kept. Default runs in turn with these had 443, 434, 431, 408, 407 |
+| that, with parts twice as large | 453 | none |
+| that, with the wide circle and the parts four times as large | 447, 369, 521, 415 | none |
+
+The trace gave the reason for the one that was kept. The last round but one, of 290 KiB, was meant to begin 15 ms before the end. But a round waits for its latest host, and some host always has one of those tensors last.
+So 400 KiB in two rounds began at the very end, where now 250 KiB in one do. It won all five pairs, by 39 ms on average. **Much of that may be luck:** the step follows the worst machine's stolen time, from 356 ms at 20% to 521 ms at 59%,
+and between runs with equal theft the gain was 14 and 42 ms. Rounds of a whole shard are not held back, so large models are hardly affected.
+
+Bare TCP took 31 and 50 ms for 128 KiB, 45 ms for 400 KiB, and 99 and 132 ms for 1 MiB, on machines that did nothing else.
+
+Not built: seating the hosts of one machine in one circle would keep five sixths of the bytes off the network. It would gain much here and nothing in the fleet that wide.toml stands for, where each host is a machine.
+
+### The fourth cluster
+The question: with surveys that sample, the fix for [a replaced link](bugs/replaced-link-taken-for-an-exit.md) and the new plan, is nobody healthy removed in three runs of each size, also after a real partition, and what are the figures?
+The removals showed only at 512 and 1,000 hosts on starved machines, and a core for every two of 1,000 hosts takes 64 machines with 8 cores. [runs/figures-width.md](runs/figures-width.md) has the answer.
