@@ -8,6 +8,15 @@
 //! - A newcomer hashes everything by itself.
 //!
 //! A step is agreed only if the two sums are equal, so a change that the loop makes in between never gets into the log.
+//!
+//! All hashers of a block may be lost before they report it. So a loop gets the result only once all of it has a hash
+//! that outlasts the other hosts. See journal/audit-off-the-path.md.
+//!
+//! | the job | who takes that hash |
+//! | --- | --- |
+//! | has up to seven members | each member |
+//! | has a small state | each member, but among twelve or more hosts only the first on each host to end `apply` |
+//! | is any other | the leader adds the shares up. If that takes long, each member |
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,22 +36,21 @@ const WINDOWS: u64 = 256;
 /// With this few shares, a whole hash on top of a member's own costs no more than three members pay anyway.
 const FEW_SHARES: u32 = 3;
 /// Hashing this much takes about 4 ms.
-const SMALL_STATE_BYTES: u64 = 32 << 20;
+pub const SMALL_STATE_BYTES: u64 = 32 << 20;
 /// How fast one core hashes.
 const HASHED_BYTES_PER_MS: u64 = 8 << 20;
 /// How fast a member on a busy machine is taken to hash.
 const SLOWLY_HASHED_BYTES_PER_MS: u64 = HASHED_BYTES_PER_MS / 4;
 /// Members that share busy cores end `apply` at very different times, and hashing more would only widen that gap.
 const SHORTEST_WAIT: Duration = ms(250);
-/// Fewer hosts are too likely to leave a sole survivor, which needs a hash of the whole result to tell a drift from a change.
-const HOSTS_TO_DEFER: usize = 12;
+/// Fewer hosts are too likely to leave a sole survivor, which needs a whole hash of its own to tell a drift from a change.
+const MANY_HOSTS: usize = 12;
 
 impl JobState {
-    /// Whether the members of the open attempt go on as soon as each has hashed its own share of the result. A block whose
-    /// hashers are all lost then needs a replay, which only a store makes possible whichever hosts those were.
-    pub fn defers_audit(&self) -> bool {
+    /// Whether one member's hash of all of a small result serves the others on its host, and the leader announces no sum of it.
+    pub fn has_many_hosts(&self) -> bool {
         let largest_host = self.membership.hosts.iter().map(|host| host.members.len()).max().unwrap_or(0);
-        self.commit.store.is_some() && largest_host * HOSTS_TO_DEFER <= self.assignment.by_rank.len()
+        largest_host > 0 && largest_host * MANY_HOSTS <= self.assignment.by_rank.len()
     }
 }
 
@@ -162,8 +170,7 @@ pub struct Hashes {
     share_hash: u64,
     /// The member's own earlier hashes of this state show that it has changed since.
     pub is_changed: bool,
-    /// The member hashed only a share of this result before its loop got it, so it can't see every change. In the
-    /// report right after `apply`, it also says that the member has not waited for the others' hashes.
+    /// The member hashed only a share of this result before its loop got it, so it can't see every change.
     pub may_miss_change: bool,
 }
 
@@ -261,16 +268,6 @@ impl Audit {
     pub fn of_hosts(&self, is_kept: impl Fn(HostId) -> bool) -> Self {
         let kept = self.by_worker.iter().filter(|(worker, _)| is_kept(worker.host));
         Self { by_worker: kept.map(|(worker, hashes)| (*worker, *hashes)).collect() }
-    }
-
-    /// The hashes of the workers that are in `other` too.
-    pub fn of_workers_in(&self, other: &Self) -> Self {
-        Self { by_worker: other.workers().filter_map(|worker| Some((worker, *self.get(worker)?))).collect() }
-    }
-
-    /// The workers that [may miss a change](Hashes::may_miss_change).
-    pub fn may_miss_change(&self) -> impl Iterator<Item = WorkerId> {
-        self.by_worker.iter().filter(|(_, hashes)| hashes.may_miss_change).map(|(worker, _)| *worker)
     }
 
     /// The hashes of whole states that no loop is known to have changed.
