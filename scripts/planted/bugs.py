@@ -84,12 +84,12 @@ HOSTS_OBEY_ANYONE = [
     ),
 ]
 
-# The leader takes the newest snapshot for the remains of one that was given up, and deletes it.
+# The leader deletes the newest snapshot.
 NEEDED_DELETED = [
     Edit(
-        "protocol/src/coordinator/durability/retention/wanted.rs",
-        "record.snapshot_id().into_iter()",
-        "record.snapshot_id().into_iter().take(0)",
+        "protocol/src/coordinator/durability/retention/objects.rs",
+        "Class::Foreign | Class::Needed => false,",
+        "Class::Foreign | Class::Needed => self.committed.snapshot_id() == Some(object.id),",
     )
 ]
 
@@ -100,7 +100,7 @@ ONE_COPY_OF_LOG = [
 ]
 # No snapshot is taken to replace a lost copy, as long as another is left.
 COPIES_NOT_REPLACED = [
-    Edit(COPIES, "lacks_copies |= !are_enough(", "lacks_copies |= left.is_empty() && !are_enough("),
+    Edit(COPIES, "lacks_copies |= !are_enough(", "lacks_copies |= holders.is_empty() && !are_enough("),
 ]
 # A disk that was late is given no copies for 30 s, however few that leaves.
 LATE_DISKS_LEFT_OUT = [
@@ -238,7 +238,7 @@ BUGS = [
     Bug("commit-before-witnesses", UNWITNESSED, "blackouts", ("simulator",)),
     Bug("commit-when-agreed", EARLY_APPLY, "blackouts", ("simulator",)),
     Bug("receipt-when-agreed", EARLY_RECEIPT, "blackouts", ("simulator",)),
-    Bug("receipt-by-step-number", RECEIPT_BY_NUMBER, "blackouts", ("simulator",)),
+    scripted("receipt-by-step-number", RECEIPT_BY_NUMBER, "a_step_that_a_worker_was_told_is_given_up_gets_no_receipt"),
     Bug("held-step-given-up", HELD_STEP_GIVEN_UP, "takeovers", ("simulator",)),
     Bug("no-sync", NO_SYNC, "blackouts", ("drill",)),
     Bug("no-sync-bare", NO_SYNC + NO_DIRECT_WRITES, "blackouts", ("drill",)),
