@@ -9,7 +9,7 @@ import struct
 
 from .tap import split
 
-VERSION = 5
+VERSION = 6
 _GREETING_BYTES = 42
 _PROOF_BYTES = 32
 
