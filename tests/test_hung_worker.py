@@ -78,3 +78,24 @@ def test_a_hung_worker_does_not_keep_its_host_beyond_25_seconds_of_a_notice(clus
     assert host.wait() == 0 and time.monotonic() - noticed < 25
     assert f"killing the worker with pid {hung.pid}" in host.output()
     assert cluster.status()["committed"] == 8
+
+
+def work_long_in(number):
+    with instep.join({}, id, batch=1) as job:
+        for step in job.steps():
+            if step.number == number:
+                log("works")
+                time.sleep(28)
+            step.advance()
+    log("ended", outcome=job.outcome)
+
+
+@pytest.mark.parametrize("number, hosts", [(2, 1), (9, 2)], ids=["the pace is unknown", "one step is long"])
+def test_a_notice_does_not_cut_a_long_step_short(cluster, number, hosts):
+    cluster.coordinator(store=cluster.store(), min_workers=hosts)
+    host, *_ = [cluster.host(work_long_in, args={"number": number}) for _ in range(hosts)]
+    cluster.wait_events("works", hosts)
+    host.terminate()
+    assert host.wait() == 0 and "killing" not in host.output()
+    assert [event.outcome for event in cluster.events("ended")] == ["preempted"]
+    assert cluster.status()["committed"] == number

@@ -7,6 +7,9 @@
 //! | any | its `timeout`, and [`SHORTEST_HANG`] at least | [`CONFIRMATION`] |
 //! | had a notice [`AFTER_NOTICE`] ago | three steps' time, and [`SHORTEST_HANG_AFTER_NOTICE`] at least | [`CONFIRMATION_AFTER_NOTICE`] |
 //!
+//! The second row is only for a worker that the job has removed, and only once the job's pace is known. A member may be in
+//! long work that nobody waits for, and a notice must not abort its step.
+//!
 //! The first row that applies decides whether it is replaceable.
 //!
 //! | the worker | replaceable |
@@ -75,6 +78,8 @@ impl HangWatch {
         }
         let has_timed_out = self.idle >= timeout.max(SHORTEST_HANG) && self.replaceable >= CONFIRMATION;
         let outstays_notice = host.since_notice >= Some(AFTER_NOTICE)
+            && !job.membership.contains(worker)
+            && job.typical_ms > 0
             && self.idle >= notice::patience(job).max(SHORTEST_HANG_AFTER_NOTICE)
             && self.replaceable >= CONFIRMATION_AFTER_NOTICE;
         (has_timed_out || outstays_notice).then(|| std::mem::take(self).idle)
@@ -146,19 +151,21 @@ mod tests {
 
     #[test]
     fn a_notice_ends_a_hang_in_time_unless_the_worker_may_be_needed_or_its_step_is_usual() {
+        let record = |members| JobState { typical_ms: 100, ..record(members) };
         let with_store = |members| {
             let mut job = record(members);
             Arc::make_mut(&mut job.commit).store = Some("s3://bucket".into());
             job
         };
         assert_eq!(killed_after_notice(&record("A"), true), Some(20));
-        assert_eq!(killed_after_notice(&with_store("AA"), true), Some(20));
+        assert_eq!(killed_after_notice(&with_store("AA"), true), None);
+        assert_eq!(killed_after_notice(&JobState { typical_ms: 0, ..with_store("A") }, true), None);
         assert_eq!(killed_after_notice(&with_store(""), true), Some(20));
-        assert_eq!(killed_after_notice(&JobState { typical_ms: 30_000, ..with_store("AA") }, true), Some(90));
+        assert_eq!(killed_after_notice(&JobState { typical_ms: 30_000, ..with_store("") }, true), Some(90));
         assert_eq!(killed_after_notice(&record("AA"), true), None);
         assert_eq!(killed_after_notice(&record(""), true), None);
-        assert_eq!(killed_after_notice(&with_store("AA"), false), None);
-        assert_eq!(killed_after_notice(&JobState { pending: [Arc::default()].into(), ..with_store("AA") }, true), None);
-        assert_eq!(killed_after_notice(&JobState { dispute: Dispute::Open, ..with_store("AA") }, true), None);
+        assert_eq!(killed_after_notice(&with_store(""), false), None);
+        assert_eq!(killed_after_notice(&JobState { pending: [Arc::default()].into(), ..with_store("") }, true), None);
+        assert_eq!(killed_after_notice(&JobState { dispute: Dispute::Open, ..with_store("") }, true), None);
     }
 }
