@@ -94,11 +94,15 @@ impl LiveSteps {
     }
 
     /// Whether the rest of this step is probably on its way. Downloads share the link, so they prolong the wait.
+    ///
+    /// Shards are passed on in order, so the rest is lost once a later step is whole. It must then be asked for at once:
+    /// without a log, the members have it only until the next commit.
     pub fn is_arriving(&self, cx: &Context, step: Step) -> bool {
         let Some(LiveStep { step, awaited_since: Some(since) }) = self.steps.get(&step) else { return false };
         let gap = longest_gap(cx, step);
         let is_downloading = cx.activity.has_moved_within(Flow::Fetch, gap, cx.now);
         cx.since(*since) < if is_downloading { (8 * gap).min(STALL) } else { gap }
+            && self.steps.range(step.step.next()..).all(|(_, later)| later.awaited_since.is_some())
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(Step) -> bool) {
@@ -166,6 +170,15 @@ mod tests {
         cx.now += ms(100);
         live.handle_passed(cx.now, attempt(3), 4 * MIB);
         assert!(!live.is_arriving(&cx, Step(2)));
+    }
+
+    #[test]
+    fn a_step_is_not_waited_for_once_a_later_one_is_whole() {
+        let (cx, mut live) = listener(3);
+        live.handle_passed(cx.now, attempt(2), 16 * MIB);
+        assert!(live.is_arriving(&cx, Step(1)));
+        live.handle_passed(cx.now, attempt(2), 16 * MIB);
+        assert!(!live.is_arriving(&cx, Step(1)) && live.is_arriving(&cx, Step(3)));
     }
 
     #[test]
