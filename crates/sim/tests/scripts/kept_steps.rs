@@ -169,3 +169,41 @@ fn recover_goes_back_to_a_kept_step_if_nothing_newer_is_left() {
         assert!(is_in_store(job, &kept) && lists(job, &kept));
     });
 }
+
+#[test]
+fn a_first_store_has_every_kept_step_when_the_command_returns() {
+    for (steps, store_delay) in [(15, 0), (100, 0), (102, 200)] {
+        Setup { store_delay: ms(store_delay), ..setup(false) }.play(|job| {
+            job.run_until_committed(steps);
+            let (before, url) = (job.ledger().commit.clone(), job.new_store().url());
+            assert!(matches!(job.decide(DecisionKind::Store(Some(url)), false), Answer::Done(_)));
+            assert!(before.kept.iter().all(|kept| is_in_store(job, kept)));
+            assert!(!job.has_logged("lacks part of the kept step"));
+        });
+    }
+}
+
+#[test]
+fn a_move_names_the_kept_step_that_no_host_can_supply() {
+    setup(false).play(|job| {
+        let kept = first_kept(job);
+        (0..3).for_each(|host| job.damage_disk(host, |disk| disk.pieces.retain(|key, _| key.origin != kept.id)));
+        let url = job.new_store().url();
+        let answer = job.decide(DecisionKind::Store(Some(url)), false);
+        assert!(matches!(&answer, Answer::Done(report) if report.contains("kept step 5.")), "{answer:?}");
+    });
+}
+
+#[test]
+fn a_finished_job_takes_its_kept_steps_to_its_first_store() {
+    Setup { last_step: Some(200), store_delay: ms(300), ..setup(false) }.play(|job| {
+        let have_left = |job: &Script| (0..3).all(|host| !job.is_running(host));
+        job.run_until("the hosts have left", have_left);
+        let (before, url) = (job.ledger().commit.clone(), job.new_store().url());
+        job.begin_decision(DecisionKind::Store(Some(url)), false);
+        job.start_all();
+        assert!(matches!(job.await_decision(), Answer::Done(_)));
+        assert!(before.kept.iter().all(|kept| is_in_store(job, kept)));
+        job.run_until("they have left again", have_left);
+    });
+}

@@ -45,6 +45,7 @@ pub use self::store::scrub_reads::handle_failed_download;
 use self::store::verification::Verification;
 use super::shared::failed_copies;
 use super::shared::members;
+use super::shared::moving;
 use super::shared::start::Start;
 use super::shared::store_calls::Answered;
 use super::{Context, Restart, StoreRequest};
@@ -56,6 +57,7 @@ use crate::message::{Answer, ToLeader};
 use crate::piece::PieceKind;
 use crate::saved::AgreedStep;
 use crate::status::Saving;
+use crate::transfer::Flow;
 use crate::{AttemptId, HostId, Step, Time};
 
 /// How often things are looked at that no message announces.
@@ -414,8 +416,10 @@ impl Durability {
         let mut verdicts =
             self.last_copies.judge(cx, snapshots, new.or(self.reserve_copies.copies().awaited_snapshot()));
         for (host, verdict) in verdicts.iter_mut().filter(|(_, verdict)| **verdict == Verdict::Free) {
-            if self.kept_copies.needs(cx, &self.scrub.kept, *host) {
-                let is_moving = cx.fleet.heard(cx.now).any(|peer| is_copying(cx, peer));
+            let fills_store = cx.job.has_ended() && cx.decisions.is_about_store() && self.awaits_kept_steps(cx);
+            if fills_store || self.kept_copies.needs(cx, &self.scrub.kept, *host) {
+                let is_putting = |peer| fills_store && moving::is_moving(cx, peer, Flow::Store);
+                let is_moving = cx.fleet.heard(cx.now).any(|peer| is_copying(cx, peer) || is_putting(peer));
                 *verdict = Verdict::Hold { why: KeepReason::LastCopy, is_moving };
             }
         }
@@ -425,6 +429,11 @@ impl Durability {
     /// Whether the job is leaving its store for none, and has yet to take its kept steps along.
     fn do_disks_lack_kept(&self, cx: &Context) -> bool {
         cx.job.commit.store.is_some() && self.kept_copies.has_work(cx, &self.scrub.kept)
+    }
+
+    /// Whether the hosts may have kept steps left to put in the store.
+    pub fn awaits_kept_steps(&self, cx: &Context) -> bool {
+        self.scrub.kept.is_filling_store(cx, self.scrub.fence())
     }
 
     /// The kept steps of which some part can't be had.

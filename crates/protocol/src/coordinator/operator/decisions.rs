@@ -12,6 +12,7 @@ use crate::loss::{Forecast, Loss};
 use crate::message::{Answer, Decision, DecisionKind};
 
 const NEW_SNAPSHOT: &str = "running members, to save a snapshot in the new place";
+const KEPT_STEPS: &str = "the hosts, to put the kept steps in the store";
 const SECOND_COPY: &str = "a second copy of the snapshot, which is on only one disk. Keep the old store meanwhile";
 
 /// A dry run binds the next command even if a running leader finds that nothing is lost, so the ledger is told first.
@@ -42,6 +43,17 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
 /// The operator may destroy the old place as soon as `instep store` returns.
 fn is_new_place_filled(cx: &Context) -> bool {
     cx.job.commit.snapshot.is_none() || Protection::of(cx).allows_commit(cx)
+}
+
+/// A line for the report of `instep store`, if some kept steps could not be taken along.
+fn describe_steps_left_behind(cx: &Context, leader: &LeaderView) -> Option<String> {
+    let steps = Vec::from_iter(leader.durability.damaged_kept_steps(cx).iter().map(ToString::to_string)).join(", ");
+    (!steps.is_empty()).then(|| {
+        format!(
+            "\nwarning: no running host has all of the kept step {steps}. If a stopped host has it, start that host, \
+             and keep its disk until `instep status` lists the step"
+        )
+    })
 }
 
 /// Whether the job has left its store for a single disk, and has no running member that would make a second copy later.
@@ -95,6 +107,9 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
             RoleView::Standby if is_moved => Answer::NotLeader(view.leader_address(cx)),
             RoleView::Recovering(_) if is_moved => Answer::Waiting("the leader".into()),
             RoleView::Leading(_) if is_moved && !is_new_place_filled(cx) => Answer::Waiting(NEW_SNAPSHOT.into()),
+            RoleView::Leading(leader) if is_moved && leader.durability.awaits_kept_steps(cx) => {
+                Answer::Waiting(KEPT_STEPS.into())
+            }
             _ => answer.clone(),
         });
     }
@@ -152,13 +167,17 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
             let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
             let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
             let done = done + &describe_earlier_loss(decision, committed).unwrap_or_default();
+            let done = done + &leader.and_then(|it| describe_steps_left_behind(cx, it)).unwrap_or_default();
             let is_checked = is_store_checked_for(cx, decision);
             awaited = if is_checked { NEW_SNAPSHOT } else { "a listing of the store" };
             let lacks_a_copy = is_new_place_filled(cx) && stays_on_one_disk(cx);
+            let lacks_kept = is_new_place_filled(cx) && leader.is_some_and(|it| it.durability.awaits_kept_steps(cx));
             if lacks_a_copy {
                 awaited = SECOND_COPY;
+            } else if lacks_kept {
+                awaited = KEPT_STEPS;
             }
-            (is_new_place_filled(cx) && !lacks_a_copy && is_checked && !is_changing && !is_store_failing)
+            (is_new_place_filled(cx) && !lacks_a_copy && !lacks_kept && is_checked && !is_changing && !is_store_failing)
                 .then_some(Answer::Done(done))
         }
         (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(report_of_whole_job(cx, decision))),

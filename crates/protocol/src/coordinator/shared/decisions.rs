@@ -9,7 +9,7 @@ use crate::Time;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::loss::Forecast;
-use crate::message::{Answer, Decision};
+use crate::message::{Answer, Decision, DecisionKind};
 
 /// The client repeats its command several times a second.
 const LAPSE: Duration = ms(3_000);
@@ -31,6 +31,11 @@ pub struct Decisions {
 impl Decisions {
     pub fn current(&self) -> Option<&Decision> {
         self.current.as_ref().map(|(decision, _)| decision)
+    }
+
+    /// Whether `instep store` is running.
+    pub fn is_about_store(&self) -> bool {
+        self.current().is_some_and(|it| matches!(it.kind, DecisionKind::Store(_)) && !it.is_dry_run)
     }
 
     /// The job's store is of no use, so the present decision may give it up.

@@ -115,7 +115,7 @@ pub fn is_any_transfer_moving(cx: &Context) -> bool {
     cx.fleet.heard(cx.now).any(|peer| is_moving(cx, peer, Flow::Store) || is_moving(cx, peer, Flow::Fetch))
 }
 
-fn is_moving(cx: &Context, peer: &Peer, flow: Flow) -> bool {
+pub fn is_moving(cx: &Context, peer: &Peer, flow: Flow) -> bool {
     peer.activity.has_moved_within(flow, MOVING, cx.now)
 }
 

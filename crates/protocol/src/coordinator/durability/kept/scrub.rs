@@ -6,6 +6,7 @@
 //! | is damaged, or gives errors while the store answers | slow reading | a host has put it back, or a later read passes |
 //!
 //! A fault deletes nothing and holds up no step. `instep status` leaves that step out, with a warning.
+//! A job that had no store fills its new one in this way too, and `instep store` waits for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,17 +25,23 @@ use crate::{HostId, Step, Time};
 const RETRY_AFTER: Duration = ms(5_000);
 /// A slice counts as damaged once its reads have failed for this long, and the store has been listed since.
 const UNREADABLE: Duration = ms(8_000);
+/// A slice that no host could supply for this long holds up no `instep store`.
+const UNOBTAINABLE: Duration = ms(10_000);
 
 #[derive(Clone, Copy, Debug)]
 struct Fault {
     /// A listing has shown it, and not a read.
     is_lost: bool,
     next_try: Time,
+    /// Since when none of its holders is heard, or none has it.
+    unobtainable_since: Option<Time>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct KeptScrub {
     faults: BTreeMap<Portion, Fault>,
+    /// The snapshots that the last listing was compared with.
+    compared: BTreeSet<u64>,
     /// The slices that are read ahead of their turn.
     suspects: BTreeSet<Portion>,
     /// The slice whose turn it is. Each term begins with a random one, or a job that often changes its leader would never
@@ -65,6 +72,17 @@ impl KeptScrub {
         older(&cx.committed).filter(|kept| self.is_damaged(kept.id)).map(|kept| kept.step).collect()
     }
 
+    /// Whether the store may yet get part of a step that this term has inherited.
+    pub fn is_filling_store(&self, cx: &Context, fence: &CommitRecord) -> bool {
+        let mut inherited = older(&cx.committed).filter(|kept| fence.kept.with_id(kept.id).is_some());
+        let may_come = |(slice, fault): (&Portion, &Fault)| {
+            let may_be_had = fault.unobtainable_since.is_none_or(|since| cx.since(since) < UNOBTAINABLE);
+            fault.is_lost && (may_be_had || self.orders.is_open(*slice))
+        };
+        cx.committed.store.is_some()
+            && (inherited.any(|kept| !self.compared.contains(&kept.id)) || self.faults.iter().any(may_come))
+    }
+
     /// The hosts that are putting slices back.
     pub fn awaited(&self) -> impl Iterator<Item = HostId> {
         self.orders.hosts()
@@ -78,7 +96,9 @@ impl KeptScrub {
     /// `before` was the committed record when the listing began.
     pub fn handle_listed(&mut self, cx: &mut Context, before: &CommitRecord, sizes: &BTreeMap<ObjectName, u64>) {
         let committed = cx.committed.clone();
+        self.compared.clear();
         for kept in older(&committed).filter(|kept| before.kept.with_id(kept.id).is_some()) {
+            self.compared.insert(kept.id);
             for location in kept.locations() {
                 let slice = Portion { snapshot: kept.id, index: location.key.index };
                 if !location.is_listed(sizes) {
@@ -92,10 +112,11 @@ impl KeptScrub {
 
     fn report(&mut self, cx: &mut Context, slice: Portion, is_lost: bool) {
         let Some(step) = cx.committed.kept.with_id(slice.snapshot).map(|kept| kept.step) else { return };
-        if !self.is_damaged(slice.snapshot) {
+        let is_expected = is_lost && cx.decisions.is_about_store();
+        if !self.is_damaged(slice.snapshot) && !is_expected {
             cx.note(format!("warning: the store lacks part of the kept step {step}; asking the hosts for it"));
         }
-        self.faults.entry(slice).or_insert(Fault { is_lost, next_try: cx.now });
+        self.faults.entry(slice).or_insert(Fault { is_lost, next_try: cx.now, unobtainable_since: None });
     }
 
     /// `is_congested` says that the store has no bandwidth to spare.
@@ -172,6 +193,9 @@ impl KeptScrub {
             let sources = Vec::from_iter(holders(cx, &location.replicas).map(|peer| peer.info().id));
             let able = cx.fleet.heard(cx.now).filter(|peer| peer.can_write(Sink::Store));
             let mut writers = Vec::from_iter(able.map(|peer| peer.info().id));
+            if sources.is_empty() {
+                fault.unobtainable_since.get_or_insert(cx.now);
+            }
             if sources.is_empty() || writers.is_empty() {
                 fault.next_try = cx.now + RETRY_AFTER / 5;
                 continue;
@@ -186,12 +210,14 @@ impl KeptScrub {
 
     pub fn handle_copied(&mut self, cx: &mut Context, id: CopyId, error: Option<&CopyError>) {
         let Some(slice) = self.orders.close(id) else { return };
-        if error.is_some() {
-            self.faults.entry(slice).and_modify(|fault| fault.next_try = cx.now + RETRY_AFTER);
+        if let Some((error, fault)) = error.zip(self.faults.get_mut(&slice)) {
+            fault.next_try = cx.now + RETRY_AFTER;
+            let since = fault.unobtainable_since.unwrap_or(cx.now);
+            fault.unobtainable_since = matches!(error, CopyError::Fetch(_)).then_some(since);
         } else if self.faults.remove(&slice).is_some()
             && let Some(kept) = cx.committed.kept.with_id(slice.snapshot).filter(|it| !self.is_damaged(it.id))
         {
-            cx.note(format!("the hosts have put the kept step {} back in the store", kept.step));
+            cx.note(format!("the hosts have put the kept step {} in the store", kept.step));
         }
         self.put_back(cx);
     }
