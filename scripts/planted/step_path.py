@@ -1,4 +1,4 @@
-"""Bugs in early release and in the deferred audit that a scripted scenario must catch."""
+"""Bugs in early release and in the audit that a scripted scenario must catch."""
 
 from .edits import Edit, scripted
 
@@ -20,8 +20,29 @@ STEP_PATH = [
     ),
     scripted(
         "uncovered-result-believed",
-        [Edit("protocol/src/coordinator/integrity/result_hash.rs", "is_needed.then(", "(is_needed && false).then(")],
+        [Edit("protocol/src/worker/replica.rs", "(self.covered != Some(attempt)).then(", "false.then(")],
         "a_change_in_that_block_is_refused_however_few_survive",
+    ),
+    scripted(
+        "whole-hash-stays-on-its-host",
+        [Edit("protocol/src/host/integrity/result_hashes.rs", "if is_kept {", "if false {")],
+        "a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too",
+    ),
+    scripted(
+        "snapshot-ignores-a-lone-earlier-hash",
+        [
+            Edit(
+                "protocol/src/coordinator/durability/snapshots/proof.rs",
+                "(!may_be_borrowed).then(",
+                "(may_be_borrowed && false).then(",
+            )
+        ],
+        "nor_does_such_a_change_get_into_the_last_snapshot",
+    ),
+    scripted(
+        "hash-given-up-with-a-step",
+        [Edit("protocol/src/coordinator/recovery/resume.rs", "inherit_hash(agreed)", "inherit_hash(Step(0))")],
+        "a_lone_successor_replays_once_if_the_members_had_agreed_on_a_further_step",
     ),
     scripted(
         "tie-forgotten-at-a-takeover",
