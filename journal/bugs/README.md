@@ -315,3 +315,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A host that replaced its link to the leader was removed as gone](replaced-link-taken-for-an-exit.md)
 - [An agent kept a descriptor for every worker that had ever attached](agent-keeps-attached-workers.md)
 - [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)
+- [A notice killed a healthy worker in a long step](notice-kills-a-healthy-worker.md)
+- [Without a log, a joiner asked too late for a lost shard](joiner-asks-too-late-for-a-lost-shard.md)
+- [`instep store` succeeded before a first store had the kept steps](first-store-lacks-kept-steps.md)

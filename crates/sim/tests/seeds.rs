@@ -119,3 +119,13 @@ fn a_seed_gives_the_same_run_every_time() {
         );
     }
 }
+
+/// The seed that first showed journal/bugs/joiner-asks-too-late-for-a-lost-shard.md.
+#[test]
+fn a_joiner_gets_in_without_a_log_although_shards_are_dropped() {
+    const SEED: u64 = 1_004_031_718;
+    let mix = Mix::Always(vec![Rarity::Kept, Rarity::Snapshots], Box::new(Mix::Full));
+    if let Some(failure) = sweep(SEED..SEED + 1, &mix, 1).failures.first() {
+        panic!("{failure}");
+    }
+}
