@@ -77,7 +77,7 @@ impl KeptScrub {
         let mut inherited = older(&cx.committed).filter(|kept| fence.kept.with_id(kept.id).is_some());
         let may_come = |(slice, fault): (&Portion, &Fault)| {
             let may_be_had = fault.unobtainable_since.is_none_or(|since| cx.since(since) < UNOBTAINABLE);
-            fault.is_lost && (may_be_had || self.orders.is_open(*slice))
+            may_be_had || self.orders.is_open(*slice)
         };
         cx.committed.store.is_some()
             && (inherited.any(|kept| !self.compared.contains(&kept.id)) || self.faults.iter().any(may_come))
@@ -112,8 +112,7 @@ impl KeptScrub {
 
     fn report(&mut self, cx: &mut Context, slice: Portion, is_lost: bool) {
         let Some(step) = cx.committed.kept.with_id(slice.snapshot).map(|kept| kept.step) else { return };
-        let is_expected = is_lost && cx.decisions.is_about_store();
-        if !self.is_damaged(slice.snapshot) && !is_expected {
+        if !self.is_damaged(slice.snapshot) && !cx.decisions.is_about_store() {
             cx.note(format!("warning: the store lacks part of the kept step {step}; asking the hosts for it"));
         }
         self.faults.entry(slice).or_insert(Fault { is_lost, next_try: cx.now, unobtainable_since: None });
