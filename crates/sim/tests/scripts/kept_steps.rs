@@ -203,7 +203,9 @@ fn a_finished_job_takes_its_kept_steps_to_its_first_store() {
         job.begin_decision(DecisionKind::Store(Some(url)), false);
         job.start_all();
         assert!(matches!(job.await_decision(), Answer::Done(_)));
-        assert!(before.kept.iter().all(|kept| is_in_store(job, kept)));
+        // The last step has been saved anew.
+        let after = &job.ledger().commit.kept;
+        assert!(before.kept.iter().all(|kept| after.of_step(kept.step).is_some_and(|it| is_in_store(job, it))));
         job.run_until("they have left again", have_left);
     });
 }
