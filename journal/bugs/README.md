@@ -11,7 +11,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
-- [A joiner that misses shards never catches up with short steps that are committed by snapshot](joiner-behind-short-steps.md)
 - [Three seeds of the long sweeps are open](open-seeds-of-the-long-sweeps.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
@@ -317,5 +316,5 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [An agent kept a descriptor for every worker that had ever attached](agent-keeps-attached-workers.md)
 - [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)
 - [A notice killed a healthy worker in a long step](notice-kills-a-healthy-worker.md)
-- [Without a log, a joiner asked too late for a lost shard](joiner-asks-too-late-for-a-lost-shard.md)
+- [Without a log, a joiner asked too late for a lost shard](joiner-behind-short-steps.md)
 - [`instep store` succeeded before a first store had the kept steps](first-store-lacks-kept-steps.md)

@@ -135,3 +135,13 @@ fn the_open_seeds_of_the_long_sweeps_pass() {
     let failures = Vec::from_iter(seeds.iter().filter_map(|(seed, mix)| run(*seed, mix, Verbosity::Silent).err()));
     assert!(failures.is_empty(), "open seeds fail: {failures:#?}");
 }
+
+/// The seed that first showed journal/bugs/joiner-behind-short-steps.md.
+#[test]
+fn a_joiner_gets_in_without_a_log_although_shards_are_dropped() {
+    const SEED: u64 = 1_004_031_718;
+    let mix = Mix::Always(vec![Rarity::Kept, Rarity::Snapshots], Box::new(Mix::Full));
+    if let Some(failure) = sweep(SEED..SEED + 1, &mix, 1).failures.first() {
+        panic!("{failure}");
+    }
+}

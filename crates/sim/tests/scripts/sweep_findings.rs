@@ -195,7 +195,6 @@ fn a_leaving_host_is_a_witness_again_if_the_record_that_drops_it_loses_the_other
 
 /// See journal/bugs/joiner-behind-short-steps.md.
 #[test]
-#[should_panic(expected = "the joiner is admitted")]
 fn a_joiner_that_misses_shards_catches_up_with_steps_of_a_millisecond_that_are_committed_by_snapshot() {
     let setup = Setup { hosts: 2, late_hosts: 1, store: true, save: SaveMode::Snapshots, ..Setup::default() };
     let setup = Setup { compute: ms(1), state_bytes: 40, prefers_frozen_states: true, timings: 1, ..setup };
