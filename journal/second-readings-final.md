@@ -65,3 +65,5 @@ These changed tests that were written after 759261fb. By the rule on fault tests
 `08ea5657` makes the drill hold a fault that would destroy a second etcd disk until the first member votes again. That can delay one fault of `test_faults_on_control_machines`. It is accepted as `9261a096` is, and a fault that is still held at the end fails the drill.
 
 `5443f1cb` reverses one assertion of a unit test together with its rule, and should have begun so too. A member that hangs is now killed once one other has joined, and not half as many as there are. It is accepted, since the joiner has loaded the saved state.
+
+`f06f247c`, by the author of the check, had another reader. It removes two excuses from the judge and adds nine jobs, so it is stricter, and is accepted.
