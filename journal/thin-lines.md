@@ -42,5 +42,6 @@ take 0.9 s, and the median step took 0.5. So the measurement was wrong, and read
 | Whether a removal pays was judged by the last step, which the survey itself had slowed | It is judged by the step before the survey, if that was quicker. |
 
 The longer first pause for wide fleets had only made surveys rarer, and is gone. The simulator's echo now costs processor time. One script starves a host until it is tested, and one finds a thin line among 150 hosts with one survey.
+On real processes a host at 20 Mbit/s is still removed: 2.87 steps a second, against 3.00 when calm. In [eight wide runs](runs/figures-width.md) on starved machines nobody was. Which of the three changes does most is not known.
 
 Weighed and not built: echoes on the all-reduce's own connections need no handshake, but wait behind its chunks. A second test of the suspects adds 3 s and a slow step to every true removal.

@@ -176,13 +176,13 @@ What was tried, as the median step of a calm run of 9 s. Seven runs with default
 | almost no requests for overdue chunks | 390 | none: a host sends under one in two steps anyway |
 | rounds 40 ms apart | 457 | none |
 | the last 40 ms of tensors in one round | 461 | none |
-| **rounds 50 ms apart, and the last 25 ms in one round** | 391, 370, 418, 392, 356 | kept. Default runs in turn with these had 443, 434, 431, 408, 407 |
+| **rounds 50 ms apart, and the last 25 ms in one round** | 391, 370, 418, 392, 356 | taken (e796b772), and then reverted. Default runs in turn with these had 443, 434, 431, 408, 407 |
 | that, with parts twice as large | 453 | none |
 | that, with the wide circle and the parts four times as large | 447, 369, 521, 415 | none |
 
-The trace gave the reason for the one that was kept. The last round but one, of 290 KiB, was meant to begin 15 ms before the end. But a round waits for its latest host, and some host always has one of those tensors last.
+The trace gave the reason for the one that gained. The last round but one, of 290 KiB, was meant to begin 15 ms before the end. But a round waits for its latest host, and some host always has one of those tensors last.
 So 400 KiB in two rounds began at the very end, where now 250 KiB in one do. It won all five pairs, by 39 ms on average. **Much of that may be luck:** the step follows the worst machine's stolen time, from 356 ms at 20% to 521 ms at 59%,
-and between runs with equal theft the gain was 14 and 42 ms. Rounds of a whole shard are not held back, so large models are hardly affected.
+and between runs with equal theft the gain was 14 and 42 ms. With it, 1,000 hosts then took 567 to 581 ms a step, where they had taken 471 to 510. That it was the cause is not shown, but the first cluster also had them slower with rounds 50 ms apart. So 77e80629 reverts it.
 
 Bare TCP took 31 and 50 ms for 128 KiB, 45 ms for 400 KiB, and 99 and 132 ms for 1 MiB, on machines that did nothing else.
 
