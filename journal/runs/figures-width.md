@@ -57,7 +57,7 @@ Two runs on a machine whose load was already about 200, on 556ce8b2 and e796b772
 | wide.toml with 128 hosts, and everything on one core from the start | etcd answered no coordinator in 82 s, so there was no leader. |
 | waves.toml, with everything moved to one core from second 5 to 70 | Nothing was committed for 42 s, and the leader changed. The three etcd members together ran for 0.06 to 0.14 s in every six, while their threads waited over 120 s for a core. |
 
-So starvation is enough for the stall that a loaded waves.toml once showed. That run's logs are gone, so it is not proved to have been the cause there. The second run then stood still for 67 s more, in which
+So starvation is enough for the stall that a loaded waves.toml once showed. That run's logs were not examined, so it is not proved to have been the cause there. The second run then stood still for 67 s more, in which
 the whole pool was lost, the machine's load passed 400, and the drill's store took over 10 s to answer. It went on by itself with all 172 workers and exact results, and the checker failed it for both waits.
 
 No step can be agreed without etcd, and a leader that can't move its pulse can't be told from one that hangs. So this stays a limit. The thread that carries the pulse now has the priority of the leader's loop, and the gain of that was not measured.
