@@ -354,8 +354,12 @@ impl Supply {
         cx.out.push_back(Action::Fetch { what, pieces, peers, relays: self.relaying.list.clone() });
     }
 
+    /// Steps that are fetched from the log count too, while a snapshot takes the room that the budget has for the state.
     pub fn limit_results_to(&mut self, bytes: Option<u64>) {
-        self.live.most_bytes = bytes;
+        let fetched =
+            self.steps.values().filter(|(step, _)| self.image.is_some() && self.live.get(step.step).is_none());
+        self.live.most_bytes =
+            bytes.map(|bytes| fetched.map(|(step, _)| step.bytes()).fold(bytes, u64::saturating_sub));
     }
 
     /// Replaces what was pinned before.

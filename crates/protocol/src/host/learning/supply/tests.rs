@@ -42,6 +42,17 @@ fn workers_far_apart_in_the_log_each_fetch_their_steps_once() {
 }
 
 #[test]
+fn a_step_that_is_fetched_beside_a_snapshot_leaves_less_room_for_live_steps() {
+    let (mut supply, rounds) = (Supply::default(), vec![Extent::new(100, 0)]);
+    supply.steps.insert(Step(1), (AgreedStep { step: Step(1), rounds, ..AgreedStep::default() }.into(), false));
+    for (image, room) in [(None, 400), (Some((Arc::default(), false)), 300)] {
+        supply.image = image;
+        supply.limit_results_to(Some(400));
+        assert_eq!(supply.live.most_bytes, Some(room));
+    }
+}
+
+#[test]
 fn members_are_asked_for_an_unsaved_step_once_its_shards_are_overdue() {
     let mut cx = context(&Arc::default(), 0..0, 0);
     let mut step = AgreedStep { step: Step(1), rounds: vec![Extent::new(8, 0)], ..AgreedStep::default() };
