@@ -30,4 +30,4 @@ In the simulator, on a store with a third of the log's rate, 30 s had 79 and 78 
 **What a large state adds to a step.** A profile of two hosts of two workers, with steps of 128 MiB and a state of three times that, was taken on a loaded machine. Against a state of 8 bytes, the workers' CPU time rose from 0.35 to 3.5 s for each GB of gradients, and the agents' from 4.4 to 5.7.
 Most of the workers' part is [the state's hash](state-hash.md): the members read twelve times the gradients in each step, and half of that before the next step can begin. Copying for snapshots is about a quarter of it.
 On a quiet machine with 32 cores, at 05e6758c, that step without compute took 58.9 and 61.0 ms with the small state, and 96.9 and 96.1 ms with the large one. So the state adds 58 to 65%, and **the aim of 15% is missed.** A third run hit its time limit.
-`slow_store.py 24` did not end within the 65 s that it was given there, and the cause was not looked into. So the slow store, and the cost of a kept step, have no figures from real processes on a quiet machine.
+[Later figures](runs/figures-bytes.md) have the slow store and the cost of a kept step.

@@ -14,7 +14,7 @@ At 4% of the size the whole scenario runs in a minute, and every element was rig
 | Free pages of the heap stayed in memory up to a fixed number of steps. | That is limited by the budget too. |
 | The agent's own memory, which is 0.35 to 0.55 GB. | None. `--memory` is for gradients, results and snapshots, so the benchmark reports this beside it. |
 
-## The run at full size, which did not finish
+## The first run at full size, which did not finish
 One run, on a quiet machine with 32 cores, 128 GiB and 77 GB of free disk. The store was a directory, and each host had the least `--memory`, 42 GB.
 
 | seconds | what happened |
@@ -28,8 +28,31 @@ One run, on a quiet machine with 32 cores, 128 GiB and 77 GB of free disk. The s
 So the joiner's admission, the kill of everything and the final comparison **have not run at this size.** The job used 86 GB of memory at most. Samples of a host's shared memory, 9 s apart, had 31.6 GB at most.
 
 ## What it showed
-- **The store needs about 75 GB:** two snapshots and a log of twice the state, or more while a joiner holds the log. The job keeps room for one more snapshot by itself, so the guard was too strict, and now stops at 1 GB.
+- **The store needs about 75 GB:** two snapshots and a log of twice the state, or more while a joiner holds the log. The job keeps room for one more snapshot by itself, so the guard was too strict, and now stops at 0.1 GB.
 - **Steps are 1.6 times the program's own time, and the aim is 1.2.** A worker copies its slices on one thread, at about 1 GB/s, and at a third of that into memory that the machine has never used. Of two hosts each copies the whole state,
   and the next `apply` waits for that. Steps also waited for the store. We have not measured how the excess divides between the two. Among 64 hosts each would copy a twentieth.
 - **Commits by snapshot need memory that this machine lacks.** Hosts keep every uncommitted result, so snapshots gain only with a window of six steps, or 58 GB for each host.
 - The benchmark's `apply` made two new arrays for each block, and now makes none.
+
+## Three more runs, none of which finished
+The same command, on machines of the same kind with 86 GB of free disk. **The comparison of every element has no result at this size.** Workers did compare their states at their first steps, but the script printed that only at its end. It now does so however it ends.
+
+| commit | how far it got | what stopped it |
+| --- | --- | --- |
+| 823dd657 | step 14, and a lost host | The job filled the disk, since it [counted reserved blocks as room](bugs/reserved-blocks-count-as-room.md). That is fixed. |
+| 11fd3edc | step 28; a lost host, a joiner, and a kill of everything | Our limit of 720 s. Ten steps took 35 s each, since the store [deleted on one thread](bugs/directory-deletes-on-one-thread.md). That is fixed. |
+| 51cfaf64 | step 30 was offered; the same faults | The guard on the machine's memory, at 510 s. The job had 121.5 GB, where two budgets, two models and two agents make 117. [That is open](bugs/real-size-exceeds-its-memory.md). |
+
+In the last run the joiner ended its first step 55 s after its start. After the kill, the first step was offered in 48 s, with six steps replayed. In neither run was a step with a receipt offered again.
+
+**The pace,** in the last run. The median calm step took 6.8 s, which is 1.18 times the program's compute and `apply`. But the mean of steps 2 to 9 is 12.0 s, or 2.1 times, so the aim of 1.2 is missed.
+
+| steps | compute | from there to `apply` | `apply` | from there to the next step |
+| --- | --- | --- | --- | --- |
+| 2 to 4, and 6 to 8 | 3.8 to 3.9 | 0.5 to 0.6 | 1.7 to 2.0 | 0.2 to 0.4 |
+| 5 and 9 | 4.4, 4.0 | 23.6, 19.9 | 1.7, 1.9 | 0.4, 0.5 |
+
+Of 157 samples of `status`, 66 waited for the store's writes and 27 for its room. A snapshot comes every four steps, so the store must take 1.5 GB/s. Eight `dd`s got 1.7 GB/s from such a disk through the cache, and 1.0 past it, with 6 GiB and nothing to delete.
+The job got about 0.8. The machine's own host was busy during the last two runs. The quicker [copy of the snapshot](snapshot-copy.md) did not shorten the long steps: they waited 12 to 15 s in the run before it.
+
+The next try needs about 160 GB of memory, or a smaller scale. At 4% of the size, both of today's rehearsals had every element right.

@@ -65,6 +65,9 @@ def main() -> int:
         finally:
             run.kill(run.processes)
             guard = run.guard
+            checks = [(check["step"], check["wrong"]) for check in run.events("checked")]
+            run.say(f"the step and the wrong elements of each worker's check: {checks}")
+            run.say("hosts' buffers, GB: " + ", ".join(f"{used / GB:.2f}" for used in guard.peak_buffers.values()))
             run.say(f"at most {guard.peak_memory / GB:.1f} GB of memory and {guard.peak_disk / GB:.1f} GB of disk")
             run.say(f"the machine's load: {statistics.mean(guard.loads or [0]):.0f} on {os.cpu_count()} cores")
 

@@ -1,0 +1,12 @@
+# At the least `--memory`, a host can exceed it by about one step
+
+**Status:** one cause is fixed, and another is open. The open one has no failing test.
+
+**How it showed.** In a rehearsal of [the real size](../real-size.md) at 4%, a joiner used 1.894 GB of its 1.693, which is nine steps in place of eight.
+At full size, with the fix below, two member hosts and their workers reached 121.5 GB around the last step, where 117 were expected. Each host's own peak was not printed, so the excess may also be private memory of the agents.
+
+**Cause.** A learner's limit on the results that it is passed left out the steps that it fetches from the log. They now count while it holds a snapshot. We found that by reading, and did not repeat the rehearsal.
+
+The second cause is not known. It may be a fifth step in the heap, which a worker still holds or which is being freed. Since [a snapshot's pages stay](../snapshot-copy.md), nothing is spare between snapshots to cover that.
+
+**What to do.** Give `--memory` a step more than its least, and leave the machine a step more than `--memory`.
