@@ -16,6 +16,7 @@ compared the two versions and found them, and they were restored. `tests/test_ma
 
 ## The second cut
 README.md and docs/ had grown back to 121 KB, and the aim was about 90. Shortening sentences would have made them cryptic, and dropping whole pages would have lost procedures. So what went is what stood twice, and what a user can't act on.
+With the figures and bugs that were added since, that leaves about 96 KB.
 
 | what went | where it is |
 | --- | --- |

@@ -1,8 +1,8 @@
 # The manual, followed by a new user
 
 An independent review, by a reader who had written none of the code, read README.md, docs/, deploy/, the examples and `--help`, and then did what they describe. It is also the independent test of forks and of the trainers.
-Everything ran on one heavily loaded machine, over loopback, on 9261a096 and, for the trainers and the clouds' stores, on 2e3d7513. The reader used the manual as it was before [its second cut](../manual.md#the-second-cut).
-Two source files had to be opened: the notices', since the manual did not name the variables that move a metadata service, and the clouds' mock, to serve it to a job.
+Everything ran on one heavily loaded machine, over loopback, on 9261a096 and, for the trainers, Slurm and the clouds' stores, on 2e3d7513. The reader used the manual as it was before [its second cut](../manual.md#the-second-cut).
+Two source files had to be opened: the notices', since the manual did not name the variables that move a metadata service, and the clouds' mock, to serve it to a job. The tests of the manual and of the install were read before the last tasks ended.
 
 ## What was done
 | task | faults | result |
