@@ -64,6 +64,8 @@ These changed tests that were written after 759261fb. By the rule on fault tests
 | `0941d288` | A sweep always has the 19,200 seeds that it had on 32 cores. | Accepted. That is more on fewer cores, and fewer only on over 32. |
 | `56e55ff2` | A notice no longer kills a member in a long step. | Accepted. It takes back a rule of the same day that aborted a healthy step, and keeps each bound for a worker that is removed. |
 | `cdf4e8fc` | A script forces its snapshot with a kept step. | Accepted, and stricter, since it had tried no snapshot before. |
+| `fbaeb38b` | A new script finds the kept steps by their number, and not by their id. | Accepted. Each must still be in the store. |
+| `77e80629` | `e796b772` is reverted. | Accepted. The planner and its test are as before. |
 
 `f06f247c`, which removes two excuses from the check of the promises, is this review's own change, and is not judged here.
 
