@@ -90,3 +90,29 @@ The early run held all 97 promises, at a load of 100 to 250 on 32 cores. Its 108
 D7 yielded ten times: five for a sole survivor, three for the replacement of one, one for lost hashers and one for a lone replay.
 It took 30 minutes, since the check trained its own reference for `large_pytorch` on 32 threads of that machine. It now uses one.
 [The attacks that followed](tested-delegates-and-early-release.md) found faults that it had missed, and became the jobs of [aimed.py](../../verification/promises/aimed.py).
+
+### On the final code
+These ran on `998ddb8e`, side by side with each other and with builds and sweeps, at a load of 67 to 363 on 32 cores. The judge excused only the two reloads of [D7](../../verification/promises/PROMISES.md#d7-yields-to-d16).
+**No run lost a committed step or gave a wrong answer. But none of the three seeds exited with 0, and six scenarios and two reproductions failed.**
+
+| seed | jobs | steps | receipts | faults | exports | promises | exit code |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20270401 | 129 | 53,257 | 344,258 | 1,026 | 1,644 | all 100 held | 2 |
+| 20270402 | 129 | 54,882 | 332,383 | 1,021 | 1,646 | all 100 held | 2 |
+| 20270403 | 129 | 51,579 | 328,304 | 959 | 1,583 | 99 held, **D24 broken** | 1 |
+
+- **D24 was broken by the review.** A host of `small` got a SIGTERM that no fault had sent, in the second in which the review signalled a stale list of process ids. That job then held, alone, with the same seed and 53 faults.
+- **In all three, `joins_from_memory` did not take its path.** In the run that was examined it took about two steps a second, so the log was probably the quicker way. Four or five other jobs did join from memory. Alone, with 20270401, it took the path and held.
+
+The self-test passed. So did the six reproductions of lost steps, four of the five of wrong models, three of the four for fleets, the jobs that 759261fb had saved, and that version's examples. Of the 155 scenarios, **149 passed.**
+Each failure ran again, unchanged, at a load of 70 to 140, to see whether it needs the load. That does not undo it.
+
+| failed | how | at the lower load |
+| --- | --- | --- |
+| 714 | **No step was committed for 60 s.** Only one member's host still counted, the spare could not fetch from it, and status named `instep evict spare`. That looks like [an open bug](../bugs/sole-member-that-nobody-reaches.md), but its logs were not kept. | passed |
+| 710 | A joiner had read 118 MB of a state of 100 MB, and had taken no step in 130 s. The cause is not known. | passed |
+| 501, 514 | PyTorch programs did not end in 80 and 150 s. | passed |
+| 29, 707 | Their set-up ran out of time. 29 did so twice. | passed |
+| changed settings; a notice to every process | Their set-up with PyTorch ran out of time. The first did so twice. | passed |
+
+Before that, on `cf4b4638`, the first 99 scenarios and 14 of the 16 reproductions passed at a load of about 80. That run was stopped for the final code, and nothing in it had failed.
