@@ -125,3 +125,22 @@ In each case a later rule had taken over, so that the bug now only costs time or
 On `27255156` all 159 were then caught by their scripts. On that commit or shortly before it, the 32 bugs that a sweep must catch each failed one of seeds 0 to 999, and the two that only a drill can catch compiled.
 `too-few-witnesses` first failed at seed 907 and `receipt-by-step-number` at 579, so a change that gives the seeds other runs may let them through.
 Each bug was built without optimisation and given only its own script or the sweep. `make planted` itself and its drills were not run.
+
+## The first whole run
+`make planted` did not build at all, since the drill embeds `workloads/`, which the copy lacked. It also played every script for each bug that no script must catch, and swept the control four times.
+Now a bug gets only the programs that judge it, a lone script is built without optimisation, and a sweep ends after 100 seeds if one has failed.
+
+On `6b4d6a74` it then took 154 minutes of processor time, and 98 minutes on a loaded machine. **The four controls passed, and 194 of 201 bugs were caught.** `too-few-witnesses` was caught by only one seed of 1,000.
+
+| bug that was missed | why | what was done |
+| --- | --- | --- |
+| `receipt-by-step-number` | No seed of 1,000 shows it. | It is left to a script that already caught it. |
+| `borrowed-state-believed` | Its script has one survivor, and passed with the bug. | A new script has two, and the oracle finds the wrong snapshot. |
+| `change-is-done-before-the-snapshot` | Nothing in its script held the snapshot up. | A new script does. |
+| `no-hash-without-members` | The wish for a second opinion asks for the same hash. | The bug removes that too. |
+| `lost-fence-not-skipped` | The random skip of epochs hides it. | The bug removes that too. |
+| `needed-object-deleted` | The snapshot is also wanted as the ledger's, so nothing was deleted. | The bug is now in the rule that deletes. |
+| `lost-copies-not-replaced` | Its text still fitted, and no longer compiled. | The text is mended. |
+
+On `f56cd746`, six of those seven were caught, and so were the four bugs that were new or changed since the whole run. That run was stopped before `lost-copies-not-replaced`.
+Planted by hand together with two others, it made 5 of 200 seeds fail with a lost step. All 204 bugs still fit the text of `998ddb8e`.
