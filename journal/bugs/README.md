@@ -18,6 +18,9 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
+- [At the least `--memory`, a host can exceed it](real-size-exceeds-its-memory.md)
+- [A hung member keeps its host beyond 25 s of a notice](hung-member-outstays-a-notice.md)
+- [A resumed stream of JSON reads the used part of its open shard again](json-stream-is-read-again.md)
 
 ## What is left is a limit of the promises, or of the checks on a program
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
