@@ -53,4 +53,11 @@ needs 400 s of processor time, and took 269 of its 300 s among the others, so it
 One run of `.ci/run` on a fresh clone of 6b0553f0, on a quiet machine of 32 cores, took 15 min 42 s. Building took 4 min 40 s, and the tests 11 min 2 s: 42 s for Rust, 301 s for the shared stage beside the simulator,
 210 s for `own_cores` and 102 s for `alone`.
 
-It has not run on two cores. That run used 255 minutes of processor time, builds included, so two cores would probably miss the limit of 90 minutes, although they sweep fewer seeds.
+That run used 255 minutes of processor time, builds included.
+
+## On two cores
+`make test` of 9261a096, already built, ran once on two cores with a limit of 24 GiB. It had priority on those cores, and shared the disk and the caches with much other work.
+**It took 97 minutes, and so misses the limit of 90 even without its builds.** The shared stage took 74 minutes, `own_cores` 17 and `alone` 4. It used 141 minutes of processor time, and at most 8.4 GB.
+
+Two tests failed. The sample of 4,000 seeds lacked one rare event that its test demands, so the sample is now the same on any machine, which adds about nine minutes on two cores.
+`test_each_habit_trains_as_in_plain_pytorch_through_restarts_and_a_join` failed because its joiner applied no step, probably since the job ended first. That has not been mended.
