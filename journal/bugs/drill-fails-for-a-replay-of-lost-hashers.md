@@ -12,5 +12,6 @@
 
 On real processes, the three jobs of the check of the promises that lose their hashers broke nothing and needed no excuse.
 The first run of seed 9102 after the fix had no reload, but **failed as hung,** on a machine with a load of 335. Its etcd lost its leader, its store gave no answer for up to 24 s, and six leaders stepped down in turn.
+The next, [on a quiet machine](../runs/figures-width.md#wavestoml-with-seed-9102), passed without a reload or a replay.
 
 **Cost.** About 2 ms of the main job's step, and 15 ms of medium.toml's.

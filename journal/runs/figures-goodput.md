@@ -1,6 +1,34 @@
 # The figures for goodput, and what stands in the way
 
-Unless a row says otherwise, a figure is of **one run** on a quiet Zen 3 with 32 cores, which runs the whole fleet. The code is 1b36e8b5 with the marks and switches of d82b1653, and the seed is 31001.
+## The final runs
+These are of dc849196, in turns with the release 759261fb and the first version 17b4704a, on a Zen 3 (AMD EPYC) with 32 cores that ran nothing else. Two fixes, 9aab74a9 and 51cfaf64, came later and were not timed.
+Each is `instep drill NAME.toml --duration SECONDS --seed SEED`, with the fresh seeds 42001 to 42003, and each version is scored by its own drill. All 21 runs passed the checker, and no healthy worker was removed or reloaded.
+
+| what | aim | dc849196 | 759261fb | 17b4704a |
+| --- | --- | --- | --- | --- |
+| lumenfold-s3.toml, 72 s, with five or six losses and a pause | 0.94, **missed** | 0.907, 0.912, 0.911 | 0.851, 0.857, 0.860 | 0.907, 0.895, 0.907 |
+| its median step, ms | | 324, 324, 323 | 336, 337, 337 | 322, 324, 323 |
+| commit lag at the 99th percentile, s | 1.1, held | 0.75, 0.97, 0.96 | 1.02, 1.02, 1.00 | 0.81, 0.96, 0.96 |
+| a loss's median stall, ms | 130, **missed once** | 83, 67, 227 | 261, 275, 241 | 239, 291, 222 |
+| the worst loss's | | 250, 367, 348 | 337, 388, 340 | 345, 336, 332 |
+| the pause's | 150, **missed once** | 108, 80, 183 | 255, 169, 241 | 91, 148, 222 |
+| a join's median, whose window can hold a loss too | 10, **missed** | 80, 80, 113 | 237, 169, 172 | 239, 148, 138 |
+| a joiner's admission in the median, s | | 0.60, 0.76, 0.69 | 1.62, 1.74, 1.53 | 1.01, 0.87, 1.10 |
+| the runtime's cores | 759261fb's, level | 6.25, 6.18, 6.08 | 6.17, 6.17, 6.30 | 6.08, 6.08, 6.08 |
+| time stolen by the hypervisor, % | | 1.7, 2.6, 0.6 | 1.2, 3.4, 1.8 | 0.7, 2.8, 0.7 |
+| medium.toml, 8 s without faults | 0.90, **missed** | 0.75, 0.75, 0.75 | 0.71, 0.68, 0.71 | |
+| its median step, ms | | 405, 403, 407 | 421, 427, 428 | |
+| the runtime's cores | | **7.2, 7.4, 6.6** | 6.3, 6.4, 5.5 | |
+| negotiation.toml, 5 s, million reports a second | 10, **missed, and slower** | 7.15, 7.00, 7.27 | 8.01, 7.04, 7.78 | |
+| the runtime's cores | | 8.9, 9.1, 8.8 | 8.4, 9.3, 8.4 | |
+| time stolen, % | | 0.6, 1.0, 0.3 | 0.1, 2.4, 0.3 | |
+
+So the main job has won back what the release had lost, and is only one to four steps in 219 ahead of the first version. One step is 0.04 of medium.toml's goodput, so its step time says more.
+Other tenants disturbed the second round most. Together, the 32 processors waited 47, 65 and 16 s for the hypervisor in dc849196's rounds of 255, 117 and 202 s, and 44, 149 and 59 s in the older versions' rounds of 198 s.
+The stalls of the third run were not traced. Every run had a loss that stalled the job for 0.25 s or more, so faults cost more here than in the traced run below.
+
+## The earlier runs
+From here on, unless a row says otherwise, a figure is of **one run** on a quiet Zen 3 with 32 cores, which runs the whole fleet. The code is 1b36e8b5 with the marks and switches of d82b1653, and the seed is 31001.
 That commit's `ablate.py` runs the drills. Every run passed the checker, and no healthy worker was removed or reloaded. The runs are shorter than the workload files say, and the stand-in's clock is unchanged.
 Runs of 759261fb, and of the switches in 84061433, are from a sitting an hour earlier.
 
@@ -18,7 +46,7 @@ Runs of 759261fb, and of the switches in 84061433, are from a sitting an hour ea
 | fixed-batch.toml, 30 s, with two losses | | 0.894 | |
 | the main job on 24 PyTorch hosts, 36 s ([d3549602](figures-pytorch.md)) | 0.92 | 0.816, 0.805, 0.807 | missed |
 | a step of 400 small tensors over DDP's (the same) | 1.0 | 1.29, 1.09, 1.52 | missed |
-| a step of distilgpt2 over DDP's | 1.0 | no quiet figure | |
+| a step of distilgpt2 over DDP's | 1.0 | 1.08 ([dc849196](figures-pytorch.md)) | missed |
 | the bytes to and from a device, over the gradients' | 2.3 | 2.26, [counted earlier on a CPU](../torch-accelerator.md) | not run again |
 | a step of the 1.3B model on a GPU, over plain PyTorch's | 1.3 | no GPU could be had | not run |
 | the share of the calm pace beside a thin line | 0.85 | 0.96 to 1.06, earlier and on a loaded machine | not run again |
@@ -37,7 +65,7 @@ Beyond the slowest worker's compute, in ms. These are medians, of the worker tha
 | **in all** | **17.3** | **16.4** | **95.7** |
 
 ## The misses
-**The main job.** Of the 3.2 s that the run lost beyond compute, calm steps took 2.75, the four losses 0.36, and the joins 0.04. So faults no longer matter. The aim allows about 10 ms in a calm step.
+**The main job.** Of the 3.2 s that the run lost beyond compute, calm steps took 2.75, the four losses 0.36, and the joins 0.04. So faults mattered little there. The aim allows about 10 ms in a calm step.
 Without any whole hash the step is only 2 ms shorter, since all hosts then end together and the last round takes longer. The rest is 512 workers on 32 cores, at both ends of the step.
 
 **Cores.** The job takes 4% more steps than under 759261fb. In a profile of each, control threads have 7.0% of the samples where they had 5.0%, and the all-reduce 14.3% where it had 16.2%.

@@ -9,12 +9,15 @@ and DiLoCo ran beside them. So their spread is wide: DDP's own step of the small
 | 400 small tensors over DDP (the issue's `ddp_ratio.py`, one turn a run) | 1.0 | 1.23, 1.19, 1.11 | 1.29, 1.09, 1.52 | **missed** |
 | the same with a fused AdamW | 1.0 | 1.31, 1.59, 1.53 | 1.31, 1.11, 1.91 | **missed** |
 | 12 wide layers over DDP | 1.0 | 1.12, 1.38, 1.34 | 0.71, 0.97, 0.89 | met |
-| distilgpt2 over DDP | 1.0 | 1.44, 1.40, 1.00, under a load of 70 | | **not measured:** all three runs were cut off by a time limit that we had set too low |
+| distilgpt2 over DDP | 1.0 | 1.44, 1.40, 1.00, under a load of 70 | 1.078, in one later run | **missed** |
 | Trainer over DDP, 0.5 million parameters | 1.05 | 0.88, 1.06 | 1.016, 0.969, 0.969 | met |
 | Lightning | 1.05 | 0.93, 1.00 | **1.081,** 0.963, 1.003 | met by the median, not by the worst |
 | Accelerate | 1.05 | 0.92, 0.93 | 1.045, 0.982, 1.029 | met |
 | the three with 21 million parameters | 1.05 | 0.84 to 1.04, in two runs | | not run again |
 | DiLoCo's goodput at 12 Mbit/s, 400 steps | 0.9 | 0.834, 0.898, 0.923, under load | 0.928, 0.932, 0.926 | met |
+
+The three runs of distilgpt2 were cut off by a time limit that we had set too low. Its figure is from dc849196, alone on the Zen 3 of [the final runs](figures-goodput.md#the-final-runs), where there was time for only one.
+With two workers a step took 1,750 ms, and 1,623 under DDP. The 32 processors together waited 16 s for the hypervisor in that round of 202 s.
 
 DiLoCo took 100 local steps, each padded to 200 ms by sleeping. Plain averaging was not run again; it had 0.18 on those links under load. The drills broke no promise, and removed or reloaded no healthy worker.
 They were too short for the workload's pause. They are 0.02 below the earlier ones, and a regression can't be ruled out, although DDP's steps under the trainers were also about a fifth slower on this machine.

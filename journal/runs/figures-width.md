@@ -20,7 +20,7 @@ Unless a row says otherwise: the commit 406bb58f, default flags, TLS and a store
 | a join's stall, s | 0.05 | 0.27, 0.44, 0.39 | 0.03 to 0.7 | **not shown** |
 | a cold start of 1,000 hosts | 15 s; 5 epochs | 2.5, 2.8, 4.1, 4.6 s; 1 epoch | 3.3 to 4.9 s | yes |
 | what the store serves for it | 3 states | not measured again | 2.7 at most, on the first cluster | yes, then |
-| waves.toml on one machine: goodput; a group is back | 0.85; 4 s | **not run on a quiet machine** | 0.843; 4.8 s, on an earlier commit | **not shown** |
+| waves.toml on one machine: goodput; a group is back | 0.85; 4 s | 0.853; 4.7 s, in [one run](#wavestoml-with-seed-9102) | 0.843; 4.8 s, on an earlier commit | narrowly; **no** |
 | huge.toml with 4,096 workers: the leader's cores | under 1 | not run again | 0.17, on the first cluster | yes, then |
 
 | hosts | median step, ms | bare TCP for 128 KiB, just after each run | for 256 KiB, the last round of these plans |
@@ -47,7 +47,17 @@ Nothing was tried against it, since that patience is what keeps their healthy ho
 
 **The leader's cores** were not profiled. They vary by half between runs with the same number of messages.
 
-**waves.toml has no trace on real processes.** In the simulator the whole pool's return was mostly two waits of the leader, and [both were removed](../herds.md) after the last quiet run. Its script now has each group back within 4 s.
+**waves.toml has no trace on real processes.** In the simulator the whole pool's return was mostly two waits of the leader, and [both were removed](../herds.md) after the run that got 4.8 s. Its script now has each group back within 4 s, but real processes gained almost nothing.
+
+## waves.toml with seed 9102
+| code | machine | result |
+| --- | --- | --- |
+| before the change to the audit | loaded | **Failed** the checker, with a goodput of 0.72: [a healthy member reloaded](../bugs/drill-fails-for-a-replay-of-lost-hashers.md). |
+| after it | at a load of 335 | **Failed** as hung, without a reload. Its etcd had no leader. That looks like the limit below, and nothing was changed for it. |
+| dc849196 | the quiet Zen 3 of [the final runs](figures-goodput.md#the-final-runs), with 0.1% of its time stolen | Passed, with a goodput of 0.853 over the whole 120 s. No healthy worker was removed, and none reloaded or replayed. |
+
+In the last, the median step took 435 ms, 99% of commits came within 0.87 s, and the runtime took 3.9 cores. Joiners were admitted after 3.7 s in the median, and 4.7 s at worst.
+The longest stall was 14.3 s, and the workload leaves the job without any host for 10 s. The leader's term rose twice, although every fault is aimed at hosts. The logs were not kept, so that was not examined.
 
 ## Starved coordinators
 Two runs on a machine whose load was already about 200, on 556ce8b2 and e796b772:
