@@ -60,7 +60,7 @@ A run stops at the oracle's deadline. So where a wait is called bounded, that is
 | 1000009293, 1004038305 | needless reload | A job of one worker replays twice. | [Fixed](../bugs/lone-replay-of-a-forgotten-epoch.md). |
 | 1005016426 | wrong answer | `instep recover` goes on from a reserve of two agreed steps that a takeover had dropped. The oracle knew no state after them. | An error of the oracle, corrected. The state then passes its check. |
 | 1003027005, 1003055018 | lost step | A kept step is released by the job's own policy. The oracle went by a deposed leader's fence of a higher generation. | An error of the oracle, corrected. |
-| 1005037064 | lost step | With `--copies 1`, below `--min-workers`, a slice's only copy is on a host that has a notice and still runs. Nothing is lost when the run stops. | Not followed further. It passes on `ff6228e1`, perhaps only by its timing. |
+| 1005037064 | lost step | With `--copies 1`, below `--min-workers`, a slice's only copy is on a host that has a notice and still runs. Nothing is lost when the run stops. | The oracle counts only hosts that stay, and its complaint is that no copy was made within its deadline. A joiner loaded that snapshot afterwards, and four workers have its state. The host is kept by a resting worker, and the run ends before it leaves, so its handover was not seen. It passes on `ff6228e1`, perhaps only by its timing. |
 | 1003025170, 1000037985, 1005053729, 1000054663, 1000062157, 1005095824 | hang | The ledger goes back, and up to 10 s pass before the next claim. A second wait follows, and the two pass the oracle's deadline. | Bounded waits. |
 | 1011001296, 1006084224, 1005085946 | hang | Hosts of a finished job wait 10 s for a leader, and then linger 10 s for an unreadable object. | Bounded waits. |
 | 1000012831, 1003047219, 1003057883, 1004060276, 1005078918 | hang | A worker that was told to leave hangs for 45 s. Its host has a last copy, and stays for 20 s after that worker has gone. The oracle counts from the notice. | A bounded wait. |
