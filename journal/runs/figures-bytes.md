@@ -14,7 +14,7 @@ Times are from quiet machines with 32 cores, over loopback with TLS, unless a ro
 | a disk of that rate, in a fleet without a store | 5% longer | It sets the pace. | | not done |
 | a joiner on a link of 1.36 times the rate, two runs | 7.8 s | 6.1, 7.1 s | 51cfaf64 | met |
 | what the members lose in its first step | 0.25 s | 0.77, 0.88 s; or 0.44, 0.57 s more than in its fourth | the same | missed |
-| heavy.toml, one run each | 0.90 | 0.812 earlier; 0.617 now, in a run that failed its check | 51cfaf64 | missed |
+| heavy.toml, one run each | 0.90 | 0.629. Earlier 0.812, and 0.617 in a run that failed its check | a703d410; the 0.617 on 51cfaf64 | missed |
 | [the real size](../real-size.md) | right, within budgets, 1.2 | not finished; a median step of 1.18 and a mean of 2.1 | 51cfaf64 | missed |
 | keeping every 20th step, one run: a fast store; the slow one | nothing | 0.5%; 48% | 823dd657 | met; missed |
 | an export or a fork of 15.8 GB | the disk's speed | [only 4 GB was run](../forks.md) | | not shown |
@@ -83,4 +83,26 @@ The quiet runs lost more, and were not traced. Their steps are quicker, so the l
 The median step was 4,439 ms. The mean was 4,122 of compute, 65 for stragglers, 1,433 for the commit and 163 for delivery. Receipts lagged by 13 s at the median, so the window was full: three hosts' logs and snapshots need about 1.3 GB/s from one disk.
 It ran soon after the real size on that disk, and not in turns with an older commit, so a regression is not ruled out. Even with no wait for the disk, 4,000 in 4,439 is 0.90 before any fault.
 
-Our limit of 170 s ended that drill while it was winding down. The checker then found every history cut short, and failed the run; all 26 results were right. We take that for the limit's doing, but did not run it again.
+Our limit of 170 s ended that drill while it was winding down. The checker then found every history cut short, and failed the run; all 26 results were right. A whole drill takes 190 s, as the next two showed.
+
+### In turns with 9261a096
+There was time for one pair, in this order, on a quiet machine with 32 AMD cores and 76 GB of free disk. The seed was fresh, and the limit 320 s.
+
+    INSTEP_TOKEN=... instep drill workloads/heavy.toml --tls --seed 5930
+
+| | 9261a096 | a703d410, the final code |
+| --- | --- | --- |
+| goodput | 0.556 | 0.629 |
+| the checker | passed, 22 of 22 results | passed, 26 of 26 |
+| the whole drill, s | 189 | 190 |
+| a step's median and p99, ms | 4,461; 20,638 | 4,398; 21,075 |
+| the mean step's commit, ms | 1,732 | 1,330 |
+| receipts' median and longest lag, s | 13.1; 27.1 | 8.6; 25.6 |
+| admission's median and longest, s | 26.9; 27.0 | 12.8; 23.8 |
+| the stall at the join, the kill and the worker's return, s | 12.4; 16.2; 16.2 | 0; 0.17; 16.7 |
+| the runtime's cores, and its peak in MiB | 3.7; 24,934 | 2.7; 32,821 |
+
+The final code passes the checker, and this pair shows no loss of goodput against 9261a096. Its peak memory is a third higher, which we did not look into.
+
+**The 0.812 was not reproduced.** It came from [a commit between these two](../joiners-from-memory.md#measured), on another machine, and that commit was not run again. So this pair can't tell a faster disk from a gain that has since been lost.
+The long steps suggest a wait for the disk in both runs, but neither was traced, and the disk's speed was not measured.
