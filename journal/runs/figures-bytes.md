@@ -104,5 +104,5 @@ There was time for one pair, in this order, on a quiet machine with 32 AMD cores
 
 The final code passes the checker, and this pair shows no loss of goodput against 9261a096. Its peak memory is a third higher, which we did not look into.
 
-**The 0.812 was not reproduced.** It came from [a commit between these two](../joiners-from-memory.md#measured), on another machine, and that commit was not run again. So this pair can't tell a faster disk from a gain that has since been lost.
+**The 0.812 was not reproduced.** It was [recorded](../joiners-from-memory.md#measured) in dc977136, which is older than both, and that code was not run again. So this pair can't tell a faster disk from a gain that has since been lost.
 The long steps suggest a wait for the disk in both runs, but neither was traced, and the disk's speed was not measured.
