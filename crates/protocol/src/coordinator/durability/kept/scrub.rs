@@ -216,7 +216,7 @@ impl KeptScrub {
         } else if self.faults.remove(&slice).is_some()
             && let Some(kept) = cx.committed.kept.with_id(slice.snapshot).filter(|it| !self.is_damaged(it.id))
         {
-            cx.note(format!("the hosts have put the kept step {} in the store", kept.step));
+            cx.note(format!("the hosts have put the kept step {} back in the store", kept.step));
         }
         self.put_back(cx);
     }
