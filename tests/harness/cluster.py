@@ -204,7 +204,8 @@ class Cluster:
             file.seek(self._events_read)
             whole_lines = [line for line in file.read().splitlines(keepends=True) if line.endswith(b"\n")]
         self._events_read += sum(map(len, whole_lines))
-        self._events += [SimpleNamespace(**json.loads(line)) for line in whole_lines]
+        # SIGKILL can end an append between two pages. Each record begins with a tab, so what precedes it is torn.
+        self._events += [SimpleNamespace(**json.loads(line.rpartition(b"\t")[2])) for line in whole_lines]
         return [record for record in self._events if record.event == event and fields.items() <= vars(record).items()]
 
     def forget(self, condition: Callable[[SimpleNamespace], bool]) -> None:

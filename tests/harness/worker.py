@@ -23,7 +23,7 @@ def log(event: str, **fields) -> None:
     """Records an event for `Cluster.events`. One unbuffered append, so it survives a kill and never interleaves."""
     record = {"event": event, "host": host_name(), "pid": os.getpid(), "time": time.monotonic(), **fields}
     with open(_directory() / "events.jsonl", "ab", buffering=0) as file:
-        file.write(json.dumps(record).encode() + b"\n")
+        file.write(b"\t" + json.dumps(record).encode() + b"\n")
 
 
 def flagged(name: str) -> bool:
