@@ -5,7 +5,7 @@ use instep_protocol::coordinator::SaveMode;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToHost;
-use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 fn advancing() -> Setup {
     let setup = Setup { store: true, late_hosts: 1, finish: Finish::Advance, state_bytes: 1 << 30, ..Setup::default() };
@@ -89,6 +89,21 @@ fn a_new_leader_adopts_the_step_if_any_host_has_it_and_nobody_reloads() {
             assert_eq!((reloads(job), job.ledger().membership.len()), (0, 3));
         });
     }
+}
+
+/// The leader's machine vanishes, so a host notices that only when its link times out. The others' links are reset.
+#[test]
+fn a_healthy_host_that_alone_has_the_step_keeps_it_however_late_it_notices_the_leaders_loss() {
+    advancing().play(|job| {
+        let holds = release_to(job, &[1]);
+        let silence = job.cut(&[Node::Coordinator(0)], &[Node::Host(1)]);
+        lose_the_leader(job, holds);
+        job.run_for(secs(3));
+        job.end(silence);
+        job.run_until_committed(9);
+        job.run_until_members(3);
+        assert_eq!(reloads(job), 0);
+    });
 }
 
 #[test]

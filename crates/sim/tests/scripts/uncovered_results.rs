@@ -5,7 +5,7 @@ use instep_protocol::Step;
 use instep_protocol::coordinator::SaveMode;
 use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
-use instep_protocol::message::ToLeader;
+use instep_protocol::message::{ToHost, ToLeader};
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 /// Only these hosts hash [`BLOCK`] of the result of step 6. They have ranks 1, 5 and 9, since ranks follow the names.
@@ -121,6 +121,22 @@ fn a_change_after_the_last_step_gets_into_no_snapshot() {
     });
 }
 
+/// No survivor has hashed that block, and a single report confirms no hash. So only `Proof::tie_with` objects.
+#[test]
+fn nor_does_it_if_one_of_the_lost_hashers_had_reported() {
+    Setup { last_step: Some(6), state_bytes: 4 << 30, ..twelve_hosts() }.play(|job| {
+        run_into_step_six(job);
+        survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
+        let answers = job.hold(
+            |it| matches!(it, Request::ToHost { host: 1, message: ToHost::ResultCovered { .. }, .. }),
+        );
+        lose_with_their_hashes(job, &[3, 7]);
+        job.run_until("the leader has a hash of every block", |job| job.is_holding(answers));
+        job.power_off_host(1);
+        job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
+    });
+}
+
 #[test]
 fn the_members_are_believed_if_the_saved_data_is_lost() {
     twelve_hosts().play(|job| {
@@ -143,6 +159,26 @@ fn a_drift_among_the_survivors_is_healed_and_is_no_error() {
         job.run_until_committed(16);
         assert_eq!(job.count("drifts healed"), 1);
     });
+}
+
+/// The survivors then differ, and the larger group has the changed state. See journal/bugs/drift-taken-for-a-change.md.
+#[test]
+fn a_drift_in_the_same_step_hides_no_change() {
+    for (drifter, have_reported) in survivors().flat_map(|host| [(host, false), (host, true)]) {
+        Setup { timings: 1, ..twelve_hosts() }.play(|job| {
+            run_into_step_six(job);
+            survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
+            job.make_drift(drifter, 0);
+            if have_reported {
+                job.run_until("the step is applied", |job| (0..12).all(|host| job.applied_on(host) == [Step(6)]));
+                job.run_for(ms(50));
+                HASHERS.iter().for_each(|host| job.power_off_host(*host));
+            } else {
+                lose_with_their_hashes(job, &HASHERS);
+            }
+            expect_the_change_to_be_refused(job);
+        });
+    }
 }
 
 /// One member drifts, and all others are lost, before or after they have reported their hashes.
