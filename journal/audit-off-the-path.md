@@ -39,8 +39,8 @@ Among fewer than twelve hosts every member hashes, since a sole survivor needs a
 Nobody waits for the sum of a small state, so among many hosts the leader no longer announces it. With that broadcast, a starved wide fleet in the simulator had a healthy host removed.
 Such a member compares its whole hash only when the shares change, since until then nobody is lost.
 
-A snapshot whose hashers contradict an earlier hash that has only one voter is a tie, which a replay decides (`Proof::tie_with`). **That rule comes from reading, and no test needs it.**
-In the three scripts that we wrote for it, older rules gave the snapshot up first. After a change that follows the last step, that can leave the job without its last snapshot until it is run again.
+A snapshot whose hashers contradict an earlier hash that has only one voter is a tie, which a replay decides (`Proof::tie_with`). Our first three scripts for it never reached it, since they lost every hasher
+of the block. It takes one that reports and is lost afterwards (`nor_does_it_if_one_of_the_lost_hashers_had_reported`).
 
 A worker whose last hash took over 0.4 ms tells its agent that it has submitted everything before it hashes again, so the last round runs beside that hash.
 That could gain 0.7 ms in medium.toml, which our runs can't resolve (389 ms without, 387 to 393 with). At 15.8 GB that hash takes about 23 ms, by arithmetic.

@@ -28,4 +28,5 @@ and the sweeps' oracle checks each early release.
 On that machine the median step of calm.toml with a store takes 320.0 ms, and 322.6 ms with only this change switched off, in single runs of 12 s. Those runs are too short to show the slow appends.
 In medium.toml the difference is lost in the noise.
 
-A host that alone has heard of a step, and then misses the takeover, reloads. Before, it would not have applied that step.
+A host that alone has heard of a step, and is then paused or cut off throughout the takeover, reloads. Before, it would not have applied that step.
+That host is one of those that were lost, so [promise D7 does not cover it](when-d7-yields.md). A healthy one [is waited for](bugs/released-step-on-a-late-host.md).

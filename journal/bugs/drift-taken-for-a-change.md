@@ -15,7 +15,7 @@ happened. A survivor without such a hash says so, and gets the error, since an e
 
 **What is left.** With eight or more members and a larger state, survivors that have all drifted alike, in the very step in which the hashers of that part are lost, get the error. No wrong step is
 committed, and `instep run --mended` goes on from the saved state. A whole hash by every member would close this too, but would take 2 s in every step at 15.8 GB, in place of 46 ms.
-That fix is possible, and has been neither tried nor applied, since every large job would pay it to be spared a rare and needless error.
+That fix is possible, and is not applied, since every large job would pay it to be spared a rare and needless error.
 
 **Why nothing cheaper can do.** Take a byte that the survivor has not read between `apply` and its loop. In A, its `apply` wrote a wrong value there. In B, `apply` was right, and the loop wrote that same value. The others
 hashed the right result and died before they ended the next step. The survivor's memory and every hash are the same in both, but A needs a reload, and in B a reload drops the user's change in silence.
@@ -30,6 +30,9 @@ and the case of two survivors in `tests/test_lone_drift.py`, fail without the fi
 A member's hashes have one more field.
 
 **Review.** An independent review read when the whole result is hashed and compared, also after a change of shares and for a snapshot, and found nothing. It ran no script of its own.
+
+**Can it end in a wrong model?** The mistake in the title can't: the error comes before the next step is agreed, and no snapshot takes that state. We then scripted the reverse, a drift and a real change in one step,
+and [that did drop the change](change-hidden-by-a-drift.md). It is fixed. No fix is left for the needless error but a whole hash by every member, which was measured at 7% of the main job and 6% of medium.toml.
 
 **Since then.** For a while, a job with twelve or more hosts hashed no small state whole, and what is left applied to it at any size. Now [one member of each host does](../audit-off-the-path.md), so hosts of one worker are as they were.
 On twelve or more hosts of several workers, a small state can still get the needless error. That takes a drift in the very step in which every other host is lost, and the member that hashed for the last host must be lost too, or be the one that has drifted.

@@ -35,6 +35,8 @@ pub const BLOCK_BYTES: u64 = 256 << 10;
 const WINDOWS: u64 = 256;
 /// With this few shares, a whole hash on top of a member's own costs no more than three members pay anyway.
 const FEW_SHARES: u32 = 3;
+/// Twelve members that drift in one step give this many. A sum that is left out can only cause a needless error.
+const MOST_POSSIBLE_SUMS: usize = 4096;
 /// Hashing this much takes about 4 ms.
 pub const SMALL_STATE_BYTES: u64 = 32 << 20;
 /// How fast one core hashes.
@@ -376,6 +378,23 @@ impl Audit {
         self.consensus().map(|consensus| consensus.hash)
     }
 
+    /// Every hash of the whole state that these add up to, if any one of each share's hashers is right.
+    pub fn possible_sums(&self) -> BTreeSet<u64> {
+        let mut shares: BTreeMap<Share, BTreeSet<u64>> = BTreeMap::new();
+        for hashes in self.by_worker.values() {
+            shares.entry(hashes.share).or_default().insert(hashes.share_hash);
+        }
+        let add_share = |sums: Vec<u64>, (_, hashes): &(Share, BTreeSet<u64>)| {
+            let longer = sums.iter().flat_map(|sum| hashes.iter().map(|hash| sum.wrapping_add(*hash)));
+            longer.take(MOST_POSSIBLE_SUMS).collect()
+        };
+        let shares = Vec::from_iter(shares);
+        let cuts = shares.chunk_by(|(a, _), (b, _)| a.count == b.count);
+        cuts.filter(|cut| cut.len() == cut[0].0.count as usize)
+            .flat_map(|cut| cut.iter().fold(vec![0], add_share))
+            .collect()
+    }
+
     pub fn len(&self) -> usize {
         self.by_worker.len()
     }
@@ -409,6 +428,24 @@ impl Audit {
         let may_have_changed = culprits.clone().any(|(_, hashes)| hashes.may_miss_change);
         let culprits = culprits.map(|(worker, _)| *worker).collect();
         Some(if may_have_changed { Finding::Changed(culprits) } else { Finding::Drifted(culprits) })
+    }
+
+    /// The same if somebody has drifted too, so that the veterans or the reports differ. The result has one of the `possible` hashes.
+    pub fn find_change_beside_drift(
+        &self,
+        job: &JobState,
+        possible: impl FnOnce() -> BTreeSet<u64>,
+    ) -> Option<Finding> {
+        if self.by_worker.values().any(|hashes| hashes.share != Share::WHOLE) {
+            return None;
+        }
+        let (veterans, possible) = (self.of_veterans(job), possible());
+        let hashes = || veterans.by_worker.values();
+        let is_result_lost = !possible.is_empty() && hashes().all(|it| !possible.contains(&it.share_hash));
+        // An `apply` that gives every member a result of its own needs no change to explain that.
+        let is_apply_steady = possible.len() <= 3 || veterans.majority().is_some();
+        (is_result_lost && is_apply_steady && hashes().any(|it| it.may_miss_change))
+            .then(|| Finding::Changed(veterans.workers().collect()))
     }
 
     /// Judges the hashes of any one state. `saved` is the hash that it must have, if that is known.

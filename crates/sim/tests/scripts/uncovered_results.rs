@@ -127,9 +127,8 @@ fn nor_does_it_if_one_of_the_lost_hashers_had_reported() {
     Setup { last_step: Some(6), state_bytes: 4 << 30, ..twelve_hosts() }.play(|job| {
         run_into_step_six(job);
         survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
-        let answers = job.hold(
-            |it| matches!(it, Request::ToHost { host: 1, message: ToHost::ResultCovered { .. }, .. }),
-        );
+        let answers =
+            job.hold(|it| matches!(it, Request::ToHost { host: 1, message: ToHost::ResultCovered { .. }, .. }));
         lose_with_their_hashes(job, &[3, 7]);
         job.run_until("the leader has a hash of every block", |job| job.is_holding(answers));
         job.power_off_host(1);
@@ -161,13 +160,12 @@ fn a_drift_among_the_survivors_is_healed_and_is_no_error() {
     });
 }
 
-/// The survivors then differ, and the larger group has the changed state. See journal/bugs/drift-taken-for-a-change.md.
-#[test]
-fn a_drift_in_the_same_step_hides_no_change() {
-    for (drifter, have_reported) in survivors().flat_map(|host| [(host, false), (host, true)]) {
-        Setup { timings: 1, ..twelve_hosts() }.play(|job| {
+/// One member drifts in step 6, every loop then changes [`BLOCK`], and its hashers are lost.
+fn after_a_drift_and_a_change(last_step: Option<u64>, have_reported: bool, expect: fn(&mut Script)) {
+    for drifter in 0..12 {
+        Setup { last_step, ..twelve_hosts() }.play(|job| {
             run_into_step_six(job);
-            survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
+            (0..12).for_each(|host| job.make_change_state(host, 0, BLOCK));
             job.make_drift(drifter, 0);
             if have_reported {
                 job.run_until("the step is applied", |job| (0..12).all(|host| job.applied_on(host) == [Step(6)]));
@@ -176,9 +174,31 @@ fn a_drift_in_the_same_step_hides_no_change() {
             } else {
                 lose_with_their_hashes(job, &HASHERS);
             }
-            expect_the_change_to_be_refused(job);
+            expect(job);
         });
     }
+}
+
+/// See journal/bugs/change-hidden-by-a-drift.md.
+#[test]
+fn a_drift_in_the_same_step_hides_no_change() {
+    for have_reported in [false, true] {
+        after_a_drift_and_a_change(None, have_reported, expect_the_change_to_be_refused);
+    }
+}
+
+#[test]
+fn nor_does_it_let_a_change_into_the_last_snapshot() {
+    after_a_drift_and_a_change(Some(6), true, |job| {
+        job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6))
+    });
+}
+
+/// An open bug: journal/bugs/change-hidden-by-a-drift.md.
+#[test]
+#[should_panic(expected = "reloads, and its step 6 is not given up")]
+fn the_member_that_has_drifted_loads_only_once_if_no_hash_of_that_block_was_reported() {
+    after_a_drift_and_a_change(Some(6), false, |job| job.run_for(secs(10)));
 }
 
 /// One member drifts, and all others are lost, before or after they have reported their hashes.

@@ -107,7 +107,9 @@ impl Recovery {
             commit.step.0 + kept < known.agreed.0 && !self.is_trusted && !knows_all
         });
         let may_be_redialling = !cx.config.embedded && cx.now < REDIAL && !are_all_back;
-        if may_be_redialling && self.may_miss_agreed_steps(known, commit) {
+        let may_miss_step =
+            self.may_miss_agreed_steps(known, commit) || known.is_some_and(|it| self.may_be_released(it));
+        if may_be_redialling && may_miss_step {
             return wait(Awaited::Answers, "the last members' hosts, to say which steps they hold");
         }
         let waited = cx.since(self.asked.max(self.holder_left));

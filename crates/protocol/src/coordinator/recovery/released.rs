@@ -3,6 +3,7 @@
 //! | the hosts that have answered | the ledger's open attempt |
 //! | --- | --- |
 //! | one has seen it agreed | is adopted |
+//! | none has, but all of the members' have voted for it | waits for hosts that may be dialling a coordinator that has just started |
 //! | none has, and one has a worker with the committed state | is aborted, and absent workers that have applied it will reload |
 //! | neither | stays [undecided](JobState::undecided_attempt), since such workers may have the job's only state |
 //!
@@ -29,6 +30,14 @@ impl Recovery {
                 || (known.undecided_term == Some(state.commit.ballot()) && state.agreed > known.agreed)
         };
         self.states.values().filter(has_it).max_by_key(|state| state.agreed)
+    }
+
+    /// Whether a member's host that is not back may have seen the open attempt agreed. That takes every host's vote.
+    pub(super) fn may_be_released(&self, known: &JobState) -> bool {
+        let hosts = || known.membership.hosts.iter().map(|members| members.host.id);
+        known.may_release_early()
+            && hosts().filter_map(|host| self.answers.get(&host)).all(|answer| answer.held.contains(&known.attempt))
+            && hosts().any(|host| self.answers.keys().all(|answering| answering.disk != host.disk))
     }
 
     /// That host's steps after `steps`, if all of them can still be saved.

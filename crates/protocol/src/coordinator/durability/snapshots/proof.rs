@@ -105,11 +105,14 @@ impl Proof {
         finding.filter(|finding| !matches!(finding, Finding::Agreed(_)))
     }
 
-    /// The veterans, if they agree on another state than `reported`, which is from before the loops got it but has only one
-    /// voter. Either that one has drifted, or the loops have changed a block that they had not hashed. A replay shows which.
-    pub fn tie_with(&self, job: &JobState, reported: u64) -> Option<Finding> {
+    /// The veterans, if they agree on another state than any that is `reported` from before the loops got it, by a single
+    /// voter for some block. Either that one has drifted, or the loops have changed a block that they had not hashed. A replay shows which.
+    pub fn tie_with(&self, job: &JobState, reported: impl FnOnce() -> BTreeSet<u64>) -> Option<Finding> {
         let veterans = self.answers().filter(|_| self.comparison == Comparison::Whole)?.of_veterans(job);
-        let common = veterans.sum().filter(|common| *common != reported)?;
+        let common = veterans.sum().filter(|common| {
+            let reported = reported();
+            !reported.is_empty() && !reported.contains(common)
+        })?;
         let may_be_borrowed = self.unborrowed.of_veterans(job).is_empty();
         (!may_be_borrowed).then(|| Finding::Tied(veterans.workers().map(|worker| (worker, common)).collect()))
     }
@@ -156,6 +159,9 @@ impl Proof {
 pub trait ReportedHashes {
     /// The sum of the reports, even if some block has only one. It can prove a snapshot, but not that anybody has drifted.
     fn unconfirmed(&self, job: &JobState) -> Option<u64>;
+
+    /// Every sum that the reports can give, if some of them differ. There is none while a block lacks a report.
+    fn possible(&self, job: &JobState) -> BTreeSet<u64>;
 
     /// The worker on whose word alone `audit` would settle the newest result, if that is not enough.
     fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId>;

@@ -340,8 +340,10 @@ impl Taking {
                 _ => Ok(None),
             };
         }
-        let unconfirmed = newest.unconfirmed.filter(|_| known.is_none() && step == record.agreed);
-        if let Some(tie) = unconfirmed.and_then(|hash| self.proof.tie_with(record, hash)) {
+        if known.is_none()
+            && step == record.agreed
+            && let Some(tie) = self.proof.tie_with(record, || reported.possible(record))
+        {
             return Err(Failure::Drifted(tie));
         }
         match self.proof.verdict(record, known, copied) {

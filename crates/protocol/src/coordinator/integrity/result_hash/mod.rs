@@ -138,7 +138,9 @@ impl ResultHashes {
         let reported = known.or_else(|| self.unconfirmed(record)).filter(|_| record.dispute == Dispute::None);
         let unseen =
             reported.filter(|hash| finding != Finding::Agreed(*hash) && !matches!(finding, Finding::Changed(_)));
-        unseen.and_then(|hash| audit.find_unseen_change(record, hash)).unwrap_or(finding)
+        let change = unseen.and_then(|hash| audit.find_unseen_change(record, hash));
+        let possible = || known.map_or_else(|| self.possible(record), |known| [known].into());
+        change.or_else(|| audit.find_change_beside_drift(record, possible)).unwrap_or(finding)
     }
 
     /// The members' whole hashes in the open attempt have shown which result is right.

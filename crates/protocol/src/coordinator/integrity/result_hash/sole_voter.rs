@@ -1,5 +1,7 @@
 //! Whether a step or a snapshot would rest on one worker's word, and which other computations confirm that worker.
 
+use std::collections::BTreeSet;
+
 use super::ResultHashes;
 use crate::WorkerId;
 use crate::audit::{Audit, Hashes};
@@ -94,6 +96,13 @@ impl ReportedHashes for ResultHashes {
         let is_usable = self.is_wanted(job) && !job.must_replay();
         let first_sum = || self.first_sum.filter(|_| job.dispute == Dispute::None && !self.audit.is_contradictory());
         is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(job).sum()).or_else(first_sum))?
+    }
+
+    fn possible(&self, job: &JobState) -> BTreeSet<u64> {
+        if !self.is_wanted(job) || job.must_replay() {
+            return BTreeSet::new();
+        }
+        self.audit.possible_sums().into_iter().chain(self.first_sum).collect()
     }
 
     fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {
