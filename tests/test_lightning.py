@@ -114,6 +114,9 @@ class Measured(Regression):
         self.log("low", batch.sum(), reduce_fx="min", on_epoch=True, on_step=False)
         return super().training_step(batch, batch_idx)
 
+    def on_before_backward(self, _):
+        self.log("batches", 1.0, on_step=False, on_epoch=True, reduce_fx="sum")
+
     def on_train_epoch_end(self):
         self.log_dict(self.signs.compute() | {"never_reset": self.total.compute()})
         self.signs.reset()
@@ -198,6 +201,66 @@ def test_batches_are_counted_and_metrics_reduced_as_under_ddp(cluster):
     assert logged(cluster.dir / "ours") == pytest.approx(logged(cluster.dir / "stock"), rel=1e-3)
     ours, stock = (torch.load(cluster.dir / name / "final.ckpt")["state_dict"] for name in ("ours", "stock"))
     torch.testing.assert_close(ours, stock, atol=1e-4, rtol=0)
+
+
+class Hooked(lightning.LightningModule):
+    """Each hook around a batch logs values that depend on the batch."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight = nn.Parameter(torch.ones(1))
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), 0.001)
+
+    def log_rows(self, hook):
+        value = self.rows.square().mean() * self.weight.detach()
+        self.log(f"{hook} mean", value, on_step=True, on_epoch=True, sync_dist=True)
+        self.log(f"{hook} sum", value, reduce_fx="sum", sync_dist=True)
+        self.log(f"{hook} max", self.rows.max(), reduce_fx="max", on_step=False, on_epoch=True, sync_dist=True)
+        if self.trainer.is_global_zero:
+            self.log(f"{hook} weight", self.weight.item(), on_epoch=True, rank_zero_only=True)
+
+    def on_train_batch_start(self, batch, _):
+        Hooked.rows = batch
+        self.log_rows("start")
+
+    def training_step(self, batch, _):
+        return (self.weight * batch).mean()
+
+    def on_after_backward(self):
+        self.log_rows("backward")
+
+    def on_before_optimizer_step(self, _):
+        self.log("gradient", self.weight.grad.item(), reduce_fx="sum", on_epoch=True)
+
+    def on_train_batch_end(self, *_):
+        self.log_rows("end")
+
+
+def fit_with_hooks(folder, module=None, **options):
+    class Uneven(Hooked):
+        def training_step(self, batch, index):
+            """DDP can't reduce what only some ranks log."""
+            for row in batch[batch % 5 == 0]:
+                self.log(f"row {row:.0f}", row, on_step=False, on_epoch=True)
+            return super().training_step(batch, index)
+
+    options = options or {"strategy": InstepStrategy(4)}
+    quiet = {"enable_checkpointing": False, "enable_progress_bar": False}
+    trainer = lightning.Trainer(logger=CSVLogger(folder), max_epochs=2, log_every_n_steps=1, **quiet, **options)
+    trainer.fit(module or Uneven(), DataLoader(torch.arange(24.0), 2, shuffle=True))
+
+
+@pytest.mark.timeout(900)
+def test_the_hooks_around_a_batch_log_as_under_ddp(cluster):
+    # The third worker has no batch.
+    host = cluster.host(fit_with_hooks, 3, {"folder": str(cluster.dir / "ours")}, min_workers=3)
+    with mock.patch.dict(os.environ, GLOO_SOCKET_IFNAME="lo"):
+        fit_with_hooks(cluster.dir / "stock", Hooked(), strategy="ddp_spawn", devices=2)
+    cluster.finish(host, timeout=800)
+    rows = {(step, f"row {row}"): row for step in ("5", "11") for row in range(0, 24, 5)}
+    assert logged(cluster.dir / "ours") == pytest.approx(logged(cluster.dir / "stock") | rows, rel=1e-5)
 
 
 @pytest.mark.parametrize(

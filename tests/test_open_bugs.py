@@ -1,6 +1,5 @@
 """Open bugs. Each test asserts the right behavior, and is expected to fail."""
 
-import json
 import re
 import threading
 import time
@@ -10,7 +9,6 @@ import pytest
 
 import instep
 from harness import log, wait_until
-from instep.data import from_huggingface
 
 STEP_BYTES = 16 << 20
 
@@ -62,18 +60,3 @@ def test_a_hung_member_does_not_keep_its_host_beyond_25_seconds_of_a_notice(clus
     host.terminate()
     wait_until(lambda: not host.running, "the host to leave", timeout=25)
     assert host.wait() == 0 and cluster.status()["committed"] == 8
-
-
-@pytest.mark.xfail(reason="see journal/bugs/json-stream-is-read-again.md", raises=AssertionError)
-def test_a_resumed_stream_of_json_files_reads_no_used_item_again(tmp_path):
-    from datasets.io.json import JsonDatasetReader
-
-    def note(row):
-        read.append(row["n"])
-        return row
-
-    (shard := tmp_path / "0.json").write_text("".join(json.dumps({"n": n}) + "\n" for n in range(1000)))
-    rows = JsonDatasetReader(str(shard), cache_dir=tmp_path / "cache", streaming=True).read()
-    read = []
-    assert from_huggingface(rows.map(note), lengths=[1000], shuffle=False)[900] == {"n": 900}
-    assert sum(number < 900 for number in read) == 0

@@ -131,12 +131,16 @@ class Run(abc.ABC):
         return goes_on
 
     def _do_all_stop(self) -> bool:
-        """A callback may stop only one worker. The others go on, so the next step carries the wish to them.
+        """A callback may stop only one worker. The others go on, so the next step carries the wish to them."""
+        return len(self.gather("stop", True)) == self._members
 
-        Each member that calls this gets one item. Those of members that don't are dealt to the others.
+    def gather(self, name: str, own: object) -> list[Any]:
+        """The values of all members that call this, as JSON.
+
+        Each of them gets one item. Those of members that don't call it are dealt to the others.
         """
-        voters = self.job.evaluate(lambda _: {self.job.worker: 1}, self._members, name="stop")
-        return len(voters) == self._members
+        texts = self.job.evaluate(lambda _: {to_json([self.job.worker, own]): 1}, max(1, self._members), name=name)
+        return [json.loads(text)[1] for text in sorted(texts)]
 
     def once(self, name: str, work: Callable[[], object]) -> Any:
         """Has one worker do the work, usually the writer, and another if that is lost. All get its result as JSON."""

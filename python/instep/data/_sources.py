@@ -1,10 +1,7 @@
 """Common sources as `Shards`. Their further keywords are those of that class."""
 
-import bisect
 import itertools
-import json
 import os
-import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -21,14 +18,6 @@ File = str | os.PathLike[str]
 _LEAST_BLOCK, _MOST_BLOCKS = 64, 1 << 16
 """Data that can be read anywhere is cut into blocks, and those are its shards."""
 _NOT_RAW = ".7z .arrow .bz2 .gz .json .jsonl .lz4 .npy .npz .parquet .pt .safetensors .tar .xz .zip .zst .zstd".split()
-_STAGES_FOR_EACH_SHARD = {
-    "",
-    *"Arrow RebatchedArrow SelectColumns Mapped Filtered Formatted Repeat VerticallyConcatenatedMultiSources".split(),
-}
-"""The classes of `datasets`, less their common ending, that do to each shard what they do to the whole stream."""
-_STAGES_FOR_EACH_ROW = _STAGES_FOR_EACH_SHARD - {"Repeat"}
-StreamLengths = Sequence[int | Sequence[int]]
-"""For each shard, the number of its items, or of those in each of its row groups."""
 
 
 def from_tokens(files: File | Iterable[File], length: int, *, dtype: Any = None, **options: Any) -> Shards:
@@ -89,89 +78,28 @@ def _read_parquet(
     return itertools.chain.from_iterable(batch.to_pylist() for batch in rows.to_batches(_LEAST_BLOCK))
 
 
-def from_huggingface(dataset: Any, *, lengths: StreamLengths | File | None = None, **options: Any) -> Shards:
+def from_huggingface(dataset: Any, *, lengths: Sequence[Any] | File | None = None, **options: Any) -> Shards:
     """A `datasets.Dataset`, or a `datasets.IterableDataset` such as `streaming=True` gives. Don't shuffle it first.
 
-    A resume reads each lane's present row group again. In a format without any, such as JSON, that is the whole shard.
+    A resume opens each lane's present row group, or its present chunk of JSON lines, CSV or text. A compressed file is
+    unpacked from its beginning, but its earlier chunks go through no `map` or `filter`.
 
     Args:
         lengths: The number of items in each of a stream's shards, or a JSON file that keeps them. Without it, or if
-            the file is missing, the whole stream is read once to count them.
+            the file is missing, the whole stream is read to count them. Only the file keeps where the chunks begin.
     """
     if hasattr(dataset, "keys"):
         raise UsageError(f"this has the splits {', '.join(dataset)}\nhint: pass one of them")
     if hasattr(dataset, "__len__"):
         blocks = [rows for _, rows in _blocks([len(dataset)])]
         return Shards(list(map(len, blocks)), partial(_read_rows, dataset, blocks), **options)
-    for name, stage in _stages(dataset._ex_iterable):
-        _check_can_be_sharded(name, stage, dataset.num_shards)
-    if isinstance(lengths, str | os.PathLike):
-        lengths = _kept_lengths(dataset, Path(lengths))
-    lengths = _count(dataset) if lengths is None else lengths
-    if len(lengths) != dataset.num_shards:
-        raise UsageError(f"lengths has {len(lengths)} numbers, but the stream has {dataset.num_shards} shards")
-    groups = [list(each) if isinstance(each, Sequence) else [each] for each in lengths]
-    return Shards(list(map(sum, groups)), partial(_read_stream, dataset, groups), **options)
+    from ._streams import from_stream
 
-
-def _stages(stage: Any) -> Iterator[tuple[str, Any]]:
-    yield type(stage).__name__.removesuffix("Iterable").removesuffix("Examples"), stage
-    for source in getattr(stage, "ex_iterables", None) or filter(None, [getattr(stage, "ex_iterable", None)]):
-        yield from _stages(source)
-
-
-def _check_can_be_sharded(name: str, stage: Any, shards: int) -> None:
-    """`skip`, for example, splits its number among the shards, which then have other items than the whole."""
-    if "Shuffled" in name or "Randomly" in name:
-        raise UsageError("this stream has a random order\nhint: leave that out, and pass seed= and window= instead")
-    has_indices = getattr(stage, "with_indices", False)
-    if shards > 1 and (name not in _STAGES_FOR_EACH_SHARD or has_indices):
-        raise UsageError(
-            f"this stream's stage {name}{' with indices' if has_indices else ''} gives other items when its shards are "
-            "read one by one\nhint: hold data out by files or with filter(), and join streams by concatenation"
-        )
+    return from_stream(dataset, lengths, options)
 
 
 def _read_rows(dataset: Any, blocks: list[range], block: int, start: int) -> Iterator[Any]:
     return map(dataset.__getitem__, blocks[block][start:])
-
-
-def _read_stream(dataset: Any, groups: list[list[int]], shard: int, start: int) -> Iterator[Any]:
-    whole, lengths = dataset.shard(dataset.num_shards, shard), groups[shard]
-    first = min(bisect.bisect_right(list(itertools.accumulate(lengths)), start), len(lengths) - 1)
-    if not first:
-        return itertools.islice(whole, start, None)
-    split = _by_row_groups(whole)
-    if split.num_shards != len(lengths):
-        raise UsageError(
-            f"lengths has {len(lengths)} row groups for shard {shard}, which has {split.num_shards}\n"
-            "hint: the data must not change during a job. For a new job, count the shards again"
-        )
-    return itertools.islice(itertools.chain.from_iterable(_shards(split, first)), start - sum(lengths[:first]), None)
-
-
-def _by_row_groups(stream: Any) -> Any:
-    """The stream with a shard for each row group, unless that could change its items, as a batched `map` may."""
-    stages = _stages(stream._ex_iterable)
-    is_by_rows = all(name in _STAGES_FOR_EACH_ROW and not getattr(stage, "batched", False) for name, stage in stages)
-    return stream.reshard() if is_by_rows and hasattr(stream, "reshard") else stream
-
-
-def _shards(stream: Any, first: int = 0) -> Iterator[Any]:
-    return (stream.shard(stream.num_shards, index) for index in range(first, stream.num_shards))
-
-
-def _count(dataset: Any) -> StreamLengths:
-    return [[sum(1 for _ in group) for group in _shards(_by_row_groups(shard))] for shard in _shards(dataset)]
-
-
-def _kept_lengths(dataset: Any, path: Path) -> StreamLengths:
-    if not path.exists():
-        # Other workers may read it at any moment.
-        with tempfile.TemporaryDirectory(dir=path.parent) as folder:
-            (draft := Path(folder, path.name)).write_text(json.dumps(_count(dataset)))
-            draft.replace(path)
-    return list(json.loads(path.read_text()))
 
 
 def _sorted(files: File | Iterable[File]) -> list[Path]:

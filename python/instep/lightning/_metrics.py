@@ -1,4 +1,4 @@
-"""What `training_step` logs, taken over all workers' batches.
+"""What `training_step` and the hooks around it log, taken over all workers' batches.
 
 Lightning's own would be of one worker's batches, and a joiner's would lack the beginning of the epoch.
 """
@@ -7,7 +7,7 @@ import contextlib
 import json
 import math
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import torch
@@ -21,6 +21,17 @@ _HEADER = 3
 SUMS, MAXIMA = _HEADER + 2 * _MOST_METRICS, _MOST_METRICS
 """How many numbers of each kind a step submits."""
 _HOOK = "instep"
+BATCH_HOOKS = {
+    "on_train_batch_start",
+    "on_before_zero_grad",
+    "on_before_backward",
+    "backward",
+    "on_after_backward",
+    "on_train_batch_end",
+}
+BEFORE_STEP = "on_before_optimizer_step"
+Values = dict[str, list[Any]]
+"""A metric's key is the JSON of its `_Logged`. Its value is a weighted sum or a maximum, and its weight."""
 
 
 class _Logged(NamedTuple):
@@ -37,66 +48,109 @@ def _parse(key: str) -> _Logged:
     return _Logged(*json.loads(key))
 
 
-def _add(metrics: dict[str, list[Any]], key: str, total: Any, weight: Any) -> None:
+def _add(metrics: Values, key: str, total: Any, weight: Any) -> None:
     if before := metrics.get(key):
         total, weight = max(total, before[0]) if _parse(key).sign else total + before[0], weight + before[1]
     metrics[key] = [total, weight]
 
 
-class TrainingMetrics:
-    """A metric's key is the JSON of its `_Logged`. Its value is a weighted sum or a maximum, and its weight."""
+def _merged(parts: list[Values]) -> Values:
+    merged: Values = {}
+    for part in parts:
+        for key, pair in part.items():
+            _add(merged, key, *pair)
+    return merged
 
-    def __init__(self, results: Any, module: Any) -> None:
+
+def _take(result: Any, size: int, metrics: Values) -> None:
+    """Moves what a batch of this size has logged out of Lightning's result."""
+    meta = result.meta
+    options = {name: getattr(meta, name) for name in ("prog_bar", "logger", "on_step", "on_epoch")}
+    fields = [meta.name, meta.is_mean_reduction, options]
+    if not result.is_tensor:
+        fields = [meta.name, True, options, 0, meta.metric_attribute]
+        value = result._forward_cache if meta.on_step else None
+        _add(metrics, json.dumps(fields), *((0, 0) if value is None else (value.detach() * size, size)))
+        result.has_reset = True
+        return
+    factor, weight = 1, size
+    if meta.is_max_reduction or meta.is_min_reduction:
+        factor = 1 if meta.is_max_reduction else -1
+        fields.append(factor)
+    elif meta.is_mean_reduction:
+        factor, weight = (1, result.cumulated_batch_size) if meta.on_epoch else (size, size)
+    _add(metrics, json.dumps(fields), result.value.detach() * factor, weight)
+    result.reset()
+
+
+class TrainingMetrics:
+    """Most values ride in the step. The members gather the others after it, which takes a round trip to the leader."""
+
+    def __init__(self, results: Any, module: Any, gather: Callable[[str, Values], list[Values]]) -> None:
         self._module = module
         self._results = results
-        self._step: dict[str, list[Any]] = {}
-        self._epoch: dict[str, list[float]] = {}
+        self._gather = gather
+        self._own: Values = {}
+        """What this worker submits with step `_number`."""
+        self._number = 0
+        self._late: Values = {}
+        """What it has logged after submitting, or had no room for."""
+        self._expects_late = False
+        """Whether anyone has had such values. A member without a batch must then take part in the gathering too."""
+        self._step: Values = {}
+        self._epoch: Values = {}
 
-    def begin_step(self) -> None:
-        self._step = {}
+    def begin_step(self, number: int) -> None:
+        self._own, self._late, self._number = {}, {}, number
 
-    def take_batch(self, size: int) -> None:
-        """Takes what the last batch has logged out of Lightning's results."""
+    def take_batch(self, size: int, *, is_late: bool = False) -> None:
+        """A hook's value with neither `sync_dist` nor `on_epoch` stays the writer's, as it is rank 0's under DDP."""
         for result in self._results.values():
             meta = result.meta
-            if meta.fx != "training_step" or result.has_reset:
-                continue
-            options = {name: getattr(meta, name) for name in ("prog_bar", "logger", "on_step", "on_epoch")}
-            fields = [meta.name, meta.is_mean_reduction, options]
-            if not result.is_tensor:
-                fields = [meta.name, True, options, 0, meta.metric_attribute]
-                value = result._forward_cache if meta.on_step else None
-                _add(self._step, json.dumps(fields), *((0, 0) if value is None else (value.detach() * size, size)))
-                result.has_reset = True
-                continue
-            factor, weight = 1, size
-            if meta.is_max_reduction or meta.is_min_reduction:
-                factor = 1 if meta.is_max_reduction else -1
-                fields.append(factor)
-            elif meta.is_mean_reduction:
-                factor, weight = (1, result.cumulated_batch_size) if meta.on_epoch else (size, size)
-            _add(self._step, json.dumps(fields), result.value.detach() * factor, weight)
-            result.reset()
+            if meta.fx == "training_step" and not result.has_reset:
+                _take(result, size, self._own)
+            elif meta.fx in BATCH_HOOKS and not result.has_reset and (meta.sync.should or meta.on_epoch):
+                can_ride = not (is_late or meta.sync.rank_zero_only) and len(self._results) <= _MOST_METRICS
+                _take(result, size, self._own if can_ride else self._late)
 
     def numbers(self) -> Numbers:
-        if len(self._step) > _MOST_METRICS:
+        if len(self._own) > _MOST_METRICS:
             raise unsupported(f"logging over {_MOST_METRICS} metrics in training_step", "log some in another hook")
-        self._step = {key: list(map(float, self._step[key])) for key in sorted(self._step)}
-        checksum = zlib.crc32("".join(self._step).encode()) >> 12
+        self._step = self._own = {key: list(map(float, self._own[key])) for key in sorted(self._own)}
+        checksum = self._checksum()
         sums = [bool(self._step), checksum, checksum**2, *(each for pair in self._step.values() for each in pair)]
         sums += [0] * (SUMS - len(sums))
         return Numbers(sums, sums[_HEADER::2] if self._step else [-math.inf] * MAXIMA)
 
-    def end_step(self, sums: list[float], maxima: list[float]) -> None:
-        """If the workers have logged different names in the step, the writer's own values stand in."""
-        checksum = zlib.crc32("".join(self._step).encode()) >> 12
+    def _checksum(self) -> int:
+        return zlib.crc32("".join(self._step).encode()) >> 12
+
+    def end_step(self, number: int, sums: list[float], maxima: list[float]) -> None:
+        """The sums mean nothing if the workers have logged different names. Then the members gather their values."""
+        if number != self._number:
+            self.begin_step(number)
+        checksum = self._checksum()
         if sums[1:_HEADER] == [sums[0] * checksum, sums[0] * checksum**2]:
-            for index, key in enumerate(self._step):
-                total, weight = sums[_HEADER + 2 * index :][:2]
-                self._step[key] = [maxima[index] if _parse(key).sign else total, weight]
-        for key, pair in self._step.items():
-            _add(self._epoch, key, *pair)
+            columns = zip(self._step, sums[_HEADER::2], sums[_HEADER + 1 :: 2], maxima, strict=False)
+            self._step = {key: [most if _parse(key).sign else total, weight] for key, total, weight, most in columns}
+        else:
+            # After a restart nobody has any, and the last writer's stand in.
+            self._step = self._step | _merged(self._gather("metrics", self._own))
+        self._epoch = _merged([self._epoch, self._step])
         self._log_all(self._step)
+
+    def end_batches(self, size: int, *, is_writer: bool) -> None:
+        """Follows the step's last `on_train_batch_end`, which comes after the optimizer."""
+        self.take_batch(size, is_late=True)
+        for result in self._results.values():
+            # All workers see the same gradients there.
+            if result.meta.fx == BEFORE_STEP and result.meta.on_epoch and not result.has_reset:
+                _take(result, size, self._late if is_writer else {})
+                self._expects_late = True
+        if self._late or self._expects_late:
+            late = _merged(self._gather("late metrics", self._late))
+            self._epoch, self._expects_late = _merged([self._epoch, late]), True
+            self._log_all(_merged([self._step, late]))
 
     @contextlib.contextmanager
     def ending_epoch(self) -> Iterator[None]:
@@ -111,7 +165,7 @@ class TrainingMetrics:
         for _, metric in objects:
             metric.reset()
 
-    def _log_all(self, metrics: dict[str, list[float]]) -> None:
+    def _log_all(self, metrics: Values) -> None:
         self._results.reset(fx=_HOOK)
         for key, (total, weight) in metrics.items():
             if weight:
@@ -128,7 +182,9 @@ class TrainingMetrics:
         self._results.update_metrics(key, value, 1)
 
     def to_text(self) -> str:
-        return json.dumps([self._step, self._epoch])
+        return json.dumps([self._step, self._epoch, self._expects_late])
 
     def load_text(self, text: str) -> None:
-        self._step, self._epoch = json.loads(text)
+        # An earlier version saved only the first two.
+        self._step, self._epoch, *expects_late = json.loads(text)
+        self._expects_late = any(expects_late)

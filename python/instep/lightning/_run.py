@@ -16,12 +16,10 @@ from .._trainers.notes import Numbers
 from .._trainers.run import KNOWN_LOCAL, Run
 from ..torch import Job, Step, join
 from ._counts import RankCounts
-from ._metrics import MAXIMA, SUMS, TrainingMetrics
+from ._metrics import BEFORE_STEP, MAXIMA, SUMS, TrainingMetrics
 from ._optimizing import AfterOptimizer
 from ._outputs import Outputs, note_for_export
 from ._torchmetrics import MetricStates
-
-_BEFORE_STEP = "on_before_optimizer_step"
 
 
 def _is_collective(callback: object) -> bool:
@@ -41,13 +39,14 @@ class FitRun(Run):
         self._loop = trainer.fit_loop.epoch_loop
         self._logs = trainer._logger_connector
         self._counts = counts
-        self._metrics = TrainingMetrics(self._loop._results, trainer.lightning_module)
+        self._metrics = TrainingMetrics(self._loop._results, trainer.lightning_module, self.gather)
         self._states = MetricStates(trainer)
         self._outputs = Outputs(trainer)
         self.notes.latest = self._note_for_export = note_for_export(trainer.lightning_module)
         self._epoch: int | None = None
         self._last_batch: tuple[int, tuple[Any, Any, int]] | None = None
         """A step, and the arguments of the `on_train_batch_end` that is due after it."""
+        self._last_size = 1
         self._has_loggers_open = False
 
     def join(self) -> Job:
@@ -56,8 +55,8 @@ class FitRun(Run):
         if any(config.reduce_on_plateau for config in configs):
             raise unsupported("ReduceLROnPlateau", "use a schedule that needs no metric")
         rare = [config for config in configs if (config.interval, config.frequency) != ("step", 1)]
-        is_observed = is_overridden(_BEFORE_STEP, trainer.lightning_module) or any(
-            is_overridden(_BEFORE_STEP, each, Callback) for each in trainer.callbacks
+        is_observed = is_overridden(BEFORE_STEP, trainer.lightning_module) or any(
+            is_overridden(BEFORE_STEP, each, Callback) for each in trainer.callbacks
         )
         has_hook = is_observed or trainer.gradient_clip_algorithm == "value"
         if has_hook:
@@ -83,9 +82,9 @@ class FitRun(Run):
 
     def _before_optimizer(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
         trainer = self._trainer
-        with self.observing(_BEFORE_STEP, optimizer) as is_due:
+        with self.observing(BEFORE_STEP, optimizer) as is_due:
             if is_due:
-                self._call(_BEFORE_STEP, optimizer)
+                self._call(BEFORE_STEP, optimizer)
         algorithm = trainer.gradient_clip_algorithm or "norm"
         trainer.precision_plugin.clip_gradients(optimizer, trainer.gradient_clip_val or 0, algorithm)
 
@@ -151,7 +150,7 @@ class FitRun(Run):
         epoch, indices = self._batches_of(step.number)
         self._move_to(step.number - 1, epoch, indices.start)
         self._enter_epoch(epoch)
-        self._metrics.begin_step()
+        self._metrics.begin_step(step.number)
         with self._states.attempt():
             self._train_on_all(step, epoch, batches)
         logged, states = self._metrics.numbers(), self._states.numbers(is_writer=self.is_writer)
@@ -175,6 +174,7 @@ class FitRun(Run):
                 self._logs.on_batch_end()
             del self._loop._should_accumulate
             self._metrics.take_batch(batch.size)
+            self._last_size = batch.size
 
     def _train_on(self, batch: Any, index: int, is_first: bool) -> tuple[Any, Any, int]:
         trainer = self._trainer
@@ -204,11 +204,12 @@ class FitRun(Run):
         self._loop._batches_that_stepped = step - 1
         own = self._last_batch[1] if self._last_batch and self._last_batch[0] == step else None
         self._logs.on_batch_start(own and own[1])
-        self._metrics.end_step(numbers[:SUMS], numbers[-MAXIMA:])
+        self._metrics.end_step(step, numbers[:SUMS], numbers[-MAXIMA:])
         self._states.end_step(numbers[SUMS:-MAXIMA])
         if own:
             with self._states.unchanged_by("on_train_batch_end"):
                 self._call("on_train_batch_end", *own, only=lambda each: not _is_collective(each))
+        self._metrics.end_batches(self._last_size, is_writer=self.is_writer)
         last = self._counts.index_on_rank(indices[-1])
         self._call("on_train_batch_end", *(own or ({}, None))[:2], last, only=_is_collective)
         self._logs.on_batch_end()

@@ -15,6 +15,7 @@ from .._trainers.loader import unsupported
 from .._trainers.run import EXCUSE_SECONDS, is_first_on_host
 from ..torch import Job
 from ._counts import RankCounts
+from ._metrics import BATCH_HOOKS
 from ._refusals import check_supported
 from ._run import FitRun
 
@@ -51,6 +52,11 @@ class InstepStrategy(SingleDeviceStrategy):
     @property
     def is_global_zero(self) -> bool:
         return self.global_rank == 0
+
+    @property
+    def is_distributed(self) -> bool:
+        """Unless this holds, `self.log` forgets its `sync_dist`. Elsewhere it would give loaders another sampler."""
+        return self._run is not None and self.lightning_module._current_fx_name in BATCH_HOOKS
 
     def setup_environment(self) -> None:
         super().setup_environment()
