@@ -73,7 +73,7 @@ def write_files(folder):
         np.arange(4 * numbers[0], 4 * numbers[-1] + 6, dtype=np.uint16).tofile(folder / f"{shard}.bin")
 
 
-def count_items(kind):
+def count_items(kind, chunk_bytes):
     folder, options = Path(os.environ["HARNESS_DIR"]), {"global_batch": 12, "micro_batch": 2}
     if kind == "tokens":
         data = from_tokens(folder.glob("*.bin"), 4, dtype="uint16", **options)
@@ -81,12 +81,13 @@ def count_items(kind):
         import datasets
 
         files = sorted(map(str, folder.glob("?.json")))
-        stream = datasets.load_dataset("json", data_files=files, split="train", streaming=True)
+        stream = datasets.load_dataset("json", data_files=files, split="train", streaming=True, chunksize=chunk_bytes)
         data = from_huggingface(stream.map(lambda row: {0: 4 * row["n"]}), lengths=folder / "lengths", **options)
-    state = {"uses": np.zeros(len(data), np.int64)}
+    state = {"uses": np.zeros(len(data), np.int64), "weight": np.zeros(1)}
 
     def apply(update):
         state["uses"] += update["uses"]
+        state["weight"] -= update["gradient"] / 100
 
     log("joining")
     with instep.join(state, apply, samples=2 * len(data), **options) as job:
@@ -94,17 +95,22 @@ def count_items(kind):
             meet_faults(step.number, FAULTS, job.excuse)
             numbers = np.array([data[position][0] // 4 for position in step.samples], np.int64)
             step.submit("uses", np.bincount(numbers, minlength=len(data)), "sum")
+            step.submit("gradient", (state["weight"] - numbers).sum(keepdims=True), "sum")
             step.advance()
-    log("end", uses=state["uses"].tolist())
+    plain, numbers = 0.0, np.array([data[position][0] // 4 for position in range(2 * len(data))])
+    for start in range(0, len(numbers), 12):
+        plain -= (plain - numbers[start : start + 12]).sum() / 100
+    log("end", uses=state["uses"].tolist(), weight=state["weight"].item(), plain=plain)
 
 
 @pytest.mark.timeout(900)
-@pytest.mark.parametrize("kind", ["tokens", "stream"])
-def test_two_passes_through_faults_use_each_item_twice(cluster, kind):
+@pytest.mark.parametrize(("kind", "chunk_bytes"), [("tokens", None), ("stream", 10 << 20), ("stream", 64)])
+def test_two_passes_through_faults_use_each_item_twice(cluster, kind, chunk_bytes):
     cluster.env |= {"HF_HUB_OFFLINE": "1", "HF_HOME": str(cluster.dir / "cache")}
     write_files(cluster.dir)
-    run_through_faults(cluster, count_items, {"kind": kind}, FAULTS)
+    run_through_faults(cluster, count_items, {"kind": kind, "chunk_bytes": chunk_bytes}, FAULTS)
     assert [event.uses for event in cluster.events("end")] == [[2] * sum(LENGTHS)] * 2
+    assert all(event.weight == pytest.approx(event.plain, rel=1e-12) for event in cluster.events("end"))
 
 
 def test_parquet_files_and_data_sets_with_a_length(tmp_path):

@@ -20,7 +20,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
 - [At the least `--memory`, a host can exceed it](real-size-exceeds-its-memory.md)
 - [A hung member keeps its host beyond 25 s of a notice](hung-member-outstays-a-notice.md)
-- [A resumed stream of JSON reads the used part of its open shard again](json-stream-is-read-again.md)
 
 ## What is left is a limit of the promises, or of the checks on a program
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
@@ -317,6 +316,8 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A drill destroyed etcd's quorum](drill-destroys-etcds-quorum.md)
 - [A host that replaced its link to the leader was removed as gone](replaced-link-taken-for-an-exit.md)
 - [An agent kept a descriptor for every worker that had ever attached](agent-keeps-attached-workers.md)
+- [A resumed stream of JSON read the used part of its open shard again](json-stream-is-read-again.md)
+- [What Lightning's hooks around a batch logged was one worker's](lightning-hooks-log-one-worker.md)
 - [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)
 - [A notice killed a healthy worker in a long step](notice-kills-a-healthy-worker.md)
 - [Without a log, a joiner asked too late for a lost shard](joiner-behind-short-steps.md)

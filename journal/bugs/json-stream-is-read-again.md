@@ -1,11 +1,11 @@
-# A resumed stream of JSON reads the used part of its open shard again
+# A resumed stream of JSON read the used part of its open shard again
 
-**Status:** open. It costs time, and no item is trained twice.
+**Status:** fixed. It cost time, and no item was trained twice.
 
-**How it shows.** `from_huggingface` is asked for item 900 of a JSON shard with 1,000. It returns the right item, after all 900 before it have gone through the stream's `map`.
+**How it showed.** `from_huggingface` was asked for item 900 of a JSON shard with 1,000. It returned the right item, after all 900 before it had gone through the stream's `map`.
 
-**Cause.** A resume opens the present row group, and JSON, CSV and text have none. `datasets` can't split such a file ([sharded-data.md](../sharded-data.md#what-it-costs)).
+**Cause.** A resume opened the present row group, and JSON, CSV and text have none.
 
-**What to do.** Use Parquet, or smaller shards.
+**Fix.** The count notes where each chunk of the file begins, and how each stage gets from there to an item. [sharded-data.md](../sharded-data.md#json-csv-text-and-batched-maps) says what is still read again.
 
-**Test.** `test_a_resumed_stream_of_json_files_reads_no_used_item_again` is expected to fail.
+**Test.** `tests/test_streams.py`.

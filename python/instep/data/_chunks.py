@@ -18,7 +18,7 @@ from typing import Any
 
 import fsspec
 import pyarrow
-from datasets.utils.sharding import _split_gen_kwargs
+from datasets.utils.sharding import _number_of_shards_in_gen_kwargs, _split_gen_kwargs
 
 from .._errors import UsageError
 
@@ -82,7 +82,7 @@ class ChunkFinder:
 
 class _Cutter:
     def __init__(self, source: Any, file: Any) -> None:
-        config, is_csv = _config(source), _format(source) == "Csv"
+        config, is_csv = _builder(source).config, _format(source) == "Csv"
         has_header = is_csv and (config.header == 0 or (config.header == "infer" and not config.names))
         self._source = source
         self._records = _records(source, file)
@@ -104,19 +104,21 @@ def _with_tables(source: Any, tables: Tables) -> Any:
 
 def _row_groups(source: Any) -> list[dict[str, Any]]:
     """The arguments that read each."""
-    if not (_format(source) and getattr(source, "generate_more_kwargs_fn", None)):
+    if not (split := getattr(_builder(source), "_generate_more_gen_kwargs", None)):
         return []
-    split = source.reshard_data_sources()
-    return list(_split_gen_kwargs(split.kwargs, split.num_shards))
+    # Version 4.6 takes a list of one `None` for a choice of row groups.
+    kwargs = {name: None if value == [None] else value for name, value in source.kwargs.items()}
+    return [group for it in split(**kwargs) for group in _split_gen_kwargs(it, _number_of_shards_in_gen_kwargs(it))]
+
+
+def _builder(source: Any) -> Any:
+    """The object that reads the files, if the source has any."""
+    return getattr(getattr(source, "generate_tables_fn", None), "__self__", None)
 
 
 def _format(source: Any) -> str:
-    """The name of the class that reads the files."""
-    return getattr(getattr(source, "generate_tables_fn", None), "__qualname__", "").partition(".")[0]
-
-
-def _config(source: Any) -> Any:
-    return source.generate_tables_fn.__self__.config
+    """`load_dataset` may derive a class with the data set's name, so this is the class that has the method."""
+    return str(source.generate_tables_fn.__qualname__.partition(".")[0]) if _builder(source) else ""
 
 
 def _plain_file(source: Any) -> str | None:
@@ -127,7 +129,7 @@ def _plain_file(source: Any) -> str | None:
 
 def _open(source: Any) -> Any:
     """`datasets` gives the reader's module an `open` that knows URLs and the user's credentials."""
-    return getattr(sys.modules[source.generate_tables_fn.__module__], "open", open)(_plain_file(source), "rb")
+    return sys.modules[source.generate_tables_fn.__module__].open(_plain_file(source), "rb")
 
 
 def _can_seek(file: Any) -> bool:
@@ -141,7 +143,7 @@ def _can_seek(file: Any) -> bool:
 
 def _records(source: Any, file: Any) -> Iterator[bytes]:
     """The bytes of each row. Blank lines are rows only in text, and a quoted field of CSV may span lines."""
-    config, is_text = _config(source), _format(source) == "Text"
+    config, is_text = _builder(source).config, _format(source) == "Text"
     quote = config.quotechar if _format(source) == "Csv" and config.quoting != csv.QUOTE_NONE else None
     lines, quotes = [], 0
     # Latin-1 has one character for each byte.

@@ -63,7 +63,7 @@ def _count(dataset: Any) -> list[dict[str, Any]]:
 
 
 def _count_shard(pipeline: Pipeline) -> _Index:
-    finder, length, marked, stretch = ChunkFinder(pipeline.source), 0, [], None
+    finder, length, marked, stretch = ChunkFinder(pipeline.source), 0, [], (-1, -1)
     for row, *skips in pipeline.trace(finder.source):
         before, stretch = stretch, (bisect.bisect_right(finder.first_rows, row), row // _ROWS_BETWEEN_MARKS)
         if stretch != before:
