@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{AttemptId, Generation, HostId, JobId, Step, Term};
+use crate::{AttemptId, DiskId, Generation, HostId, JobId, Step, Term};
 
 /// A round's results are exchanged and logged in shards of at most this size.
 pub const SHARD_BYTES: u64 = 4 << 20;
@@ -15,6 +15,16 @@ pub const PIECE_HEADER_BYTES: u64 = 56;
 
 /// The hosts whose disks hold copies of one piece.
 pub type Replicas = SmallVec<[HostId; 3]>;
+
+/// Whether one of these hosts wrote its copy to this disk.
+pub fn is_on_disk(writers: &[HostId], disk: DiskId) -> bool {
+    writers.iter().any(|host| host.disk == disk)
+}
+
+/// Whether the copies that these hosts wrote would survive the loss of one disk.
+pub fn is_on_several_disks(writers: &[HostId]) -> bool {
+    writers.iter().any(|host| host.disk != writers[0].disk)
+}
 
 /// Names the bytes in a host's memory that pieces are cut from, or fetched into.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

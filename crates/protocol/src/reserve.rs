@@ -17,6 +17,7 @@ use crate::commit::{CommitRecord, ResultHash};
 use crate::cursor::Cursor;
 use crate::job_state::{Dispute, JobState};
 use crate::lineage::{Lineage, Shared};
+use crate::piece::is_on_several_disks;
 use crate::saved::Manifest;
 use crate::{AttemptId, DiskId, Generation, Step};
 
@@ -87,7 +88,7 @@ impl Reserve {
 
     /// Whether every slice is on more than one disk. A host that has restarted may be listed twice.
     pub fn is_on_several_disks(&self) -> bool {
-        self.snapshot.replicas.iter().all(|hosts| hosts.iter().any(|host| host.disk != hosts[0].disk))
+        self.snapshot.replicas.iter().all(|hosts| is_on_several_disks(hosts))
     }
 
     /// This reserve of a host as it can take the place of the snapshot of `commit`. The caller must know it to be on that

@@ -1,12 +1,16 @@
 //! Where the pieces are on the hosts' disks. What the store has is in `shared/store_health.rs`.
 //!
 //! A record names the hosts that wrote each part of a snapshot or segment. Which of those copies count depends on the question.
+//! No other file asks the fleet who has a writer's disk: a new question is a new row.
 //!
 //! | [`Counting`] | its host | after a restart of the host | on a failing disk | on a host that leaves |
 //! | --- | --- | --- | --- | --- |
+//! | `Connected` | has a link | counts | counts | counts |
+//! | `Departing` | has a link | counts | counts | only after its notice or goodbye |
 //! | `Recent` | was heard in the last 3 s | counts | counts | counts |
 //! | `Heard` | is heard | counts | counts | counts |
 //! | `HeardAndStaying` | is heard | counts | counts | not after its goodbye |
+//! | `Members` | is heard, and is a member | doesn't | counts | counts |
 //! | `Working` | is heard | counts | doesn't | counts |
 //! | `WorkingAndStaying` | is heard | counts | doesn't | not after its goodbye |
 //! | `Writers` | is heard | doesn't | doesn't | counts |
@@ -27,12 +31,18 @@ use crate::{DiskId, HostId};
 /// Which copies count. See the table above.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Counting {
+    /// Those that may be within reach again soon.
+    Connected,
+    /// Those that are about to go.
+    Departing,
     /// Those that `instep recover` would search.
     Recent,
     /// Those that may be fetched now.
     Heard,
     /// Those that may be fetched once the departing hosts have gone.
     HeardAndStaying,
+    /// Those that a new host can fetch, since it knows only the members' addresses.
+    Members,
     /// Those that a job which ends now leaves behind.
     Working,
     /// Those that a repair can copy from.
@@ -46,25 +56,53 @@ pub enum Counting {
 }
 
 impl Counting {
+    /// Every process whose copy of one part counts. For a few parts this is cheaper than a [`PieceMap`].
+    pub fn hosts_with<'a>(self, cx: &'a Context, writers: &'a [HostId]) -> impl Iterator<Item = &'a Peer> {
+        writers.iter().flat_map(move |writer| {
+            let has_copy = move |peer: &Peer| peer.info().id == *writer || self.counts_earlier_copies(cx, peer);
+            cx.fleet.on_disk_of(*writer).filter(move |peer| self.counts_host(cx, peer) && has_copy(peer))
+        })
+    }
+
+    /// Whether some copy of one part counts.
+    pub fn has_part(self, cx: &Context, writers: &[HostId]) -> bool {
+        self.hosts_with(cx, writers).next().is_some()
+    }
+
+    /// How many of these writers' copies count.
+    pub fn count<'a>(self, cx: &Context, writers: impl IntoIterator<Item = &'a HostId>) -> usize {
+        writers.into_iter().filter(|writer| self.has_part(cx, &[**writer])).count()
+    }
+
+    /// Whether some copy of each part counts.
+    pub fn has_snapshot(self, cx: &Context, snapshot: &Manifest) -> bool {
+        snapshot.replicas.iter().all(|writers| self.has_part(cx, writers))
+    }
+
     fn counts_host(self, cx: &Context, peer: &Peer) -> bool {
         let host = peer.info().id;
         let (is_heard, stays) = (cx.fleet.is_heard(cx.now, host), peer.goodbye.is_none());
+        let is_member = || cx.job.membership.host(host).is_some();
         let works = || keeps_its_copies(cx, peer);
         match self {
+            Self::Connected => true,
+            Self::Departing => peer.is_departing(),
             Self::Recent => cx.since(peer.heard) < GONE,
             Self::Heard => is_heard,
             Self::HeardAndStaying => is_heard && stays,
+            Self::Members => is_heard && is_member(),
             Self::Working | Self::Writers => is_heard && works(),
             Self::WorkingAndStaying => is_heard && stays && works(),
-            Self::Protecting => (is_heard || cx.job.membership.host(host).is_some()) && stays && works(),
+            Self::Protecting => (is_heard || is_member()) && stays && works(),
             Self::Lasting => is_heard && !peer.is_departing() && works(),
         }
     }
 
     fn counts_earlier_copies(self, cx: &Context, peer: &Peer) -> bool {
         match self {
-            Self::Recent | Self::Heard | Self::HeardAndStaying | Self::Working | Self::WorkingAndStaying => true,
-            Self::Writers => false,
+            Self::Connected | Self::Departing | Self::Recent | Self::Heard | Self::HeardAndStaying => true,
+            Self::Working | Self::WorkingAndStaying => true,
+            Self::Members | Self::Writers => false,
             Self::Protecting | Self::Lasting => peer.beat.has_earlier_copies == Some(cx.job.commit.owner()),
         }
     }
@@ -112,6 +150,11 @@ impl PieceMap {
 
     pub fn has_snapshot(&self, snapshot: &Manifest) -> bool {
         snapshot.replicas.iter().all(|writers| self.has_part(writers))
+    }
+
+    /// Whether every copy counts of every piece that the record needs.
+    pub fn has_every_copy(&self, record: &CommitRecord) -> bool {
+        record.needed().all(|piece| piece.replicas.iter().all(|writer| self.holder(*writer).is_some()))
     }
 
     /// Whether the disks have the record's snapshot and all of the log after it.
@@ -162,7 +205,7 @@ mod tests {
             Host::Noticed => peer.roster = Some(Roster { has_notice: true, ..Roster::default() }),
             Host::SaidGoodbye => peer.goodbye = Some(cx.now),
         }
-        if state == Host::SilentMember {
+        if matches!(state, Host::Sound | Host::SilentMember | Host::RestartedWithCopies) {
             Arc::make_mut(&mut cx.job.membership).hosts = vec![HostMembers { host, members: Vec::new() }].into();
         }
         // A failing disk counts while no other could take its copies.
@@ -176,7 +219,10 @@ mod tests {
     fn each_row_of_the_table() {
         use Host::*;
         let states = [Sound, Silent, SilentMember, Restarted, RestartedWithCopies, Failing, Noticed, SaidGoodbye];
-        let rows: [(Counting, &[Host]); 8] = [
+        let rows: [(Counting, &[Host]); 11] = [
+            (Counting::Connected, &[]),
+            (Counting::Departing, &[Sound, Silent, SilentMember, Restarted, RestartedWithCopies, Failing]),
+            (Counting::Members, &[Silent, SilentMember, Restarted, RestartedWithCopies, Failing, Noticed, SaidGoodbye]),
             (Counting::Recent, &[]),
             (Counting::Heard, &[Silent, SilentMember]),
             (Counting::HeardAndStaying, &[Silent, SilentMember, SaidGoodbye]),
@@ -189,6 +235,8 @@ mod tests {
         for (counting, expected) in rows {
             let is_left_out = |state: &Host| !PieceMap::of(&fleet_of(*state), counting).has_part(&vec![WRITER].into());
             assert_eq!(Vec::from_iter(states.into_iter().filter(is_left_out)), expected, "{counting:?}");
+            let lacks_part = |state: &Host| !counting.has_part(&fleet_of(*state), &[WRITER]);
+            assert_eq!(Vec::from_iter(states.into_iter().filter(lacks_part)), expected, "{counting:?} without a map");
         }
     }
 

@@ -1,10 +1,8 @@
 //! When a job has finished, and when its members have only left it. See journal/end-of-a-loop.md.
 
-use std::collections::BTreeSet;
-
-use crate::DiskId;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::shared::fleet::GONE;
 use crate::coordinator::shared::members;
 use crate::job_state::JobState;
@@ -115,11 +113,7 @@ pub fn needs_its_hosts(cx: &Context) -> bool {
 /// the state then has not merely missed the end: the state is lost or out of reach.
 pub fn is_state_here(cx: &Context) -> bool {
     let commit = &cx.job.commit;
-    if !cx.job.has_ended() || commit.store.is_some() {
-        return false;
-    }
-    let present: BTreeSet<DiskId> = cx.fleet.heard(cx.now).map(|peer| peer.info().id.disk).collect();
-    commit.needed().all(|location| location.replicas.iter().all(|host| present.contains(&host.disk)))
+    cx.job.has_ended() && commit.store.is_none() && PieceMap::of(cx, Counting::Heard).has_every_copy(commit)
 }
 
 #[cfg(test)]

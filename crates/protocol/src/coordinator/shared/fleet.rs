@@ -271,6 +271,12 @@ impl Fleet {
         self.peers.range(HostId { boot: 0, ..host }..=HostId { boot: u32::MAX, ..host }).map(|(_, peer)| peer)
     }
 
+    /// Whether some process with this disk has a link, and none is heard.
+    pub fn is_disk_silent(&self, now: Time, disk: DiskId) -> bool {
+        let mut links = self.on_disk_of(HostId { disk, boot: 0 }).peekable();
+        links.peek().is_some() && links.all(|peer| !self.is_heard(now, peer.info().id))
+    }
+
     /// A host that is heard, has the same disk id, and connected earlier. Since a directory is locked by its host, either
     /// that process has only just ended, or one directory is a copy of the other.
     pub fn earlier_twin(&self, now: Time, host: HostId) -> Option<&Peer> {

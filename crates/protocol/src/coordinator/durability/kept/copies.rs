@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::older;
-use super::orders::{Orders, Portion, holders};
+use super::orders::{Orders, Portion};
 use super::scrub::KeptScrub;
 use crate::clock::ms;
 use crate::coordinator::Context;
@@ -15,7 +15,7 @@ use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::durability::replication::copies;
 use crate::kept::KeptPart;
 use crate::message::{CopyError, CopyId};
-use crate::piece::{Location, Replicas};
+use crate::piece::{Location, Replicas, is_on_disk};
 use crate::saved::Manifest;
 use crate::{HostId, Step, Time};
 
@@ -109,7 +109,7 @@ impl KeptCopies {
         let counted = PieceMap::of(cx, Counting::Lasting).holders(&writers);
         let mut hosts = Vec::from_iter(staying_hosts(cx).filter(|host| !counted.contains(host)));
         // A host whose disk may have the part only has to check it.
-        let may_have_it = |host: &HostId| recorded.iter().any(|other| other.disk == host.disk);
+        let may_have_it = |host: &HostId| is_on_disk(&recorded, host.disk);
         if hosts.iter().any(may_have_it) {
             hosts.retain(may_have_it);
         }
@@ -143,7 +143,7 @@ impl KeptCopies {
         }
         // Absent hosts may come back with their copies, so some are remembered.
         let mut earlier = self.writers(part, recorded);
-        earlier.sort_by_key(|host| holders(cx, &[*host].into_iter().collect()).next().is_none());
+        earlier.sort_by_key(|host| !Counting::Heard.has_part(cx, &[*host]));
         let mut hosts = on_distinct_disks([host].into_iter().chain(earlier));
         hosts.truncate(2 * cx.config.copies as usize);
         self.placed.insert(part, hosts);
@@ -171,7 +171,7 @@ impl KeptCopies {
 
     /// Whether this departing host has a part that is still being handed over.
     pub fn needs(&self, cx: &Context, scrub: &KeptScrub, host: HostId) -> bool {
-        let has_it = |part: &Portion| recorded(cx, *part).is_some_and(|it| it.iter().any(|it| it.disk == host.disk));
+        let has_it = |part: &Portion| recorded(cx, *part).is_some_and(|it| is_on_disk(it, host.disk));
         self.lacking(cx, scrub).iter().filter(|part| !self.failed.contains_key(part)).any(has_it)
     }
 }
@@ -192,7 +192,7 @@ fn staying_hosts(cx: &Context) -> impl Iterator<Item = HostId> {
 fn on_distinct_disks(hosts: impl Iterator<Item = HostId>) -> Replicas {
     let mut distinct = Replicas::new();
     for host in hosts {
-        if distinct.iter().all(|other| other.disk != host.disk) {
+        if !is_on_disk(&distinct, host.disk) {
             distinct.push(host);
         }
     }

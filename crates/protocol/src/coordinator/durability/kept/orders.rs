@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::HostId;
 use crate::coordinator::Context;
-use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::durability::piece_map::Counting;
 use crate::message::{CopiedPiece, CopyId, CopyOrder, ToHost};
-use crate::piece::{Location, ObjectName, PieceKind, Replicas};
+use crate::piece::{Location, ObjectName, PieceKind};
 
 const MOST_ORDERS: usize = 4;
 
@@ -52,7 +52,7 @@ impl Orders {
         self.open.insert(self.issued, (host, portion));
         let of = *self.id.get_or_insert_with(|| cx.random());
         let id = CopyId { is_of_kept_step: true, ..CopyId::new(PieceKind::Slice, of, self.issued) };
-        let sources = slices.first().into_iter().flat_map(|slice| holders(cx, &slice.replicas));
+        let sources = slices.first().into_iter().flat_map(|slice| Counting::Heard.hosts_with(cx, &slice.replicas));
         let sources = sources.map(|peer| peer.info().clone()).collect();
         let pieces = slices.iter().map(CopiedPiece::saved_at).collect();
         cx.send(host, ToHost::Copy(CopyOrder { id, pieces, sources, to_store }));
@@ -72,10 +72,4 @@ impl Orders {
     pub fn handle_reconnected(&mut self, host: HostId) {
         self.open.retain(|_, (other, _)| *other != host);
     }
-}
-
-/// The hosts that are heard, and have the disks of these.
-pub fn holders<'a>(cx: &'a Context, replicas: &'a Replicas) -> impl Iterator<Item = &'a Peer> {
-    let on_disks = replicas.iter().flat_map(|host| cx.fleet.on_disk_of(*host));
-    on_disks.filter(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
 }

@@ -12,9 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::older;
-use super::orders::{Orders, Portion, holders};
+use super::orders::{Orders, Portion};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
+use crate::coordinator::durability::piece_map::Counting;
 use crate::coordinator::durability::store::scrub_reads::PAUSE;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{CopyError, CopyId, Sink};
@@ -189,7 +190,7 @@ impl KeptScrub {
                 continue;
             }
             let Some(location) = location(&cx.committed, slice) else { continue };
-            let sources = Vec::from_iter(holders(cx, &location.replicas).map(|peer| peer.info().id));
+            let sources = Vec::from_iter(Counting::Heard.hosts_with(cx, &location.replicas).map(|peer| peer.info().id));
             let able = cx.fleet.heard(cx.now).filter(|peer| peer.can_write(Sink::Store));
             let mut writers = Vec::from_iter(able.map(|peer| peer.info().id));
             if sources.is_empty() {

@@ -31,7 +31,7 @@ use crate::coordinator::durability::MEMBER_SILENT;
 use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
-use crate::piece::Replicas;
+use crate::piece::{Replicas, is_on_disk, is_on_several_disks};
 use crate::{HostId, encoded_len};
 
 /// If snapshots keep failing, steps wait once the log's description has grown to this. No message's limit is near.
@@ -105,9 +105,8 @@ pub fn are_enough<'a>(copies: u32, synced: &[HostId], mut replica_hosts: impl It
 /// Whether a commit record may name a part that these hosts have synced.
 pub fn has_enough(cx: &Context, synced: &[HostId]) -> bool {
     let heard: Replicas = synced.iter().copied().filter(|host| counts(cx, *host)).collect();
-    let is_on_one_disk = || heard.iter().all(|host| host.disk == heard[0].disk);
     are_enough(cx.config.copies, &heard, replica_hosts(cx))
-        && (!is_on_one_disk() || lone_disk::is_enough(cx, heard[0].disk))
+        && (is_on_several_disks(&heard) || lone_disk::is_enough(cx, heard[0].disk))
 }
 
 /// A host for which a new snapshot still waits, although one of its parts [has enough](has_enough) copies on `synced`.
@@ -122,12 +121,11 @@ pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Opti
     // When a job ends, all of its hosts say goodbye, and their disks are what is left of it.
     let stays = |peer: &Peer| peer.goodbye.is_none() || is_cut_off(cx, peer) || is_excused(cx, peer);
     let is_there = |peer: &&Peer| cx.since(peer.heard) < MEMBER_SILENT && !peer.beat.disk_failing && stays(peer);
-    let is_among = |hosts: &[HostId], host: HostId| hosts.iter().any(|other| other.disk == host.disk);
     let older = || cx.job.commit.needed_replicas();
     let hosts = cx.fleet.iter().filter(is_there).map(|peer| peer.info().id);
-    let holder = hosts.filter(|host| !is_among(synced, *host)).find(|host| older().any(|it| is_among(it, *host)))?;
-    let is_connected = |host: &&HostId| cx.fleet.on_disk_of(**host).next().is_some();
-    let is_as_safe = || older().any(|replicas| replicas.iter().filter(is_connected).count() <= synced.len());
+    let mut lacking = hosts.filter(|host| !is_on_disk(synced, host.disk));
+    let holder = lacking.find(|host| older().any(|writers| is_on_disk(writers, host.disk)))?;
+    let is_as_safe = || older().any(|writers| Counting::Connected.count(cx, writers) <= synced.len());
     // The copies of a holder that has said goodbye don't count either, but its leaving ends the wait.
     let is_staying = cx.fleet.get(holder).is_some_and(|peer| peer.goodbye.is_none());
     let do_steps_wait = || is_staying && cx.job.can_step() && Protection::of(cx).copies == 0;

@@ -12,7 +12,7 @@ use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
 use crate::membership::HostInfo;
 use crate::message::CopyError;
-use crate::piece::Replicas;
+use crate::piece::{Replicas, is_on_disk};
 use crate::transfer::{Flow, STALL};
 use crate::{HostId, Time};
 
@@ -226,7 +226,7 @@ impl DiskCopies {
 /// The hosts that have `synced` a part in a handover, and those of its `known` hosts that are on other disks. These are
 /// silent, but may come back with their copies.
 pub fn with_absent(mut synced: Replicas, known: &Replicas) -> Replicas {
-    let absent = Vec::from_iter(known.iter().filter(|host| synced.iter().all(|other| other.disk != host.disk)));
+    let absent = Vec::from_iter(known.iter().filter(|host| !is_on_disk(&synced, host.disk)));
     synced.extend(absent.into_iter().copied());
     synced
 }

@@ -44,7 +44,7 @@ fn is_wanted(cx: &Context) -> bool {
     if !is_possible(cx) {
         return false;
     }
-    let is_leaving = |part: &Replicas| part.iter().any(|host| cx.fleet.on_disk_of(*host).any(Peer::is_departing));
+    let is_leaving = |part: &Replicas| Counting::Departing.has_part(cx, part);
     let lacks_copies = lacks_staying_copies(cx);
     cx.job.commit.needed_replicas().any(|part| (has_ended(cx) || is_leaving(part)) && lacks_copies(part))
 }

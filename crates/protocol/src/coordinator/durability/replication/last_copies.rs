@@ -24,7 +24,7 @@ use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::names::some_of;
 use crate::departure::{COPY_STANDSTILL, KeepReason, Verdict};
 use crate::message::Sink;
-use crate::piece::Replicas;
+use crate::piece::{Replicas, is_on_disk};
 use crate::saved::Manifest;
 use crate::{DiskId, HostId, Time};
 
@@ -109,8 +109,8 @@ impl LastCopies {
 
         let verdict = |peer: &Peer| {
             let disk = peer.info().id.disk;
-            let own = Vec::from_iter(last.iter().copied().filter(|part| is_on(disk, part)));
-            let is_spreading = spreading.iter().any(|part| is_on(disk, part));
+            let own = Vec::from_iter(last.iter().copied().filter(|part| is_on_disk(part, disk)));
+            let is_spreading = spreading.iter().any(|part| is_on_disk(part, disk));
             if !last.is_empty() && snapshots.is_being_written_by(peer.info().id) {
                 Verdict::Hold { why: KeepReason::LastCopy, is_moving: is_moving || is_copying(cx, peer) }
             } else if own.is_empty() {
@@ -133,9 +133,8 @@ impl LastCopies {
     /// Without a notice it must also still be connected, or every job would end with a wait for the last host that it lost.
     fn has_successor(&self, cx: &Context, departing: &Peer, parts: &[&Replicas], is_whole: bool) -> bool {
         self.successors.iter().any(|(&disk, &seen)| {
-            let mut links = cx.fleet.on_disk_of(HostId { disk, boot: 0 }).peekable();
-            let is_silent = links.peek().is_some() && links.all(|peer| !cx.fleet.is_heard(cx.now, peer.info().id));
-            let lacks_a_part = parts.iter().any(|part| !is_on(disk, part));
+            let is_silent = cx.fleet.is_disk_silent(cx.now, disk);
+            let lacks_a_part = parts.iter().any(|part| !is_on_disk(part, disk));
             let may_return = is_whole && lacks_a_part && (departing.has_notice() || is_silent);
             let has_nothing_to_take = is_silent && !lacks_a_part && cx.job.finished;
             (Some(seen) >= departing.goodbye && !has_nothing_to_take) || may_return
@@ -147,8 +146,4 @@ impl LastCopies {
 fn does_newest_state_stay(cx: &Context) -> bool {
     let reserve = cx.job.reserve.as_ref().filter(|it| it.is_compared && it.snapshot.step >= cx.job.commit.step);
     reserve.is_some_and(|reserve| PieceMap::of(cx, Counting::Lasting).has_snapshot(&reserve.snapshot))
-}
-
-fn is_on(disk: DiskId, part: &Replicas) -> bool {
-    part.iter().any(|host| host.disk == disk)
 }

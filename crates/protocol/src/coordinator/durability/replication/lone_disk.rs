@@ -30,7 +30,7 @@ use crate::coordinator::shared::names::some_of;
 use crate::job_state::Body;
 use crate::message::ToHost;
 use crate::message::{Awaited, Holdup};
-use crate::piece::Replicas;
+use crate::piece::{is_on_disk, is_on_several_disks};
 use crate::reserve::Reserve;
 use crate::saved::Manifest;
 use crate::{DiskId, HostId, Step, Time};
@@ -50,7 +50,7 @@ pub fn handle_tick(cx: &mut Context, has_saved: bool) {
 }
 
 fn was_given_every_piece(cx: &Context, disk: DiskId) -> bool {
-    cx.job.commit.needed_replicas().all(|writers| writers.iter().any(|host| host.disk == disk))
+    cx.job.commit.needed_replicas().all(|writers| is_on_disk(writers, disk))
 }
 
 fn has_live_member(cx: &Context) -> bool {
@@ -141,8 +141,7 @@ pub fn is_enough(cx: &Context, disk: DiskId) -> bool {
 pub fn has_two_copies(commit: &CommitRecord) -> bool {
     // What was saved before an operator's decision may have been only a cache, or found by luck.
     let is_current = commit.snapshot.as_ref().is_some_and(|it| it.owner.generation == commit.id.generation);
-    let has_two_disks = |replicas: &Replicas| replicas.iter().any(|host| host.disk != replicas[0].disk);
-    is_current && commit.needed_replicas().all(has_two_disks)
+    is_current && commit.needed_replicas().all(|writers| is_on_several_disks(writers))
 }
 
 /// Until the term's fence is committed, the ledger's record stands in for it.

@@ -55,7 +55,7 @@ impl ReserveCopies {
         let Some(snapshot) = self.copies.awaited_snapshot() else { return };
         let is_moving =
             self.copies.awaited().iter().filter_map(|host| cx.fleet.get(*host)).any(|it| is_copying(cx, it));
-        let sources = snapshot.replicas.iter().flatten().flat_map(|host| cx.fleet.on_disk_of(*host));
+        let sources = snapshot.replicas.iter().flat_map(|writers| Counting::Connected.hosts_with(cx, writers));
         for host in Vec::from_iter(sources.map(|peer| peer.info().id)) {
             cx.hold(host, KeepReason::LastCopy, is_moving);
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use super::scrub_reads;
 use crate::clock::ms;
 use crate::coordinator::durability::kept;
+use crate::coordinator::durability::piece_map::Counting;
 use crate::coordinator::durability::replication::copies;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::shared::store_calls::Answered;
@@ -16,7 +17,7 @@ use crate::coordinator::shared::store_health::Fault;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, ToHost};
 use crate::piece::{Location, ObjectName, PieceKind, Replicas};
-use crate::{DiskId, HostId, Time};
+use crate::{HostId, Time};
 
 /// No further copy is begun while so many bytes are in flight, since they pass through the coordinator's memory.
 const MOST_BYTES: u64 = 512 << 20;
@@ -174,11 +175,11 @@ impl DiskCopier {
     /// Other hosts are sources too, since the operator may be leaving a store that the hosts can't read.
     fn order(&self, cx: &Context, part: u32) -> CopyOrder {
         let locations = &self.objects[part as usize];
-        let cached: BTreeSet<DiskId> = locations.iter().flat_map(|it| &it.replicas).map(|host| host.disk).collect();
+        let caches = locations.iter().flat_map(|it| Counting::Connected.hosts_with(cx, &it.replicas));
         CopyOrder {
             id: CopyId::new(PieceKind::Slice, self.id, part),
             pieces: locations.iter().map(CopiedPiece::saved_at).collect(),
-            sources: self.copies.sources(cx, part, &cx.fleet.ids().filter(|it| cached.contains(&it.disk)).collect()),
+            sources: self.copies.sources(cx, part, &caches.map(|peer| peer.info().id).collect()),
             to_store: None,
         }
     }

@@ -15,7 +15,7 @@ use crate::coordinator::shared::members;
 use crate::coordinator::shared::store_health::Fault;
 use crate::membership::HostInfo;
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, ToHost};
-use crate::piece::{Location, ObjectName};
+use crate::piece::{Location, ObjectName, is_on_disk};
 use crate::{HostId, Time};
 
 /// The pause before a slice is tried again.
@@ -79,7 +79,7 @@ impl Restoring {
     fn order(&mut self, cx: &mut Context, object: ObjectName, pieces: &[Location]) {
         let Some(first) = pieces.first() else { return };
         let is_retry = self.uploads.contains_key(&object);
-        let has_slice = |host: HostId| first.replicas.iter().any(|replica| replica.disk == host.disk);
+        let has_slice = |host: HostId| is_on_disk(&first.replicas, host.disk);
         let heard = || cx.fleet.heard(cx.now);
         let sources: Vec<HostInfo> = heard().map(Peer::info).filter(|host| has_slice(host.id)).cloned().collect();
         let writers: Vec<HostId> = heard().filter(|peer| peer.can_write(Sink::Store)).map(|it| it.info().id).collect();

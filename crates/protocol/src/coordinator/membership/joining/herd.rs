@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::Counting;
 use crate::coordinator::shared::fleet::Peer;
 use crate::message::{RelayList, Ticket};
-use crate::piece::Replicas;
 use crate::saved::Manifest;
 use crate::{HostId, Time};
 
@@ -66,11 +66,9 @@ impl Herd {
 
 /// Whether a host that is welcomed now may be one of many that need the snapshot, or would have to read it from the store.
 pub fn is_herd_coming(cx: &Context) -> bool {
-    // A new host knows only the members' addresses.
     let is_member = |host: &HostId| cx.job.membership.host(*host).is_some();
-    let is_on_a_member = |hosts: &Replicas| hosts.iter().any(|it| is_member(it) && cx.fleet.is_heard(cx.now, *it));
     let few = match (&cx.config.store, &cx.job.commit.snapshot) {
-        (Some(_), Some(snapshot)) if !snapshot.replicas.iter().all(is_on_a_member) => 0,
+        (Some(_), Some(snapshot)) if !Counting::Members.has_snapshot(cx, snapshot) => 0,
         (Some(_), None) => FEW_ROOTS,
         _ => FEW_JOINERS,
     };
@@ -79,17 +77,11 @@ pub fn is_herd_coming(cx: &Context) -> bool {
 
 /// How many hosts read this snapshot where it is kept. It is one if some slice is only in the store.
 pub fn roots(cx: &Context, snapshot: &Manifest) -> usize {
-    let holders = BTreeSet::from_iter(snapshot.replicas.iter().flatten());
-    let holders = holders.into_iter().filter(|host| is_here(cx, **host)).count();
-    if is_on_hosts(cx, snapshot) { holders.clamp(1, FEW_ROOTS).max(holders / HOLDERS_PER_ROOT) } else { 1 }
-}
-
-fn is_on_hosts(cx: &Context, snapshot: &Manifest) -> bool {
-    snapshot.replicas.iter().all(|replicas| replicas.iter().any(|host| is_here(cx, *host)))
-}
-
-fn is_here(cx: &Context, host: HostId) -> bool {
-    cx.fleet.on_disk_of(host).any(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
+    if !Counting::Heard.has_snapshot(cx, snapshot) {
+        return 1;
+    }
+    let holders = Counting::Heard.count(cx, BTreeSet::from_iter(snapshot.replicas.iter().flatten()));
+    holders.clamp(1, FEW_ROOTS).max(holders / HOLDERS_PER_ROOT)
 }
 
 #[cfg(test)]
