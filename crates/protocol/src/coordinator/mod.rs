@@ -33,8 +33,8 @@ use self::recovery::Recovery;
 pub use self::shared::action::{Action, Config, FILLERS, Page, SaveMode, StoreAnswer, StoreRequest, Uptime};
 use self::shared::context::{Context, Restart};
 use self::shared::fleet::PING_EVERY;
-use self::shared::fleet::Peer;
 use self::shared::lone_disk::LoneDisk;
+use self::shared::peer::PeerEntry;
 use self::shared::start::Start;
 use self::shared::store_health::StoreHealth;
 use crate::clock::{AwakeClock, ms};
@@ -175,12 +175,12 @@ impl Coordinator {
                 recovery.handle_copied(&mut self.cx, host, id, error)
             }
             (Role::Standby(_), ToLeader::Reachable(reachable)) => {
-                self.cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.reachable = Some(reachable));
+                self.cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.take_reachable(reachable));
             }
             (Role::Leading(_), ToLeader::Ahead) => {
                 self.step_down(format!("{} knows of a later term or commit record", self.cx.fleet.name(host)));
             }
-            (Role::Leading(_), ToLeader::Ping) if self.cx.fleet.get_mut(host).is_some_and(Peer::has_strayed) => {
+            (Role::Leading(_), ToLeader::Ping) if self.cx.fleet.get_mut(host).is_some_and(PeerEntry::has_strayed) => {
                 self.welcome(vec![host], true);
             }
             (Role::Leading(leader), message) => {
@@ -211,7 +211,7 @@ impl Coordinator {
     pub fn handle_rerouted(&mut self, host: HostId) {
         let counted = Cadence::of(self.cx.job.membership.hosts.len()).heartbeat * 3 / 2 + self.cx.fleet.slack() / 2;
         if let Some(peer) = self.cx.fleet.get_mut(host) {
-            peer.heard = peer.heard.max(self.cx.now.saturating_sub(counted));
+            peer.excuse_silence_until(self.cx.now.saturating_sub(counted));
         }
     }
 
@@ -420,7 +420,7 @@ impl Coordinator {
             hosts.iter().for_each(|host| leader.handle_reconnected(cx, *host));
         }
         for host in &hosts {
-            cx.fleet.get_mut(*host).into_iter().for_each(|peer| peer.last_committed_sent = None);
+            cx.fleet.get_mut(*host).into_iter().for_each(PeerEntry::handle_welcomed);
         }
         let is_in_herd = membership::joining::is_herd_coming(cx);
         let welcome = ToHost::Welcome { record: Box::new(cx.job.clone()), store: cx.config.store.clone(), is_in_herd };

@@ -267,7 +267,7 @@ impl Durability {
         }
         // The answer to an order that nobody waits for any more counts too.
         if let (ToLeader::Copied { id, error }, Some(peer)) = (&message, cx.fleet.get_mut(host)) {
-            peer.failed_copies.handle_answer(cx.now, id.kind, error.as_ref());
+            peer.handle_copied(cx.now, id.kind, error.as_ref());
         }
         match message {
             ToLeader::PartSaved { segment, part, sink, error } if sink == cx.sink() => {

@@ -162,7 +162,7 @@ impl Leader {
             ToLeader::Scalars(scalars) => self.timing.handle_scalars(scalars),
             ToLeader::Traces(copies) => self.timing.handle_traces(cx, copies),
             ToLeader::Roster(roster) => {
-                self.detector.handle_roster(cx.now, host, &mut peer.beat, &roster);
+                self.detector.handle_woken(cx.now, host, &peer.wake_candidates(&roster));
                 self.replays.handle_roster(host, &roster);
                 let changed_after = roster.changed_state_after;
                 let is_program_wrong = roster.wrong_program_after == changed_after;

@@ -231,11 +231,9 @@ impl Recovery {
         if let Some(state) = inventory.state.take() {
             self.states.insert(state.attempt, *state);
         }
-        // Hosts send no heartbeats until they follow us, and a fence may need room before that.
         if let Some(peer) = cx.fleet.get_mut(host) {
-            peer.beat.synced_snapshot = inventory.synced_snapshot;
+            peer.take_inventory(cx.now, &inventory, cx.job.reserve.is_some());
         }
-        Self::note_copying(cx, host, &inventory);
         self.answers.insert(host, inventory);
         self.note_given_up_pieces(cx);
     }

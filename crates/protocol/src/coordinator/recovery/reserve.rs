@@ -80,15 +80,6 @@ impl Recovery {
         }
     }
 
-    /// Takes from a host's answer what the copying of the reserve would otherwise learn from its heartbeats.
-    pub(super) fn note_copying(cx: &mut Context, host: HostId, answer: &Inventory) {
-        let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.job.reserve.is_some()) else { return };
-        peer.activity.observe(cx.now, answer.moved);
-        peer.beat.disk_failing = answer.disk_failing;
-        // That is from an earlier term, and nothing would take it back.
-        peer.beat.unreached.clear();
-    }
-
     pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, id: CopyId, error: Option<CopyError>) {
         self.reserve_copies.handle_copied(cx, host, id, error);
     }

@@ -12,6 +12,7 @@ use super::fleet::{Fleet, PING_EVERY, Peer};
 use super::holds::Holds;
 use super::lone_disk::LoneDisk;
 use super::migration::Migration;
+use super::peer::PeerEntry;
 use super::room::Room;
 use super::store_calls::{OnFailure, StoreCalls};
 use super::store_health::StoreHealth;
@@ -129,9 +130,9 @@ impl Context {
     /// Tells a host that it must not exit yet, unless it has just been told.
     pub fn hold(&mut self, host: HostId, why: KeepReason, is_moving: bool) {
         let now = self.now;
-        let is_due = |peer: &&mut Peer| peer.held.is_none_or(|at| now.saturating_sub(at) >= PING_EVERY);
+        let is_due = |peer: &&mut PeerEntry| peer.held.is_none_or(|at| now.saturating_sub(at) >= PING_EVERY);
         if let Some(peer) = self.fleet.get_mut(host).filter(is_due) {
-            peer.held = Some(now);
+            peer.handle_held(now);
             self.send(host, ToHost::Needed { why, is_moving });
         }
     }

@@ -67,11 +67,11 @@ pub fn handle_tick(cx: &mut Context, kind: PieceKind, elapsed: Duration, is_awai
     for peer in cx.fleet.iter_mut() {
         let host = peer.info().id;
         if membership.host(host).is_some() {
-            peer.failed_copies = FailedCopies::default();
+            *peer.failed_copies_mut() = FailedCopies::default();
             continue;
         }
         let is_moving = [Flow::Fetch, Flow::Disk].iter().any(|flow| peer.activity.has_moved_within(*flow, RECENT, now));
-        let streak = peer.failed_copies.streak(kind);
+        let streak = peer.failed_copies_mut().streak(kind);
         let has_just_failed = streak.last_failure.is_some_and(|at| now.saturating_sub(at) < RECENT);
         if streak.in_vain < EXCUSED_AFTER && (has_just_failed || (is_awaited(host) && !is_moving)) {
             streak.in_vain += elapsed;

@@ -14,6 +14,7 @@ pub mod moving;
 pub mod names;
 pub mod new_links;
 pub mod overload;
+pub mod peer;
 pub mod quorum;
 pub mod room;
 pub mod start;

@@ -253,7 +253,7 @@ impl SegmentWriter {
         writing.failed.insert(host, cx.now);
         self.last_error = Some(format!("{}: {error}", cx.fleet.name(host)));
         if let Some(peer) = cx.fleet.get_mut(host) {
-            peer.store.handle_failed_put(cx.now, error.message);
+            peer.handle_failed_put(cx.now, error.message);
         }
     }
 

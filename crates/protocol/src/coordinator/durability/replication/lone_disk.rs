@@ -115,11 +115,8 @@ pub fn send_last_committed(cx: &mut Context) {
         commit.store.is_none() && cx.job.membership.is_empty() && lacks_a_piece(cx, Counting::Writers)
     };
     if is_in_flight && (Wait::of(cx).is_some() || has_lost_state()) {
-        let id = Some(cx.committed.id);
-        let untold = cx
-            .fleet
-            .iter_mut()
-            .filter_map(|peer| (std::mem::replace(&mut peer.last_committed_sent, id) != id).then_some(peer.info().id));
+        let id = cx.committed.id;
+        let untold = cx.fleet.iter_mut().filter_map(|peer| peer.poll_last_committed(id).then_some(peer.info().id));
         for host in untold.collect::<Vec<_>>() {
             cx.send(host, ToHost::LastCommitted(cx.committed.clone()));
         }

@@ -237,7 +237,7 @@ impl Taking {
             // A disk that is nearly full passes its probes, and would be chosen for every further try.
             peer.shun(cx.now);
         } else {
-            peer.store.doubt();
+            peer.doubt_store();
         }
     }
 

@@ -34,16 +34,15 @@ pub fn start_due(cx: &mut Context, fence: RecordId) {
         let id = Segment::new_probe_id(cx.random());
         let probe = ObjectName { owner: cx.job.commit.owner(), step: cx.job.agreed, id, index: 0 };
         let Some(peer) = cx.fleet.get_mut(host) else { continue };
-        let last_failure = peer.store.failure().map(String::from);
-        peer.store = StoreAccess::Checking { probe, since: cx.now, last_failure };
+        peer.begin_store_check(cx.now, probe);
         cx.send(host, ToHost::CheckStore { fence, probe });
     }
 }
 
 /// A host that was not following this leader has ignored the request for a check.
 pub fn handle_reconnected(cx: &mut Context, host: HostId) {
-    if let Some(peer) = cx.fleet.get_mut(host).filter(|peer| matches!(peer.store, StoreAccess::Checking { .. })) {
-        peer.store = StoreAccess::Unchecked;
+    if let Some(peer) = cx.fleet.get_mut(host) {
+        peer.restart_store_check();
     }
 }
 
@@ -61,9 +60,7 @@ pub fn handle_read(cx: &mut Context, probe: ObjectName, answer: &StoreAnswer) ->
     let Some(peer) = cx.fleet.iter_mut().find(|peer| peer.store.is_checking(probe)) else { return false };
     let host = peer.info().id;
     match answer {
-        StoreAnswer::Pieces(found) if found.contains(&probe.probe_key()) => {
-            (peer.store, peer.is_store_failure_logged) = (StoreAccess::Verified, false);
-        }
+        StoreAnswer::Pieces(found) if found.contains(&probe.probe_key()) => peer.pass_store_check(),
         StoreAnswer::Failed(failure) => fail(cx, host, format!("the leader can't read what it has written: {failure}")),
         _ => fail(cx, host, NOT_SHARED.into()),
     }
@@ -83,6 +80,6 @@ fn fail(cx: &mut Context, host: HostId, why: String) {
         cx.note(format!("warning: {} can't use the store: {why}", cx.fleet.name(host)));
     }
     if let Some(peer) = cx.fleet.get_mut(host) {
-        (peer.store, peer.is_store_failure_logged) = (StoreAccess::Failed { at: cx.now, why }, true);
+        peer.fail_store_check(cx.now, why);
     }
 }

@@ -20,9 +20,9 @@ use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::members::Census;
 use crate::membership::{Membership, Proposal};
-use crate::message::{Heartbeat, Roster};
+use crate::message::Heartbeat;
 use crate::removal::RemovalCause;
-use crate::{HostId, Time, WorkerId};
+use crate::{HostId, Serial, Time, WorkerId};
 
 /// How long a new leader waits for members to connect.
 const ARRIVAL: Duration = ms(500);
@@ -56,8 +56,8 @@ impl FailureDetector {
         self.silences.handle_beat(now, members, host, before, beat);
     }
 
-    pub fn handle_roster(&mut self, now: Time, host: HostId, beat: &mut Heartbeat, roster: &Roster) {
-        self.silences.handle_roster(now, host, beat, roster);
+    pub fn handle_woken(&mut self, now: Time, host: HostId, silences: &[(Serial, Duration)]) {
+        self.silences.handle_woken(now, host, silences);
     }
 
     pub fn is_cut_off(&self, cx: &Context) -> bool {

@@ -8,9 +8,9 @@ use crate::coordinator::Context;
 use crate::coordinator::membership::failure_timeout::{FailureTimeout, PATIENCE, Subject};
 use crate::coordinator::shared::members::Census;
 use crate::membership::{Membership, Proposal};
-use crate::message::{Heartbeat, Roster};
+use crate::message::Heartbeat;
 use crate::removal::RemovalCause;
-use crate::{HostId, Time, WorkerId};
+use crate::{HostId, Serial, Time, WorkerId};
 
 /// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
 /// out anything longer costs more than removing it again.
@@ -56,10 +56,9 @@ impl Silences {
         }
     }
 
-    /// A candidate is awake, whatever the heartbeat before said. It may be a member again before the next one comes.
-    pub fn handle_roster(&mut self, now: Time, host: HostId, beat: &mut Heartbeat, roster: &Roster) {
-        let is_candidate = |serial| roster.candidates.iter().any(|member| member.serial == serial);
-        for (serial, silence) in beat.silent.extract_if(.., |(serial, _)| is_candidate(*serial)) {
+    /// These silences of the host's workers have ended between two heartbeats.
+    pub fn handle_woken(&mut self, now: Time, host: HostId, silences: &[(Serial, Duration)]) {
+        for &(serial, silence) in silences {
             self.patience.handle_heard(now, WorkerId { host, serial }, silence, Duration::ZERO);
         }
     }
