@@ -1,6 +1,7 @@
 //! What holds of a coordinator after every event.
 
 use super::{Context, Coordinator, Role};
+use crate::job_state::JobState;
 
 impl Coordinator {
     /// Whether the window has the bounds of commits by snapshot. It is for the simulator.
@@ -8,10 +9,17 @@ impl Coordinator {
         matches!(&self.role, Role::Leading(leader) if leader.durability.has_chosen_snapshots(&self.cx))
     }
 
+    /// Warns of a checkpoint that breaks an invariant. See [`crate::invariants`].
+    pub(super) fn check_checkpoint(cx: &mut Context, job: &JobState) {
+        if let Err(broken) = job.check_invariants() {
+            cx.note(format!("warning: a checkpoint of the ledger is wrong: {broken}"));
+        }
+    }
+
     /// Panics if the machine has a bug. It is for the simulator.
     pub fn assert_invariants(&self) {
         let Context { job, committed, .. } = &self.cx;
-        job.assert_invariants();
+        assert_eq!(job.check_invariants(), Ok(()));
         assert!(self.checkpoint <= self.position, "the checkpoint is in the ledger");
         match &self.role {
             Role::Leading(leader) => {

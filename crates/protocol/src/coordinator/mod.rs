@@ -322,6 +322,9 @@ impl Coordinator {
     }
 
     fn append(&mut self, item: Item) {
+        if let Item::Checkpoint(job) = &item {
+            Self::check_checkpoint(&mut self.cx, job);
+        }
         self.cx.out.push_back(Action::Append { position: self.position, after: self.newest, item: item.clone() });
         self.appending = Some((item, self.cx.now));
     }

@@ -100,6 +100,7 @@ impl Coordinator {
                     Err(_) => sound = false,
                 },
                 Item::Checkpoint(job) => {
+                    Self::check_checkpoint(&mut self.cx, job);
                     let older = std::mem::replace(&mut self.cx.job, (**job).clone());
                     if older.commit.id > job.commit.id {
                         self.remembered = Some(older);
@@ -153,7 +154,21 @@ impl Coordinator {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Step;
     use crate::coordinator::Config;
+    use crate::job_state::JobState;
+
+    #[test]
+    fn a_checkpoint_that_breaks_an_invariant_is_read_with_a_warning() {
+        let warns = |agreed| {
+            let mut standby = Coordinator::new(Config::default());
+            let item = Item::Checkpoint(Box::new(JobState { agreed: Step(agreed), ..JobState::default() }));
+            standby.handle_page(Time::ZERO, Page { marks: vec![item.mark()], items: vec![item], ..Page::default() });
+            std::iter::from_fn(|| standby.poll())
+                .any(|it| matches!(it, Action::Note(note) if note.contains("pending steps")))
+        };
+        assert_eq!([0, 1].map(warns), [false, true]);
+    }
 
     #[test]
     fn the_late_writes_of_a_dead_leader_do_not_make_its_stop_one_of_this_run() {

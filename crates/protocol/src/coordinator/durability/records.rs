@@ -229,6 +229,9 @@ impl RecordWriter {
             update.confirmed = has_state.then(|| update.last_step(&commit));
             update.set_hash(&cx.job);
             let record = Arc::new(commit.updated(&update));
+            if !may_be_saved(cx, &record) {
+                return false;
+            }
             cx.call_store(&url, StoreRequest::CreateRecord { sequence: record.id.sequence, record });
             self.flight = Flight::Storing(Box::new(update));
             return true;
@@ -257,6 +260,9 @@ impl RecordWriter {
         update.quorums = Some(quorums).filter(|it| *it != commit.quorums);
         update.confirmed = commit.confirmed.max(cx.committed.state());
         update.set_hash(&cx.job);
+        if !may_be_saved(cx, &commit.updated(&update)) {
+            return false;
+        }
         self.flight = Flight::Stored(Box::new(update));
         true
     }
@@ -351,5 +357,41 @@ impl RecordWriter {
         cx.send_to_all(ToHost::Committed(commit.id));
         cx.committed = commit;
         true
+    }
+}
+
+/// A record releases what it does not name, so one that breaks an invariant ends the term before it is saved. If the last
+/// record had broken one already, the job goes on, since only a new snapshot can repair that.
+fn may_be_saved(cx: &mut Context, next: &CommitRecord) -> bool {
+    let Some(broken) = next.check_invariants().err().filter(|_| cx.job.commit.check_invariants().is_ok()) else {
+        return true;
+    };
+    cx.restart = Some(Restart { why: format!("its next record is wrong: {broken}"), is_trusted: true });
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Step;
+    use crate::commit::NewSnapshot;
+    use crate::saved::Manifest;
+
+    #[test]
+    fn a_record_that_would_release_its_own_snapshot_never_reaches_the_store() {
+        let begin = |keep_from| {
+            let mut cx = Context::default();
+            cx.config.store = Some("file:///store".into());
+            let manifest = Arc::new(Manifest { step: Step(5), ..Manifest::default() });
+            cx.job.commit =
+                Arc::new(CommitRecord { step: Step(5), snapshot: Some(manifest.clone()), ..Default::default() });
+            let update = CommitUpdate { snapshot: Some(NewSnapshot { manifest, keep_from }), ..Default::default() };
+            Records::new(&cx).begin(&mut cx, update);
+            cx
+        };
+        let (sound, wrong) = (begin(Step(5)), begin(Step(6)));
+        assert!(sound.out.len() == 1 && sound.restart.is_none());
+        assert!(wrong.out.is_empty());
+        assert!(wrong.restart.unwrap().why.contains("a record keeps its snapshot"));
     }
 }

@@ -5,7 +5,7 @@ use crate::host::Host;
 impl Host {
     /// Panics if the machine has a bug. It is for the simulator.
     pub fn assert_invariants(&self) {
-        self.cx.job.assert_invariants();
+        assert_eq!(self.cx.job.check_invariants(), Ok(()));
         assert!(
             self.open_attempt().is_none_or(|open| open == self.cx.job.attempt),
             "only the ledger's attempt is open"
