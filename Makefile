@@ -83,10 +83,13 @@ test-alone: test-tools
 	$(PYTEST) -n 0 -m alone
 
 .PHONY: test-deploy test-wheel
-# deploy/ on a real Slurm and a real Prometheus, and under each format's validator. As root, on Debian 12.
-test-deploy: build network-tools .venv/test.installed .tools/validators/installed
+# deploy/ on a real Slurm, Prometheus and Kubernetes API server, and under each format's validator. As root, on Debian 12.
+test-deploy: build tools network-tools .venv/test.installed .tools/validators/installed .tools/kubernetes/bin/kubectl
 	scripts/install-deploy-tools.sh
 	$(BIN)/pytest -n 3 $(PYTEST_ARGS) $(filter-out %/test_install.py,$(wildcard tests/deploy/test_*.py))
+
+.tools/kubernetes/bin/kubectl:
+	micromamba create --quiet --yes --prefix $(CURDIR)/.tools/kubernetes --channel conda-forge kubernetes-server=1.34 kubernetes-client=1.34
 
 # Installs the wheel, and this commit from a git URL, and runs the main job on each. Both are full builds.
 test-wheel: wheel build tools .venv/test.installed .tools/validators/installed

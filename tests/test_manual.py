@@ -1,6 +1,6 @@
 """The manual's commands, as written but for addresses and paths, and its links and flags.
 
-test_readme.py runs the README's samples, and deploy/test_slurm.py the Slurm recipe.
+test_readme.py runs the README's samples, and the tests in deploy/ those for Slurm and Kubernetes.
 """
 
 import re

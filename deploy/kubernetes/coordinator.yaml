@@ -1,4 +1,4 @@
-# NOT RUN: these objects match Kubernetes' schemas, and have not been applied to a cluster.
+# NOT RUN: an API server accepts these objects, but no pod has run.
 #
 # One coordinator, which belongs on a node that is not preemptible. Set the image and the store.
 apiVersion: v1

@@ -1,4 +1,4 @@
-# NOT RUN: this object matches Kubernetes' schema, and has not been applied to a cluster.
+# NOT RUN: an API server accepts this object, but no pod has run.
 #
 # One host in each pod. Change `parallelism` at any time to resize the job.
 apiVersion: batch/v1
