@@ -1,0 +1,216 @@
+//! What the shell says about the workers: that one has attached or gone, and its submissions and messages.
+
+use super::Worker;
+use super::offer::Offer;
+use super::phase::{Phase, Presence};
+use super::states::{Dismissal, Fitness, Flush};
+use crate::host::Host;
+use crate::host::attempt::{Attempt, Scribble};
+use crate::local::{Introduction, ToAgent, ToWorker};
+use crate::message::{Rest, ToLeader, Trouble};
+use crate::weight::Weight;
+use crate::{AttemptId, Serial, Time, WorkerId};
+
+/// Whether the leader may judge the worker's state by this message.
+fn shows_state(message: &ToAgent) -> bool {
+    matches!(
+        message,
+        ToAgent::Close { .. }
+            | ToAgent::Hashed { .. }
+            | ToAgent::HashedWhole { .. }
+            | ToAgent::Replayed { .. }
+            | ToAgent::HashedForSnapshot { .. }
+            | ToAgent::Copied { .. }
+    )
+}
+
+impl Host {
+    pub fn handle_attached(&mut self, now: Time, serial: Serial, introduction: Introduction) {
+        self.cx.now = self.clock.advance(now);
+        let now = self.cx.now;
+        let is_leaving = self.leaving || self.cx.job.is_evicted(WorkerId { host: self.cx.id(), serial });
+        let dismissal = if is_leaving { Dismissal::DueToLeave } else { Dismissal::Stays };
+        self.workers.insert(serial, Worker { introduction, attached: now, heard: now, dismissal, ..Worker::default() });
+        self.tend_workers();
+    }
+
+    pub fn handle_gone(&mut self, serial: Serial) {
+        self.first_try.handle_gone(serial);
+        if let Some(worker) = self.workers.remove(&serial) {
+            self.finished_by = worker.finished_by.or(self.finished_by);
+            let had_no_state = !worker.phase.is_released() || worker.judgement.is_wrong();
+            self.left_by = worker.left_by.filter(|_| had_no_state && !worker.is_leaving()).or(self.left_by);
+            if let Some(tenure) = worker.tenure.filter(|_| self.crew.0.contains(&serial)) {
+                self.last_tenures.insert(serial, tenure);
+            }
+        }
+        self.tend_workers();
+    }
+
+    /// The worker's process was awake a moment ago.
+    pub fn handle_beat(&mut self, serial: Serial) {
+        let now = self.cx.now;
+        self.for_workers(&[serial], |worker| worker.heard = now);
+    }
+
+    /// The attempt whose submissions are wanted.
+    pub fn open_attempt(&self) -> Option<AttemptId> {
+        self.attempt.as_ref().map(|attempt| attempt.id)
+    }
+
+    /// The weight that a worker has set for [`Self::open_attempt`]. Call it before [`Self::handle_submissions`].
+    pub fn handle_weight(&mut self, serial: Serial, weight: Weight) {
+        self.attempt.iter_mut().for_each(|attempt| attempt.handle_weight(serial, weight));
+    }
+
+    /// What a worker has submitted for [`Self::open_attempt`] since the last call: places and encoded signatures.
+    pub fn handle_submissions<'a>(
+        &mut self,
+        serial: Serial,
+        submissions: impl IntoIterator<Item = (u64, &'a [u8])>,
+    ) -> Result<(), Scribble> {
+        let attempt = self.attempt.as_mut().ok_or(Scribble)?;
+        let seat = attempt.seat_of(serial).ok_or(Scribble)?;
+        submissions
+            .into_iter()
+            .try_for_each(|(place, signature)| attempt.handle_submission(&mut self.catalogue, seat, place, signature))
+    }
+
+    /// All that the worker submitted before it sent this must have been handed in.
+    pub fn handle_worker(&mut self, now: Time, serial: Serial, message: ToAgent) {
+        self.cx.now = self.clock.advance(now);
+        let Self { cx, workers, attempt, .. } = self;
+        let Some(worker) = workers.get_mut(&serial) else { return };
+        worker.heard = cx.now;
+        if shows_state(&message) {
+            worker.judgement.handle_shown();
+        }
+        let seated = |id: AttemptId| attempt.as_ref().filter(|attempt| attempt.id == id)?.seat_of(serial);
+        match message {
+            ToAgent::Wait(id, key) => {
+                if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
+                    attempt.handle_wait(cx, seat, key);
+                }
+                return;
+            }
+            ToAgent::Submitted => return attempt.iter_mut().for_each(|attempt| attempt.report(cx)),
+            ToAgent::Close { attempt: id, hashes, last, ends_loop, finish } => {
+                self.result_hashes.report(cx);
+                if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
+                    if ends_loop {
+                        attempt.handle_end_of_loop(seat);
+                    }
+                    attempt.handle_close(cx, seat, hashes, last, finish, |serial| {
+                        workers.get(&serial).is_some_and(Worker::is_leaving)
+                    });
+                }
+                return;
+            }
+            ToAgent::Abandon(id) | ToAgent::Abort(id) => {
+                let trouble = if message == ToAgent::Abort(id) { Trouble::Aborted } else { Trouble::Abandoned };
+                if let (Some(_), Some(attempt)) = (seated(id), attempt) {
+                    attempt.complain(cx, trouble(serial));
+                }
+                if let Some(times) = worker.aborts.handle_abort(cx.now) {
+                    cx.tell(serial, ToWorker::KeptGivingUp { times });
+                }
+            }
+            ToAgent::Copied { snapshot, place, copied } if self.donor.has_ordered(snapshot) => {
+                self.donor.handle_copied(cx, serial, snapshot, place, copied);
+            }
+            ToAgent::Copied { snapshot, place, copied } => {
+                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
+                    saving.handle_copied(cx, serial, place, copied);
+                }
+            }
+            ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed } => {
+                // The snapshot is judged by the hashes from before the loops got the state.
+                self.result_hashes.report(cx);
+                self.result_hashes.handle_answer(cx, serial, snapshot, (!may_be_borrowed).then_some(hashes));
+                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
+                    saving.handle_hashed(cx, serial, Some(hashes), may_be_borrowed);
+                }
+            }
+            ToAgent::Reached(step) => {
+                worker.stop_resting();
+                (worker.reached, worker.presence) = (step, Presence::InLoop);
+                (worker.flush, worker.is_away) = (Flush::None, false);
+                worker.catch_up.handle_reached(cx, step);
+                self.failed_replays.handle_reached(step);
+            }
+            ToAgent::ReplayFailed(step) => self.failed_replays.handle_failure(&cx.committed, step),
+            ToAgent::Resume => {
+                worker.stop_resting();
+                worker.missed_end.handle_resume();
+            }
+            ToAgent::Hashed { attempt, hashes } => {
+                self.result_hashes.handle_hashed(cx, serial, attempt, hashes);
+                self.result_hashes.report_end(cx, workers);
+                // One message serves all of the host's members. If some are slow, the next tick sends the others'.
+                if self.result_hashes.count() >= self.crew.0.len() {
+                    self.result_hashes.report(cx);
+                }
+                return;
+            }
+            ToAgent::HashedWhole { attempt, hashes } => {
+                if self.crew.0.len() > 1 && self.result_hashes.keep_whole_hash(cx, serial, attempt, hashes) {
+                    for other in self.crew.0.iter().filter(|other| **other != serial) {
+                        cx.tell(*other, ToWorker::HashedOnHost(attempt));
+                    }
+                }
+                return;
+            }
+            ToAgent::Replayed { attempt, hash } => {
+                worker.opinion.handle_hash(attempt);
+                self.result_hashes.handle_replayed(cx, serial, attempt, hash);
+            }
+            ToAgent::Scalars(scalars) => cx.send(ToLeader::Scalars(scalars)),
+            ToAgent::Flush => {
+                if worker.given <= Some(worker.confirmed) {
+                    worker.flush = Flush::None;
+                } else if !worker.flush.is_waiting() {
+                    worker.flush = Flush::Waiting;
+                }
+                cx.send(ToLeader::Flush);
+            }
+            ToAgent::ComparedInitialState { is_same } => self.first_try.handle_compared(is_same),
+            ToAgent::Evaluate(request) => return self.evaluations.handle_request(cx, serial, request),
+            ToAgent::Excuse(time) => return self.evaluations.handle_excuse(cx, serial, time),
+            ToAgent::Noticed => worker.give_notice(),
+            ToAgent::Closed => self.closed_by = worker.finished_by.filter(|_| !worker.is_leaving()).or(self.closed_by),
+            ToAgent::Drifted { passed } => {
+                worker.checks.handle_failed_replay(&cx.committed, passed);
+                worker.heal();
+                worker.offer = Offer::None;
+                // It has ignored any word that the job is over, and is told again.
+                worker.dismissal.forget_telling();
+            }
+            ToAgent::Verified { request, passed } => {
+                if worker.checks.handle_verified(request, passed) {
+                    worker.forget_state();
+                }
+            }
+            ToAgent::Rest(rest, applied) => {
+                let has_result = rest == Rest::Ended && worker.sent >= Some(applied);
+                if has_result {
+                    worker.reached = applied;
+                }
+                if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.job.agreed {
+                    worker.finished_by = Some(cx.job.last_agreed);
+                }
+                if rest == Rest::Left && worker.reached == applied && !self.crew.0.contains(&serial) {
+                    worker.begin_stay(cx);
+                }
+                if rest == Rest::Left && applied == cx.job.agreed && self.crew.0.contains(&serial) {
+                    worker.left_by = Some(cx.job.last_agreed);
+                }
+                worker.aborts = Aborts::default();
+                worker.checks.handle_rest();
+                worker.phase.begin_rest(cx.now, rest, has_result);
+                worker.presence.leave_loop();
+                worker.readiness.end_candidacy();
+            }
+        }
+        self.tend_workers();
+    }
+}
