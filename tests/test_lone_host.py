@@ -56,7 +56,8 @@ def test_the_last_host_is_killed_while_it_waits_for_a_second_and_no_step_is_lost
     stop_and_check(cluster, last, new)
 
 
-def test_the_last_host_saves_the_state_although_the_coordinator_restarts_with_the_wave(cluster):
+def lose_the_coordinator_and_all_hosts_but_one(cluster):
+    """Returns the coordinator, which has been started again, and the last host."""
     coordinator = cluster.coordinator(copies=2)
     last = cluster.host(train_and_stop_the_coordinator, 1, ARGS | {"pid": coordinator.pid})
     others = [cluster.host(train, 1, ARGS) for _ in range(4)]
@@ -68,6 +69,11 @@ def test_the_last_host_saves_the_state_although_the_coordinator_restarts_with_th
     cluster.wait_events("stopped")
     kill(coordinator, *others)
     coordinator.start()
+    return coordinator, last
+
+
+def test_the_last_host_saves_the_state_although_the_coordinator_restarts_with_the_wave(cluster):
+    coordinator, last = lose_the_coordinator_and_all_hosts_but_one(cluster)
     wait_until(lambda: "host has saved a snapshot" in coordinator.output(), "the last host's snapshot")
     confirmed = newest_receipt(cluster)
     kill(last)
@@ -80,17 +86,7 @@ def test_the_last_host_saves_the_state_although_the_coordinator_restarts_with_th
 
 
 def test_a_starting_leader_has_that_state_copied_to_a_new_host(cluster):
-    coordinator = cluster.coordinator(copies=2)
-    last = cluster.host(train_and_stop_the_coordinator, 1, ARGS | {"pid": coordinator.pid})
-    others = [cluster.host(train, 1, ARGS) for _ in range(4)]
-    step_on(cluster, members=5)
-    first = newest_receipt(cluster)
-    cluster.wait_status(lambda status: status["snapshot"] > first and status["copies"] == 2, "a snapshot", 90)
-
-    cluster.flag("stop")
-    cluster.wait_events("stopped")
-    kill(coordinator, *others)
-    coordinator.start()
+    coordinator, last = lose_the_coordinator_and_all_hosts_but_one(cluster)
     new = cluster.host(train, 1, ARGS)
     wait_until(lambda: "Other hosts have copies" in coordinator.output(), "a copy of the last host's snapshot")
     confirmed = newest_receipt(cluster)

@@ -12,7 +12,7 @@ from harness import await_flag, local_rank, log
 FAULTY_STEP, LAST = 5, 20
 
 
-def count(drifts):
+def counter_that_leaves_one_survivor(drifts):
     state = {"count": np.zeros(4)}
 
     def apply(update):
@@ -22,6 +22,11 @@ def count(drifts):
                 os.kill(os.getpid(), signal.SIGKILL)
             state["count"][0] += 0.5 * drifts
 
+    return state, apply
+
+
+def count(drifts):
+    state, apply = counter_that_leaves_one_survivor(drifts)
     with instep.join(state, apply, batch=1) as job:
         for step in job.steps(LAST):
             step.commit()
@@ -40,15 +45,7 @@ def test_a_survivor_does_not_finish_with_a_result_that_nobody_else_has_hashed(cl
 
 
 def count_with_a_replacement(drifts, breaks):
-    state = {"count": np.zeros(4)}
-
-    def apply(update):
-        state["count"] += 1
-        if update.step == FAULTY_STEP and not update.replayed:
-            if local_rank() > 0:
-                os.kill(os.getpid(), signal.SIGKILL)
-            state["count"][0] += 0.5 * drifts
-
+    state, apply = counter_that_leaves_one_survivor(drifts)
     with instep.join(state, apply, batch=1) as job:
         for step in job.steps(LAST):
             if step.number == FAULTY_STEP:

@@ -35,6 +35,13 @@ fn release_to(job: &mut Script, hosts: &'static [usize]) -> [Hold; 2] {
     [append, others]
 }
 
+/// Only host 1's memory is left.
+fn destroy_saved_data(job: &mut Script) {
+    [0, 2].into_iter().for_each(|host| job.lose_disk(host));
+    job.damage_store(|store| store.objects.clear());
+    job.damage_disk(1, |disk| disk.pieces.clear());
+}
+
 fn lose_the_leader(job: &mut Script, holds: [Hold; 2]) {
     job.kill_coordinator(0);
     holds.into_iter().for_each(|hold| job.discard(hold));
@@ -110,9 +117,7 @@ fn it_keeps_the_step_if_it_has_the_only_state() {
         advancing().play(|job| {
             let holds = release_to(job, &[1]);
             let pause = job.pause_host(1);
-            [0, 2].into_iter().for_each(|host| job.lose_disk(host));
-            job.damage_store(|store| store.objects.clear());
-            job.damage_disk(1, |disk| disk.pieces.clear());
+            destroy_saved_data(job);
             lose_the_leader(job, holds);
             job.start_host(3);
             job.run_until("a term has begun without it", |job| job.ledger().undecided_attempt.is_some());
@@ -137,9 +142,7 @@ fn it_also_keeps_it_if_the_ledger_comes_back_old_or_empty() {
             let backup = if is_empty { LedgerBackup::EMPTY } else { job.back_up_ledger() };
             let holds = release_to(job, &[1]);
             let pause = job.pause_host(1);
-            [0, 2].into_iter().for_each(|host| job.lose_disk(host));
-            job.damage_store(|store| store.objects.clear());
-            job.damage_disk(1, |disk| disk.pieces.clear());
+            destroy_saved_data(job);
             job.kill_coordinator(0);
             holds.into_iter().for_each(|hold| job.discard(hold));
             job.restore_ledger(backup);

@@ -386,7 +386,7 @@ mod tests {
             cx.job.commit =
                 Arc::new(CommitRecord { step: Step(5), snapshot: Some(manifest.clone()), ..Default::default() });
             let update = CommitUpdate { snapshot: Some(NewSnapshot { manifest, keep_from }), ..Default::default() };
-            Records::new(&cx).begin(&mut cx, update);
+            RecordWriter::new(&cx).begin(&mut cx, update);
             cx
         };
         let (sound, wrong) = (begin(Step(5)), begin(Step(6)));

@@ -209,7 +209,7 @@ impl Leader {
             ToLeader::Ping | ToLeader::Reachable(_) | ToLeader::Delegation(_) => {}
             ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
             ToLeader::TrialReadDone(attempt) => self.result_hashes.handle_trial_read_done(host, attempt),
-            ToLeader::HashedAll(attempt) => peer.beat.hashed_result = attempt,
+            ToLeader::HashedAll(attempt) => peer.handle_hashed_result(attempt),
             ToLeader::HashedLater(attempt, audit) => self.result_hashes.handle_hashed_later(&cx.job, attempt, &audit),
             ToLeader::Hashed { attempt, audit, replays, sum } => {
                 self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum)

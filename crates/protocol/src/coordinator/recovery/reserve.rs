@@ -17,7 +17,7 @@ use crate::coordinator::shared::fleet::GONE;
 use crate::coordinator::shared::fleet::REDIAL;
 use crate::hash_archive::Descent;
 use crate::job_state::JobState;
-use crate::message::{CopyError, CopyId, Inventory, ReserveStatus, ToHost};
+use crate::message::{CopyError, CopyId, ReserveStatus, ToHost};
 use crate::reserve::Reserve;
 use crate::saved::Manifest;
 use crate::{HostId, Step};

@@ -10,7 +10,7 @@ use crate::membership::HostInfo;
 use crate::message::{CopyError, Heartbeat, Hello, Inventory, Reachable, Roster, Sink};
 use crate::piece::{ObjectName, PieceKind};
 use crate::transfer::Activity;
-use crate::{Epoch, Serial, Step, Time};
+use crate::{AttemptId, Epoch, Serial, Step, Time};
 
 /// How long a host that has held the job up is given only what no other host can take.
 const SHUNNED: Duration = ms(30_000);
@@ -215,6 +215,11 @@ impl PeerEntry {
     pub fn wake_candidates(&mut self, roster: &Roster) -> Vec<(Serial, Duration)> {
         let is_candidate = |serial| roster.candidates.iter().any(|member| member.serial == serial);
         self.0.beat.silent.extract_if(.., |(serial, _)| is_candidate(*serial)).collect()
+    }
+
+    /// It says ahead of its next heartbeat that it has hashed this attempt's result.
+    pub fn handle_hashed_result(&mut self, attempt: AttemptId) {
+        self.0.beat.hashed_result = attempt;
     }
 
     pub fn take_reachable(&mut self, reachable: Reachable) {

@@ -2,10 +2,11 @@
 
 use super::Worker;
 use super::offer::Offer;
-use super::phase::{Phase, Presence};
-use super::states::{Dismissal, Fitness, Flush};
+use super::phase::Presence;
+use super::states::{Dismissal, Flush};
 use crate::host::Host;
-use crate::host::attempt::{Attempt, Scribble};
+use crate::host::attempt::Scribble;
+use crate::host::attempt::aborts::Aborts;
 use crate::local::{Introduction, ToAgent, ToWorker};
 use crate::message::{Rest, ToLeader, Trouble};
 use crate::weight::Weight;

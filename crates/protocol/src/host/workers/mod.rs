@@ -28,20 +28,19 @@ use self::offer::Offer;
 use self::phase::{Phase, Presence};
 use self::second_opinion::Opinion;
 use self::states::{Dismissal, Fitness, Flush, Judgement, Readiness};
+use super::attempt::Attempt;
 use super::attempt::aborts::Aborts;
-use super::attempt::{Attempt, Scribble};
 use super::integrity::state_checks::StateChecks;
 use super::learning::catch_up::CatchUp;
 use super::{Context, Host};
 use crate::clock::ms;
 use crate::commit::ResultHash;
-use crate::local::{Introduction, ToAgent, ToWorker};
-use crate::message::{Rest, ToLeader, Trouble};
+use crate::local::{Introduction, ToWorker};
+use crate::message::{Rest, ToLeader};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
 use crate::reserve::AppliedStep;
-use crate::weight::Weight;
-use crate::{AttemptId, Epoch, Serial, Step, Time, WorkerId};
+use crate::{AttemptId, Epoch, Serial, Step, Time};
 
 /// A worker beats far more often than this.
 const SILENT: Duration = ms(180);

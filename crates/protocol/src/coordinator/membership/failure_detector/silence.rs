@@ -143,6 +143,7 @@ mod tests {
     use crate::coordinator::shared::start::Start;
     use crate::coordinator::{Config, Coordinator};
     use crate::membership::{HostInfo, HostMembers, Member};
+    use crate::message::Roster;
     use crate::message::ToLeader;
 
     #[test]
