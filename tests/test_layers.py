@@ -47,7 +47,7 @@ def written(code):
     """The places, such as `cx.job.agreed`, that the code assigns, borrows mutably or changes as a collection."""
     place = r"\w+(?:\.\w+)+"
     tuples = " ".join(re.findall(r"\(([\w., ]+)\) =\s", code))
-    patterns = [rf"({place}) [-+|&]?=\s", rf"&mut ({place})", rf"({place})\.(?:{MUTATORS})\("]
+    patterns = [rf"({place}) [-+|&]?=\s", rf"&mut ({place})(?![\w.(])", rf"({place})\.(?:{MUTATORS})\("]
     return {*re.findall(place, tuples), *(found for pattern in patterns for found in re.findall(pattern, code))}
 
 

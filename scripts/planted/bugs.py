@@ -20,7 +20,7 @@ COPIES = "protocol/src/coordinator/durability/replication/copies.rs"
 DISK_COPIES = "protocol/src/coordinator/durability/replication/disk_copies.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
 AUDIT = "protocol/src/audit.rs"
-WORKERS = "protocol/src/host/workers/mod.rs"
+WORKER_EVENTS = "protocol/src/host/workers/events.rs"
 FEEDING = "protocol/src/host/workers/feeding.rs"
 ENDING = "protocol/src/host/workers/ending.rs"
 
@@ -162,7 +162,7 @@ NO_SENIORITY = [never("protocol/src/mismatch/seniority.rs", "hosts.len() == 1 &&
 # A worker whose replay went wrong is loaded anew now and then, until it is a member.
 ENDLESS_RELOADS = [
     Edit(
-        WORKERS,
+        WORKER_EVENTS,
         "(worker.flush, worker.is_away) = (Flush::None, false);",
         "(worker.flush, worker.is_away) = (Flush::None, false);"
         "if worker.checks.has_drifted() && worker.tenure.is_none() && step.0 % 4 == 3 && cx.now.as_millis() % 2 == 0 "

@@ -17,6 +17,7 @@ DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 ADMISSION = "protocol/src/coordinator/membership/admission.rs"
 WITNESS = "protocol/src/host/persist/witness.rs"
 WORKERS = "protocol/src/host/workers/mod.rs"
+WORKER_EVENTS = "protocol/src/host/workers/events.rs"
 FEEDING = "protocol/src/host/workers/feeding.rs"
 VERDICTS = "protocol/src/host/workers/verdicts.rs"
 
@@ -300,7 +301,7 @@ SCRIPTED = [
         "evicted-worker-not-told",
         [
             Edit(
-                WORKERS,
+                WORKER_EVENTS,
                 "is told again.\n                worker.dismissal.forget_telling();",
                 "\nif !worker.is_leaving() { worker.dismissal.forget_telling(); }",
             )
@@ -336,7 +337,7 @@ SCRIPTED = [
     ),
     scripted(
         "exited-member-has-no-tenure",
-        [Edit(WORKERS, "self.last_tenures.insert(serial, tenure);", "let _ = tenure;")],
+        [Edit(WORKER_EVENTS, "self.last_tenures.insert(serial, tenure);", "let _ = tenure;")],
         "a_member_that_has_exited_keeps_its_seniority_in_a_mismatch",
     ),
     scripted(

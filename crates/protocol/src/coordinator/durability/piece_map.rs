@@ -8,6 +8,7 @@
 //! | `Connected` | has a link | counts | counts | counts |
 //! | `Departing` | has a link | counts | counts | only after its notice or goodbye |
 //! | `Recent` | was heard in the last 3 s | counts | counts | counts |
+//! | `Sources` | was heard in the last second | counts | counts | counts |
 //! | `Heard` | is heard | counts | counts | counts |
 //! | `HeardAndStaying` | is heard | counts | counts | not after its goodbye |
 //! | `Members` | is heard, and is a member | doesn't | counts | counts |
@@ -17,16 +18,22 @@
 //! | `Protecting` | is heard, or is a member | once it has found its copies | doesn't | not after its goodbye |
 //! | `Lasting` | is heard | once it has found its copies | doesn't | not after its notice or goodbye |
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::replication::copies::keeps_its_copies;
+use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::{GONE, Peer};
 use crate::piece::Replicas;
 use crate::saved::Manifest;
 use crate::{DiskId, HostId};
+
+/// A slice of a new snapshot is lost once every host that has it has been silent for this long.
+const SOURCE_LOST: Duration = ms(1_000);
 
 /// Which copies count. See the table above.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +44,8 @@ pub enum Counting {
     Departing,
     /// Those that `instep recover` would search.
     Recent,
+    /// Those for which the copying of a new snapshot still waits.
+    Sources,
     /// Those that may be fetched now.
     Heard,
     /// Those that may be fetched once the departing hosts have gone.
@@ -57,7 +66,7 @@ pub enum Counting {
 
 impl Counting {
     /// Every process whose copy of one part counts. For a few parts this is cheaper than a [`PieceMap`].
-    pub fn hosts_with<'a>(self, cx: &'a Context, writers: &'a [HostId]) -> impl Iterator<Item = &'a Peer> {
+    pub fn hosts_with<'a>(self, cx: &'a Context, writers: &[HostId]) -> impl Iterator<Item = &'a Peer> {
         writers.iter().flat_map(move |writer| {
             let has_copy = move |peer: &Peer| peer.info().id == *writer || self.counts_earlier_copies(cx, peer);
             cx.fleet.on_disk_of(*writer).filter(move |peer| self.counts_host(cx, peer) && has_copy(peer))
@@ -88,6 +97,7 @@ impl Counting {
             Self::Connected => true,
             Self::Departing => peer.is_departing(),
             Self::Recent => cx.since(peer.heard) < GONE,
+            Self::Sources => cx.since(peer.heard) < SOURCE_LOST,
             Self::Heard => is_heard,
             Self::HeardAndStaying => is_heard && stays,
             Self::Members => is_heard && is_member(),
@@ -101,7 +111,7 @@ impl Counting {
     fn counts_earlier_copies(self, cx: &Context, peer: &Peer) -> bool {
         match self {
             Self::Connected | Self::Departing | Self::Recent | Self::Heard | Self::HeardAndStaying => true,
-            Self::Working | Self::WorkingAndStaying => true,
+            Self::Sources | Self::Working | Self::WorkingAndStaying => true,
             Self::Members | Self::Writers => false,
             Self::Protecting | Self::Lasting => peer.beat.has_earlier_copies == Some(cx.job.commit.owner()),
         }
@@ -173,7 +183,6 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::clock::ms;
     use crate::membership::{HostInfo, HostMembers};
     use crate::message::Roster;
 
@@ -219,11 +228,12 @@ mod tests {
     fn each_row_of_the_table() {
         use Host::*;
         let states = [Sound, Silent, SilentMember, Restarted, RestartedWithCopies, Failing, Noticed, SaidGoodbye];
-        let rows: [(Counting, &[Host]); 11] = [
+        let rows: [(Counting, &[Host]); 12] = [
             (Counting::Connected, &[]),
             (Counting::Departing, &[Sound, Silent, SilentMember, Restarted, RestartedWithCopies, Failing]),
             (Counting::Members, &[Silent, SilentMember, Restarted, RestartedWithCopies, Failing, Noticed, SaidGoodbye]),
             (Counting::Recent, &[]),
+            (Counting::Sources, &[Silent, SilentMember]),
             (Counting::Heard, &[Silent, SilentMember]),
             (Counting::HeardAndStaying, &[Silent, SilentMember, SaidGoodbye]),
             (Counting::Working, &[Silent, SilentMember, Failing]),

@@ -8,6 +8,7 @@ use super::late_copies::{CopyTimes, Source};
 use super::placement::Ring;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::Counting;
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
 use crate::membership::HostInfo;
@@ -250,8 +251,8 @@ fn synced(cx: &Context, copies: &[PartCopy]) -> Replicas {
 /// damaged, so such a copy counts only once its host has been told to make it again, and has found it there.
 fn restarted(cx: &Context, copies: &[PartCopy]) -> BTreeSet<HostId> {
     let synced = Vec::from_iter(copies.iter().filter_map(|copy| copy.synced.and(Some(copy.host))));
-    let same_disks = synced.iter().flat_map(|host| cx.fleet.on_disk_of(*host)).map(|peer| peer.info().id);
-    same_disks.filter(|host| cx.fleet.is_heard(cx.now, *host) && !synced.contains(host)).collect()
+    let same_disks = Counting::Heard.hosts_with(cx, &synced).map(|peer| peer.info().id);
+    same_disks.filter(|host| !synced.contains(host)).collect()
 }
 
 fn may_still_sync(cx: &Context, host: HostId) -> bool {

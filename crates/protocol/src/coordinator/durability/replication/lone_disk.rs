@@ -157,7 +157,7 @@ fn awaited_witnesses(cx: &Context, lone: DiskId) -> impl Iterator<Item = DiskId>
 }
 
 fn heard_on(cx: &Context, disk: DiskId) -> Option<&Peer> {
-    cx.fleet.on_disk_of(HostId { disk, boot: 0 }).find(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
+    Counting::Heard.hosts_with(cx, &[HostId { disk, boot: 0 }]).next()
 }
 
 fn only_replica_host(cx: &Context) -> Option<&Peer> {

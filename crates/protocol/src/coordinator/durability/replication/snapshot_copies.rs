@@ -13,6 +13,7 @@ use super::disk_copies::{DiskCopies, with_absent};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
 use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::Counting;
 use crate::coordinator::durability::snapshots::Snapshots;
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, ToHost};
@@ -20,8 +21,6 @@ use crate::piece::{PieceKind, Replicas};
 use crate::saved::Manifest;
 use crate::{HostId, Time};
 
-/// A slice is lost once every host that has it has been silent for this long.
-const SILENT: Duration = ms(1_000);
 /// A slice counts as unreadable once a host has failed to fetch it for this long. If the network were the cause, the
 /// host would have said that it is cut off, and would not have been asked again.
 const UNREADABLE: Duration = ms(3_000);
@@ -59,7 +58,7 @@ impl SnapshotCopies {
         };
         self.0.take_if(|spreading| !Arc::ptr_eq(&spreading.snapshot, manifest));
         let spreading = self.0.get_or_insert_with(|| Spreading::begin(cx, manifest));
-        let is_there = |host| cx.fleet.on_disk_of(host).any(|peer| cx.since(peer.heard) < SILENT);
+        let is_there = |host| Counting::Sources.has_part(cx, &[host]);
         if spreading.copies.has_lost_a_part(is_there) {
             return Some("every host that had one of its slices was lost".into());
         }
