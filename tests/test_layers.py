@@ -1,4 +1,4 @@
-"""The walls between the coordinator's folders that ARCHITECTURE.md describes, as far as the compiler can't hold them."""
+"""The walls between the coordinator's folders that ARCHITECTURE.md describes, and that the compiler can't hold."""
 
 import re
 from pathlib import Path

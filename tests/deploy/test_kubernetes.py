@@ -19,7 +19,8 @@ kubectl config use-context local
 etcd --data-dir etcd &
 kube-apiserver --etcd-servers http://127.0.0.1:2379 --cert-dir certificates --token-auth-file tokens.csv \
     --bind-address 127.0.0.1 --advertise-address 127.0.0.1 --endpoint-reconciler-type none \
-    --service-account-issuer local --service-account-key-file accounts.key --service-account-signing-key-file accounts.key &
+    --service-account-issuer local --service-account-key-file accounts.key \
+    --service-account-signing-key-file accounts.key &
 timeout 120 sh -c 'until kubectl get --raw /readyz; do sleep 0.5; done'
 kube-controller-manager --kubeconfig "$KUBECONFIG" --controllers job,statefulset --leader-elect=false --secure-port 0 &
 """
