@@ -23,3 +23,13 @@ By reading, they differ in two cases that those runs did not reach. Both are saf
 - A snapshot that an export reads from the disks could be discarded as abandoned after a takeover, since the new leader had not seen it replaced. It is kept.
 
 Making a map costs a look at every host, where most of the old predicates looked up only a part's writers. The one that is asked at every step already looked at every host. The time was not measured.
+
+## The files that had kept their own forms
+At b5858eb8, herds, the end of a job, kept steps, the move of a store and most of `replication` still joined a part's writers with the fleet themselves. Most asked about one part, for which a map of every host was too dear.
+So each rule can now also be asked without a map, and the test of the table checks both ways. Four of their questions were new, which makes twelve rows.
+"Is it on this disk?" was written out in eight places, and "on two disks?" in three. They need no fleet, and are two functions in `piece.rs`.
+
+`tests/test_layers.py` fails if any other part asks the fleet who has a writer's disk. Its first run found three places that a search for "replicas" had missed.
+[structure.md](structure.md#the-last-walls) says how the change was compared.
+
+Two views stay apart, since they answer from other evidence: `store_health.rs` from the store's listing, and `recovery/search.rs` from reading every piece.

@@ -56,6 +56,17 @@ The trial of saving was the easier one, since the page names that file as its ex
 ## Duplicates
 A search for runs of six equal lines found no repeated logic in the product's source. What it lists there is signatures, lists of constants, two forwarding properties, the frozen types of format 4, and types that the simulator and the workloads keep apart on purpose.
 
+## The last walls
+| problem at b5858eb8 | options | chosen |
+| --- | --- | --- |
+| Recovery, the store's checks, the lone disk, the failure detector, the leader and the root wrote fields of `Peer`. | Private fields with getters would have changed every reader. A search of the text misses writes. | The fleet lends out a `PeerEntry`, which dereferences only for reading. The compiler then found a write that our search had missed. |
+| Any part could write any field of `Context`. | Rust can't hide a parent's write access from its children. | A test lists the one folder that may write each field. It reads text, so a write through a destructured `Context` would pass it. |
+| Only the simulator asserted the invariants. | A panic would let one damaged record crash every coordinator at each start, and `instep recover` needs one. | A leader saves no record that breaks one, and begins another term. A checkpoint that breaks one gets a warning when it is written or read. Without a store this costs the leader one more copy of the record for each commit, which was not measured. |
+
+Commit 52de8dba has these changes and the rest of the piece map, and was compared with b5858eb8. Seeds 0 to 999 have the same tallies of all events, and the stories of seeds 0 to 59, with every message, the same checksums.
+
+Of four repeated passages that the last search flagged, one was a set-up in two scripts, and is now a function, like two others in the Python tests. The rest are the frozen types of format 4, and rows of the table of planted bugs.
+
 ## What is left
-Parts still take the whole `Context` mutably, since it has the queue of actions. Some of their state lives there too (`holds`, `room`, `lone_disk`, `store_health` and fields of `Peer`), because it must outlast a
-term or be read by several layers, and more than one part writes it.
+Parts still take the whole `Context` mutably, since it has the queue of actions. Some of their state lives there too (`holds`, `room`, `lone_disk` and `store_health`), because it must outlast a
+term or be read by several layers. Its fields are private, and more than one part calls its methods.

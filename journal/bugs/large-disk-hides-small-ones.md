@@ -14,7 +14,7 @@ and only the large one took copies meanwhile. Three disks of 96 MB never filled.
 **Cost.** Beside such a disk, snapshots come sooner and steps may wait for them, as if all disks were that small.
 
 **What still fills.** A smaller disk would ask for a snapshot in nearly every step, and one that the others can stand in for costs no copy. Both are left to fill, and the others
-[take their share](../../docs/promises.md#what-each-setting-survives). A lone host of that job went on with 28 MB, at 3.5 s a step, although [fleet.md](../../docs/fleet.md#what-the-store-keeps) asks for over 32 MB.
+[take their share](../../docs/promises.md#what-each-setting-survives). A lone host of that job went on with 28 MB, at 3.5 s a step, although [the manual](../../docs/sizing.md#room) asks for over 32 MB.
 With 22 MB, which is less than two snapshots and the two steps that are kept beside them, it waited and said that the disk was full.
 
 **Review.** An independent review saw the test fail without the fix, and read the rule for a way to make steps wait without end. It found none. It did not try real disks.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** In `workloads/heavy.toml`, whose steps are a third of the state, a host's log grew to ten steps. [docs/fleet.md](../../docs/fleet.md#what-the-store-keeps)
+**How it showed.** In `workloads/heavy.toml`, whose steps are a third of the state, a host's log grew to ten steps. [the manual](../../docs/sizing.md#room)
 asks for six, and whatever is committed while a snapshot is saved, which was two. Who found it was not recorded.
 
 **Cause.** The two steps up to a snapshot are kept for a learner whose lease is still on its way. They were not counted when the next snapshot fell due.

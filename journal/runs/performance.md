@@ -128,7 +128,7 @@ These are all the other runs. "Fixed" means with the fix for [a long copy](../bu
 | `05eda2c` | 0.02; 5 | 92 | Passed. |
 | `05eda2c` | 1; 40 | 71 | **The first snapshot was given up twice.** Stopped by hand after 114 s. |
 | `05eda2c`, fixed | 1; 40 | 134 | Stopped by the script in step 2, since the machine's disk was nearly full. |
-| the same | 0.1; 4.05 | 119 | **The disk filled at step 5, and the job waited** until it was stopped. It held 2.5 states, and [fleet.md](../../docs/fleet.md#what-the-store-keeps) asks for over 4. |
+| the same | 0.1; 4.05 | 119 | **The disk filled at step 5, and the job waited** until it was stopped. It held 2.5 states, and [the manual](../../docs/sizing.md#room) asks for over 4. |
 | the same | 0.05; 2.72 | 128 | **The same after the restart,** with room for 3.4 states. |
 | the same | 0.05; 3.26 | 134 | Passed, with room for 4.1 states. |
 | the same | 1; 120 | 99 | Stopped by hand in step 1, since the file system did not compress. |
@@ -138,7 +138,7 @@ These are all the other runs. "Fixed" means with the fix for [a long copy](../bu
 | `8162577` | 1; 120 | about 140 | Stopped by hand during the first snapshot. The image had been formatted on the btrfs, which did not compress it. |
 
 ### Heavy and its disks
-For heavy's state of 3 GiB, [fleet.md](../../docs/fleet.md#what-the-store-keeps) asks for 12 GiB a host, and 1 GiB for each step that is committed while a snapshot is saved.
+For heavy's state of 3 GiB, [the manual](../../docs/sizing.md#room) asks for 12 GiB a host, and 1 GiB for each step that is committed while a snapshot is saved.
 A learner may hold up to 18 GiB more, which a full disk drops. **With room to spare, a host still took 18.6 GiB (20 GB)** once learners had held the log, and
 12 to 13 GiB before that. **With disks of 14 GiB the drill passed too:** two of them filled once, a snapshot was given up, and the job went on.
 That run had only 8 steps in its 120 s, since the drill got few cores. The disks were tmpfs, but for the joiner's at the whole size.

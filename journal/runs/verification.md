@@ -294,7 +294,7 @@ The first two are from the latest review, and the rest from earlier ones.
 | `recover --accept-data-loss` counted on a state that only learners had, printed its step, and then made them drop it. It took a second loss after the dry run. | Fixed. |
 | A spare that was paused while the job finished was admitted when it woke up, and waited for ever. | Fixed. |
 | A learner replayed the log twice when an unsaved step was given up. | Fixed. |
-| Every host is lost with unsaved steps while the leader lives. New learners replay the committed log, and when the unsaved steps are given up they load the snapshot and replay it again. Their state is right, but the API let `apply` see a step twice only in a worker that had applied steps that were given up. | [api.md](../../docs/api.md#saving-behind-the-next-step) allows it, and so does the checker. A learner now keeps its state if its host has a hash to check it by. |
+| Every host is lost with unsaved steps while the leader lives. New learners replay the committed log, and when the unsaved steps are given up they load the snapshot and replay it again. Their state is right, but the API let `apply` see a step twice only in a worker that had applied steps that were given up. | [api.md](../../docs/api.md#updates-and-receipts) allows it, and so does the checker. A learner now keeps its state if its host has a hash to check it by. |
 | A job hung after a takeover under `advance`, waiting for a snapshot to replace a damaged object. | Seen once, on `c1a79df`. It has not recurred in over 50 more damaged stores on later commits. |
 | `job.committed` kept its old value after an accepted loss, and so called new steps saved. | Fixed. The same seeds pass. |
 | Workers that were paused for seconds raised `Unreachable` at once if the ledger had gone back, or a second run had used the store. | Fixed where the verdict can be known, and documented otherwise. |
