@@ -118,7 +118,8 @@ test-minio: build .venv/test.installed .venv/minio.installed .tools/minio/bin/mi
 test-oldest: test-tools .venv/oldest-trainers/installed
 	PYTHONPATH=$(CURDIR)/.venv/oldest-trainers $(PYTEST) -n 2 -p no:huggingface_hub \
 		tests/test_transformers.py tests/test_lightning.py tests/test_other_libraries.py::test_the_accelerate_example_trains_one_model \
-		tests/test_streams.py::test_a_resume_reads_and_maps_only_its_present_chunk
+		'tests/test_streams.py::test_a_resume_reads_and_maps_only_its_present_chunk[json]' \
+		'tests/test_streams.py::test_any_stages_give_the_streams_own_items_wherever_it_is_opened[parquet]'
 
 .venv/oldest-trainers/installed: pyproject.toml .venv/created
 	rm -rf $(@D)

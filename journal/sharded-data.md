@@ -43,3 +43,6 @@ An independent review split a stream with `take(40)` and `skip(40)`, and 30 of t
 Reading such a stream as one shard would be right, but every run would then skip from the very beginning. So the stream's stages are compared with a list of those that act on each shard alone, and any other is refused.
 
 `iter` of a stream in a `DataLoader`'s process gives only that process's share of the shards, so a single shard is empty in all but the first. That was found by reading `datasets`, and the stages are now run directly.
+
+In `datasets` 4.6 a shard forgets how to split itself into row groups. Asking its reader directly seemed harmless, but that version then reads the whole file for each group, so items were repeated.
+That was on main for a few minutes, and `make test-oldest` now covers it. With that version, Parquet is read from the start of the file.

@@ -18,7 +18,7 @@ from typing import Any
 
 import fsspec
 import pyarrow
-from datasets.utils.sharding import _number_of_shards_in_gen_kwargs, _split_gen_kwargs
+from datasets.utils.sharding import _split_gen_kwargs
 
 from .._errors import UsageError
 
@@ -103,12 +103,11 @@ def _with_tables(source: Any, tables: Tables) -> Any:
 
 
 def _row_groups(source: Any) -> list[dict[str, Any]]:
-    """The arguments that read each."""
-    if not (split := getattr(_builder(source), "_generate_more_gen_kwargs", None)):
+    """The arguments that read each. Old versions of `datasets` can't read a single one, and offer none here."""
+    if not (_builder(source) and getattr(source, "generate_more_kwargs_fn", None)):
         return []
-    # Version 4.6 takes a list of one `None` for a choice of row groups.
-    kwargs = {name: None if value == [None] else value for name, value in source.kwargs.items()}
-    return [group for it in split(**kwargs) for group in _split_gen_kwargs(it, _number_of_shards_in_gen_kwargs(it))]
+    split = source.reshard_data_sources()
+    return list(_split_gen_kwargs(split.kwargs, split.num_shards))
 
 
 def _builder(source: Any) -> Any:
