@@ -316,6 +316,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A drill destroyed etcd's quorum](drill-destroys-etcds-quorum.md)
 - [A host that replaced its link to the leader was removed as gone](replaced-link-taken-for-an-exit.md)
 - [An agent kept a descriptor for every worker that had ever attached](agent-keeps-attached-workers.md)
+- [An agent's memory grew by 9 MiB an hour](agent-keeps-freed-memory.md)
 - [A resumed stream of JSON read the used part of its open shard again](json-stream-is-read-again.md)
 - [What Lightning's hooks around a batch logged was one worker's](lightning-hooks-log-one-worker.md)
 - [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)

@@ -21,6 +21,7 @@ mod launcher;
 mod lent_slices;
 mod limits;
 mod locals;
+pub mod malloc;
 mod memory;
 mod message;
 mod notices;
@@ -117,11 +118,11 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     let disk = Arc::new(Disk::open(&options.dir)?);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     // rustls allocates for each record, so lanes that shared an arena would wait for its lock.
-    limit_malloc_arenas(4 + cores.min(instep_reduce::MOST_LANES) as i32);
-    keep_chunk_memory();
+    malloc::limit_arenas(4 + cores.min(instep_reduce::MOST_LANES) as i32);
     let mut data = runtime::Builder::new_multi_thread();
     let data = data.worker_threads(cores.div_ceil(4).min(2)).thread_name("instep-data").enable_all().build();
     let data = data.map_err(failed_to("start threads"))?;
+    data.spawn(malloc::manage_freed_memory());
     let listener = data.block_on(Listener::bind(&options.listen, &options.security))?;
     let host = introduce(&options, &disk, listener.local_addr().port());
     tracing::debug!("host {} is {} at {}", host.id, host.name, host.address);
@@ -180,25 +181,6 @@ fn free_shared_memory(heap: Arc<Heap>, control_thread: &JoinHandle<()>) {
         std::thread::sleep(Duration::from_millis(2));
     }
     Arc::into_inner(heap).into_iter().for_each(Heap::discard);
-}
-
-/// The blocking pool's threads come and go, and each would get an arena of its own, which never shrinks.
-pub fn limit_malloc_arenas(arenas: i32) {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it only sets a number that `malloc` reads.
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, arenas);
-    }
-}
-
-/// Has `malloc` keep a lane's window of chunks for the next step, instead of faulting it in again.
-fn keep_chunk_memory() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it only sets numbers that `malloc` reads.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
-    }
 }
 
 fn single_threaded() -> Result<runtime::Runtime, Error> {

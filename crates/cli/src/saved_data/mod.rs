@@ -52,7 +52,7 @@ impl From<anyhow::Error> for Failure {
 pub fn run<T>(if_dropped: &str, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     // Every file of every directory's snapshots is kept open, and so is a connection to every host.
     crate::raise_limit_on_open_files();
-    instep_agent::limit_malloc_arenas(1);
+    instep_agent::malloc::limit_arenas(1);
     crate::block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
