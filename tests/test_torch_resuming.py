@@ -222,7 +222,8 @@ def train(run):
                     os.killpg(0, signal.SIGKILL)
                 if step.number >= JOIN and 2 not in sizes:
                     await_flag("the joining run has begun")
-                    time.sleep(0.1)
+                    # Ever longer, so that the job can't end before a slow joiner is in.
+                    time.sleep(0.1 * (step.number - JOIN + 1))
                 for habit in habits.values():
                     habit.in_step(step.number)
                 if step.advance():
