@@ -30,7 +30,7 @@ use crate::coordinator::shared::names::some_of;
 use crate::job_state::Body;
 use crate::message::ToHost;
 use crate::message::{Awaited, Holdup};
-use crate::piece::Replicas;
+use crate::piece::{is_on_disk, is_on_several_disks};
 use crate::reserve::Reserve;
 use crate::saved::Manifest;
 use crate::{DiskId, HostId, Step, Time};
@@ -50,7 +50,7 @@ pub fn handle_tick(cx: &mut Context, has_saved: bool) {
 }
 
 fn was_given_every_piece(cx: &Context, disk: DiskId) -> bool {
-    cx.job.commit.needed_replicas().all(|writers| writers.iter().any(|host| host.disk == disk))
+    cx.job.commit.needed_replicas().all(|writers| is_on_disk(writers, disk))
 }
 
 fn has_live_member(cx: &Context) -> bool {
@@ -115,11 +115,8 @@ pub fn send_last_committed(cx: &mut Context) {
         commit.store.is_none() && cx.job.membership.is_empty() && lacks_a_piece(cx, Counting::Writers)
     };
     if is_in_flight && (Wait::of(cx).is_some() || has_lost_state()) {
-        let id = Some(cx.committed.id);
-        let untold = cx
-            .fleet
-            .iter_mut()
-            .filter_map(|peer| (std::mem::replace(&mut peer.last_committed_sent, id) != id).then_some(peer.info().id));
+        let id = cx.committed.id;
+        let untold = cx.fleet.iter_mut().filter_map(|peer| peer.poll_last_committed(id).then_some(peer.info().id));
         for host in untold.collect::<Vec<_>>() {
             cx.send(host, ToHost::LastCommitted(cx.committed.clone()));
         }
@@ -141,8 +138,7 @@ pub fn is_enough(cx: &Context, disk: DiskId) -> bool {
 pub fn has_two_copies(commit: &CommitRecord) -> bool {
     // What was saved before an operator's decision may have been only a cache, or found by luck.
     let is_current = commit.snapshot.as_ref().is_some_and(|it| it.owner.generation == commit.id.generation);
-    let has_two_disks = |replicas: &Replicas| replicas.iter().any(|host| host.disk != replicas[0].disk);
-    is_current && commit.needed_replicas().all(has_two_disks)
+    is_current && commit.needed_replicas().all(|writers| is_on_several_disks(writers))
 }
 
 /// Until the term's fence is committed, the ledger's record stands in for it.
@@ -161,7 +157,7 @@ fn awaited_witnesses(cx: &Context, lone: DiskId) -> impl Iterator<Item = DiskId>
 }
 
 fn heard_on(cx: &Context, disk: DiskId) -> Option<&Peer> {
-    cx.fleet.on_disk_of(HostId { disk, boot: 0 }).find(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
+    Counting::Heard.hosts_with(cx, &[HostId { disk, boot: 0 }]).next()
 }
 
 fn only_replica_host(cx: &Context) -> Option<&Peer> {
