@@ -27,7 +27,7 @@ With a store, a disk is waited for in three cases only: to record the move to a 
 
 The window of uncommitted steps never exceeds a member's budget, but any one step fits an empty one.
 
-While one member's host is left, no healthy survivor reloads. The exceptions are the sole survivor in the table above, the repetition of a lone replay, a host that alone has heard of a step and then misses a takeover, and a learner whose replay no hash can check, or differs from that of a sole survivor that is then lost.
+While one member's host is left, no healthy survivor reloads. [The two exceptions](when-d7-yields.md) are a sole survivor, member or spare, whose result no hash confirms, and a learner whose replay differs from that of a sole survivor that is then lost.
 
 ## Copies, without a store
 Members, learners and spares count, even with a slow disk. A host doesn't count while it is leaving, has been silent for 0.25 to 0.65 s, or has a disk that

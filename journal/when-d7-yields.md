@@ -9,7 +9,7 @@ All members of a step are lost before a hash of its result is known, and one wor
 
 This is the first case. That worker is the only survivor with the result, and nobody can confirm it. The two histories are the same too: its `apply` went wrong, or did not, and only a second computation can tell.
 It differs only in having computed the result as a spare. Removing the rule would bring back a wrong model: `a_drifted_spares_state_is_not_saved_although_no_member_has_reported_a_hash` failed without it.
-So the first case now says "member or spare".
+So the first case now says "member or spare". That is wider than the entry of 759261fb, which named only a member. An independent review read this file, and accepted it on that condition.
 
 ## A host that alone has heard of a step
 The leader is lost while it [releases a step early](early-release.md). This was two cases in one sentence.

@@ -8,6 +8,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
+- [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)

@@ -15,7 +15,7 @@ loading, replaying or hashing, until that has shown no progress for ten seconds 
 
 **What is left.** Take two jobs in which no other worker ever comes. The survivor's `apply` has gone wrong in one and not in the other, and the runtime sees the same in both. D16 demands a replay in the
 first, and D7 forbids it in the second. Waiting for ever would hang both, so no rule keeps all the promises. The survivor replays, and prints that no second worker has confirmed its state. If it has left by `break`
-it can't replay, so `instep export --store` fails until the job is run again. The drill's checker counts exactly this case as a replay, and not as a violation.
+it can't replay, so `instep export --store` fails until the job is run again. The survivor may be a member, or [a spare that has outlived them all](../when-d7-yields.md). The drill's checker counts exactly this case as a replay, and not as a violation.
 
 If the survivor had drifted and is then lost, its sound replacement replays the log twice, since a replay that differs from the survivor's hash may itself be the wrong one.
 That is the cost of [the fix for an unreported replay](replay-that-was-not-reported.md). The check of the promises shows it in the job `drifted_survivor_gets_a_notice`, and excuses only this case and the one above. Its expected failure is `the_sound_replacement_of_a_drifted_survivor_loads_the_state_once`.
