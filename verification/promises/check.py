@@ -33,6 +33,7 @@ import aimed
 import jobs
 import paths
 import procedures
+import saving
 from faults import Job, Stuck
 from fleet import INSTEP, kill
 from forgeries import self_test
@@ -45,7 +46,7 @@ TOOLS = INSTEP, "etcd", "s3_server", "unshare", "nsenter", "ip", "nft", "tc", "t
 
 
 def plan(chance):
-    everything = jobs.plan(chance) | procedures.plan() | paths.plan() | aimed.plan()
+    everything = jobs.plan(chance) | procedures.plan() | paths.plan() | aimed.plan() | saving.plan()
     return dict(sorted(everything.items(), key=lambda item: callable(item[1][1])))  # The long campaigns begin first.
 
 

@@ -155,13 +155,14 @@ def released_step(job):
     job.end()
 
 
-def hashers_are_lost(job, trouble=None, left=3):
+def hashers_are_lost(job, trouble="", left=3):
     """Most hosts of twelve are killed before they have hashed a step, so that some block of its result has no hash."""
     first, others = job.hosts[0], job.hosts[left:]
-    job.note("allow", type="UsageError") if trouble == "change" else None
+    job.note("allow", type="UsageError") if "change" in trouble else None
     job.begin()
     step = job.hold() + 1
-    orders = {"drift": {"drift": [job.worker(first)["by"], step]}, "change": {"change": step}, None: {}}[trouble]
+    orders = {"drift": [job.worker(first)["by"], step], "change": step}
+    orders = {name: order for name, order in orders.items() if name in trouble}
     if not job.control:
         job.order(stall=[[host.name for host in others], step], **orders)
         job.need(lambda: len(job.newest("stall")) >= len(others) * job.each, "the others to wait in `apply`")
@@ -171,7 +172,7 @@ def hashers_are_lost(job, trouble=None, left=3):
             job.note("path", name=UNCOVERED)
         job.order()
         time.sleep(10)
-    if trouble == "change":
+    if "change" in trouble:
         # The loops that made the change may be refused. No step may rest on it, which the judge would see.
         job.steps_come(20)
         return
@@ -219,8 +220,10 @@ def joins_from_memory(job):
     *members, joiner = job.hosts
     if is_unlogged := "--save snapshots" in job.flags:
         Relay(job).put_s = 0.5
-    else:
-        shell(f"tc qdisc add dev v{joiner} root tbf rate 200mbit burst 256kb latency 20ms")  # Or the log is as quick.
+
+    def set_line(mbit):
+        if not is_unlogged:
+            shell(f"tc qdisc replace dev v{joiner} root tbf rate {mbit}mbit burst 256kb latency 20ms")
 
     def is_far_behind():
         status = job.status()
@@ -230,8 +233,10 @@ def joins_from_memory(job):
     for victims in [], members[:1], job.coordinators, members[1:], None:
         job.need(is_far_behind, "a long log")
         since = now()
+        set_line(8)  # A host fetches the snapshot while its worker starts, and once it has that, the log is the shorter way.
         joiner.start()
         job.need(lambda since=since: job.newest("start", since, [joiner]), "the joiner to start")
+        set_line(200)  # On a wider line the log is as quick.
         time.sleep(job.chance.uniform(0, 0.6))
         if victims is None and not job.control:
             job.order(drift=[job.worker(members[0])["by"], 1])
@@ -492,11 +497,14 @@ def plan():
         f"hashers_are_lost_after_a_{trouble}": (dict(twelve), lambda job, it=trouble: hashers_are_lost(job, it))
         for trouble in ("drift", "change")
     }
-    for trouble in None, "drift", "change":
+    for trouble in "", "drift", "change":
         # With two workers, one hashes the whole result for its host. With 36 MB, all wait for the leader's sum.
         for name, layout, left in ("pairs", dict(each=2), 2), ("large", dict(size=9_000_000), 3), ("alone", {}, 1):
             faults = functools.partial(hashers_are_lost, trouble=trouble, left=left)
             variants[f"hashers_{name}" + f"_{trouble}" * bool(trouble)] = twelve | layout, faults
+    for name, bit in ("drift_and_change", 2), ("change_undoes_a_drift", 1):
+        faults = functools.partial(hashers_are_lost, trouble=name)
+        variants[f"hashers_{name}"] = dict(twelve, size=9_000_000, changed_bit=bit), faults
     unlogged = dict(hosts=4, store="s3", size=1_000_000, flags=f"{PATIENT} {snapshots}", takes=[FROM_MEMORY, BY_SNAPSHOT])
     variants["joins_without_a_log"] = unlogged, joins_from_memory
     variants["joiner_is_left_alone"] = dict(unlogged, hosts=3, compute=0.1), joiner_is_left_alone

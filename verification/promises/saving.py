@@ -1,0 +1,168 @@
+"""Jobs for what is saved behind the steps: kept steps that are still being written, and commits by snapshot on disks.
+
+As in paths.py, a job counts only if its record has a sign of each path in its `takes`.
+"""
+
+import contextlib
+import shutil
+import time
+from time import monotonic as now
+
+import paths
+from faults import PATIENCE_S
+from fleet import Relay, change_disks, shell, start, until
+from jobs import PATIENT, unless_control
+
+UNWRITTEN = "steps after a kept step that is not yet written"
+
+SLOW_DISK = r"""
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+/* While that file exists, large writes take turns at 4 MB/s. */
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    static int is_busy;
+    if (count >= 65536 && !access(getenv("SLOW_DISK"), F_OK)) {
+        while (__atomic_exchange_n(&is_busy, 1, __ATOMIC_ACQUIRE)) usleep(500);
+        usleep(count / 4);
+        __atomic_store_n(&is_busy, 0, __ATOMIC_RELEASE);
+    }
+    return syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+"""
+
+
+# Kept steps
+
+
+@contextlib.contextmanager
+def unwritten_kept_step(job):
+    """The store is silent from just before a kept step, and the job has had time to go beyond that step."""
+    every = job.settings["keeps"][0]
+    kept = (job.step("apply") // every + 2) * every
+    job.order(hold=kept - 2)
+    job.need(lambda: job.status().get("committed") == kept - 2, "the step before a kept one")
+    with job.paused(job.s3):
+        job.order()
+        if until(lambda: job.step("apply") > kept + 3, 5):
+            job.note("path", name=UNWRITTEN)
+        yield
+
+
+def kept_step_is_unwritten(job):
+    """Machines are lost while a kept step is only in the hosts' memory. In the end every kept step must be there."""
+    pick, hosts = job.chance.sample, job.hosts
+    job.begin()
+    faults = [
+        lambda: job.killed(job.coordinators, "empty"),
+        lambda: job.killed(pick(hosts, 2), "empty"),
+        lambda: job.killed(job.coordinators + pick(hosts, 2)),
+        lambda: job.killed(job.coordinators + hosts, "empty", hosts),
+        lambda: job.killed(pick(hosts, len(hosts) - 1), "empty"),
+        lambda: job.paused(pick(hosts, len(hosts) - 1)),
+        lambda: job.leaving(job.chance.choice(hosts), "notice"),
+    ]
+    for make_fault in pick(faults, len(faults)):
+        with contextlib.ExitStack() as fault:
+            with unwritten_kept_step(job):
+                text = fault.enter_context(unless_control(job, make_fault()))
+            time.sleep(8)
+        job.is_whole("D108", f"{text}, while a kept step was being written")
+    job.end()
+
+
+def kept_steps_on_a_slow_store(job):
+    """A campaign in which some kept step is nearly always being written."""
+    Relay(job).put_s = 0.3
+    job.campaign(now() + 120)
+
+
+def kept_steps_move(job):
+    """The job moves to another store, to the disks and back, each time amid a kill and a join. The old place is destroyed."""
+    *members, joiner = job.hosts
+    job.begin(members)
+    job.need(lambda: len(job.status().get("kept", ())) >= 5, "five kept steps")
+    for new in f"{job.store}.second", None, f"{job.store}.third":
+        line, old = f"store {new or '--none'}", job.store
+        joiner.start()
+        job.instep(line, job.chance.choice([0.05, 0.2, 0.5]))
+        with unless_control(job, job.killed(job.chance.choice([members[:1], job.coordinators]))):
+            pass
+        if until(lambda: "a coordinator with the job's store" in job.reason(), 5):
+            with job.killed(job.coordinators):
+                job.store = new
+        job.expect("D61 D108", job.insist(line), f"`instep {line}` fails after it was interrupted", fatal=True)
+        with job.killed(job.nodes, "empty", job.nodes if new else members[1:2]) as text:
+            job.store = new
+            if old:
+                shutil.rmtree(old.removeprefix("file://"))
+        job.is_whole("D61 D108", f"`instep {line}`, and {text}")
+        job.await_protection()
+        job.lose([joiner])
+        change_disks([joiner], "empty")
+    joiner.start()
+    job.end()
+
+
+# Commits by snapshot, without a store
+
+
+def switches_on_disks(job):
+    """The disks are slow and quick in turns. Soon after each switch comes a blackout, or a loss of a disk, or both."""
+    slow, library = job.folder / "slow", job.folder / "slow.so"
+    shell(f"cc -shared -fPIC -xc - -o {library}", SLOW_DISK)
+    for host in job.hosts:
+        host.wrapper = f"env LD_PRELOAD={library} SLOW_DISK={slow}"
+    job.begin()
+    for is_blackout, lost in (True, 1), (False, 1), (True, 0):
+        for way in "snapshots", "log":
+            slow.touch() if way == "snapshots" else slow.unlink()
+            is_switched = until(lambda way=way: job.saved_by() == way, 3 * PATIENCE_S)
+            job.expect("D93", is_switched, f"`--save auto` did not switch to {way} in {3 * PATIENCE_S} s", True)
+            time.sleep(job.chance.choice([0, 0.3, 1, 3]))
+            job.await_protection()
+            losers = job.chance.sample(job.hosts, lost)
+            with unless_control(job, job.killed(job.nodes if is_blackout else losers, "empty", losers)) as text:
+                pass
+            job.is_whole("D92 D34 D45", f"a switch to {way}, and {text}")
+            until(lambda way=way: job.saved_by() == way, PATIENCE_S)
+    job.end()
+
+
+def successors_take_over(job):
+    """All members get a notice as new hosts start, and are taken with their disks once they have exited."""
+    old, new = job.hosts[:3], job.hosts[3:]
+    job.begin(old)
+    for delay in 0, 3, 0.5:
+        for host in old:
+            (job.folder / f"{host}.notice").touch()
+        job.note("fault", text=f"the notice of {old}")
+        time.sleep(delay)
+        start(new)
+        job.await_exit("D56 D89 D99", old, "a notice to all")
+        job.note("path", name=paths.NOTICE)
+        for host in old:
+            (job.folder / f"{host}.notice").unlink()
+        change_disks(old, "empty")
+        job.is_whole("D89 D92", "a notice to all members", new)
+        job.await_protection()
+        old, new = new, old
+    start(new)
+    job.end()
+
+
+def plan():
+    snapshots, notices = "--save snapshots", ["--notices file:{0.disk}.notice"]
+    on_disks = dict(hosts=5, flags=snapshots, own_flags=notices, takes=[paths.BY_SNAPSHOT])
+    short = {
+        kept_step_is_unwritten: dict(hosts=5, store="s3", size=1_000_000, keeps=(30, 500), takes=[UNWRITTEN, paths.KEPT]),
+        kept_steps_on_a_slow_store: dict(hosts=4, store="s3", keeps=(30, 500), takes=[paths.KEPT]),
+        kept_steps_move: dict(hosts=4, store="file", size=1_000_000, keeps=(20, 500), takes=[paths.KEPT]),
+        switches_on_disks: dict(hosts=4, size=300_000, sent=300_000, compute=0.08, flags=PATIENT)
+        | dict(takes=[paths.TO_SNAPSHOTS, paths.TO_THE_LOG, paths.BY_SNAPSHOT]),
+        successors_take_over: dict(on_disks, hosts=6, takes=[paths.BY_SNAPSHOT, paths.NOTICE]),
+    }
+    campaigns = {"by_snapshot_without_a_store": (dict(on_disks, each=2, keeps=(100, 5)), 0.4)}
+    return {job.__name__: (layout, job) for job, layout in short.items()} | campaigns
