@@ -8,7 +8,7 @@ use std::time::Duration;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{Page, Uptime};
 use instep_protocol::job_state::{Body, Item, JobState};
-use instep_protocol::{Time, encode};
+use instep_protocol::{JobId, Time, encode};
 use rustc_hash::FxHashSet;
 
 use crate::Promise;
@@ -97,6 +97,11 @@ impl Ledger {
 
     pub fn last_append(&self) -> Option<Call> {
         self.recent.iter().find(|call| matches!(call.request, Request::Append(..))).cloned()
+    }
+
+    /// Whether none of its items is of another job.
+    pub fn has_had_only(&self, job: JobId) -> bool {
+        !self.items.iter().any(|item| matches!(item, Item::Checkpoint(state) if state.job != Some(job)))
     }
 
     pub fn was_restored(&self) -> bool {

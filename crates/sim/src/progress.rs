@@ -40,6 +40,7 @@ const STEADY_WAIT: Duration = ms(4_000);
 /// Of the record's encoding, and of the ledger in entries.
 const RECORD_BYTES: usize = 512 << 10;
 const LEDGER_ENTRIES: usize = 1_024;
+/// Of the committed log. The agreed steps after it have a bound of their own: see `window.rs`.
 const LOG_STEPS: u64 = 2_048;
 /// Each wait takes one command, and a storm causes only so many.
 const MOST_INTERVENTIONS: u32 = 8;
@@ -139,7 +140,7 @@ impl Cluster {
         };
         let (record, entries) = (leader.machine.record(), self.world.ledgers[LedgerId::FLEET.0].stored());
         let snapshot = record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.step.0);
-        let (bytes, steps) = (encode(record).len(), record.agreed.0.saturating_sub(snapshot));
+        let (bytes, steps) = (encode(record).len(), record.commit.step.0.saturating_sub(snapshot));
         demand!(bytes <= RECORD_BYTES, Bounded, "the record has {bytes} bytes");
         if self.world.now > self.nemesis.troubled_until + ms(3_000) {
             demand!(entries <= LEDGER_ENTRIES, Bounded, "the ledger has {entries} entries");
@@ -232,6 +233,7 @@ impl Cluster {
         if !self.world.oracle.other_jobs.is_empty() {
             self.remove_other_jobs();
         }
+        self.follow_ledgers_job();
         self.restaff();
         let job = self.world.ledgers[LedgerId::FLEET.0].state.job;
         if job.is_some() && job == self.world.job {

@@ -166,7 +166,7 @@ impl Cluster {
     /// Which case it is, if the hosts have these records and one of them is a former job's.
     fn former_job(&self, with_hosts: &[Arc<CommitRecord>]) -> Option<FormerJob> {
         let newest = with_hosts.iter().max_by_key(|record| record.id)?;
-        let flag = self.leader().map_or(self.world.operator.store, |leader| leader.store);
+        let flag = self.leaders_store();
         let remembered = self.leader().and_then(|leader| self.world.knowledge[leader.pid].remembered.as_ref());
         Some(match StoreId::of(newest) {
             _ if with_hosts.iter().chain(remembered).any(|record| record.job != newest.job) => FormerJob::BesideAnother,
@@ -259,6 +259,11 @@ impl Cluster {
         waits
     }
 
+    /// The store that the leader uses, or that the next one will be started with.
+    fn leaders_store(&self) -> Option<StoreId> {
+        self.leader().map_or(self.world.operator.store, |leader| leader.store)
+    }
+
     /// The records that the leader's process has had from its ledger, its store or hosts.
     fn leaders_memory(&self) -> impl Iterator<Item = &Arc<CommitRecord>> {
         let knowledge = self.leader().map(|leader| &self.world.knowledge[leader.pid]);
@@ -283,7 +288,7 @@ impl Cluster {
     /// The job's records among these, the ledger's, and the newest in the store that the leader was started with.
     fn in_sight<'a>(&'a self, known: impl Iterator<Item = &'a Arc<CommitRecord>>) -> Vec<Arc<CommitRecord>> {
         let in_ledger = self.world.ledgers[LedgerId::FLEET.0].newest_record();
-        let store = self.leader().map_or(self.world.operator.store, |leader| leader.store);
+        let store = self.leaders_store();
         let records = known.chain(in_ledger).cloned().chain(store.and_then(|store| self.newest_in(store)));
         records.filter(|record| Some(record.job) == self.world.job).collect()
     }
@@ -406,6 +411,20 @@ impl Cluster {
             }
         }
         self.world.oracle.turn_to_job(ours);
+    }
+
+    /// The oracle follows the job of the last fence. But an empty ledger may adopt an earlier job by its closing record alone,
+    /// and a dead leader's fence may reach its store after a new job has begun. The operator's job is then the ledger's.
+    pub fn follow_ledgers_job(&mut self) {
+        let ledger = &self.world.ledgers[LedgerId::FLEET.0];
+        if let Some(record) = ledger.newest_record()
+            && ![self.world.job, Some(FOREIGN_JOB)].contains(&Some(record.job))
+            && ledger.state.recovering
+            && ledger.has_had_only(record.job)
+        {
+            self.world.job = Some(record.job);
+            self.world.oracle.return_to_job(record);
+        }
     }
 
     /// A step that a running host has on its disk as committed, and that the job has gone on without.

@@ -73,7 +73,7 @@ impl Oracle {
 
     /// An earlier job is adopted again at this fence, after a later one has had steps. If it has finished, no further
     /// step will show that it is the one in use.
-    pub(super) fn return_to_job(&mut self, fence: &CommitRecord) {
+    pub fn return_to_job(&mut self, fence: &CommitRecord) {
         if let Some(why) = self.records.excuse_for_any_fork().filter(|_| self.is_on_another_history(fence)) {
             self.excuse(why);
             self.switch_to(self.last_reported(Position::of(fence)));

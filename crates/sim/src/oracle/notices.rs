@@ -8,6 +8,8 @@ use instep_protocol::{Time, WorkerId};
 pub struct Notices {
     /// By the name of a worker or of a host, as an operator would give it.
     first: BTreeMap<String, Time>,
+    /// When a worker that was told by itself last left its loop. Its host may have known nothing before.
+    last_obeyed: Option<Time>,
 }
 
 impl Notices {
@@ -16,9 +18,16 @@ impl Notices {
         self.first.entry(whom.to_string()).or_insert(now);
     }
 
-    /// When the last worker or host was first told.
+    /// A worker leaves its loop as preempted.
+    pub fn obey(&mut self, now: Time, worker: WorkerId) {
+        if !self.first.contains_key(&worker.host.to_string()) {
+            self.last_obeyed = Some(now);
+        }
+    }
+
+    /// When a host's stay after a notice last began.
     pub fn latest(&self) -> Option<Time> {
-        self.first.values().max().copied()
+        self.first.values().max().copied().max(self.last_obeyed)
     }
 
     /// When this worker, or its host, was first told.

@@ -82,6 +82,8 @@ pub struct Records {
     lone_replays: FxHashMap<(AttemptId, WorkerId), bool>,
     /// Those for which that has excused the load of a sound worker. Any later sound replay agrees with the one that it dropped.
     repeated_results: FxHashSet<AttemptId>,
+    /// The claim of the leader that last ordered such a repetition.
+    repeating_claims: FxHashMap<AttemptId, u64>,
     /// The attempts that a leader has released before its ledger had them.
     released: FxHashSet<AttemptId>,
     /// When each was first the last agreed attempt in a ledger.
@@ -200,6 +202,12 @@ impl Records {
                 let epoch = state.step(state.agreed).map(|step| step.epoch);
                 let is_forgotten = state.history.iter().all(|note| Some(note.epoch) != epoch);
                 self.lone_replays.insert((state.last_agreed, replay.worker), is_forgotten);
+                // Only the ledger had the hash of an earlier repetition, and this one doesn't know of that leader.
+                let claim = state.claims.back().copied().unwrap_or_default();
+                if self.repeating_claims.insert(state.last_agreed, claim).is_some_and(|it| !state.claims.contains(&it))
+                {
+                    self.repeated_results.remove(&state.last_agreed);
+                }
             }
         }
     }

@@ -65,6 +65,9 @@ impl Worker {
             ending @ (Some(Ending::Preempted) | None) => {
                 let was_told = world.oracle.notices.since(self.id).is_some();
                 demand!(ending.is_none() || was_told, Contract, "{who} ends as preempted, and nobody told it to leave");
+                if was_told {
+                    world.oracle.notices.obey(world.now, self.id);
+                }
                 demand!(
                     rest != Rest::Ended,
                     Saved as WrongAnswer,
