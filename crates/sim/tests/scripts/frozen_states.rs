@@ -145,3 +145,19 @@ fn a_long_log_is_skipped_only_if_the_link_is_modest() {
         });
     }
 }
+
+/// See journal/bugs/second-learner-never-asks.md.
+#[test]
+fn a_learner_gets_a_state_without_a_log_although_a_spare_on_its_host_follows_the_job() {
+    let setup = Setup { spares: 1, late_hosts: 0, workers_per_host: 2, ..setup(2, Finish::Advance) };
+    Setup { store: true, save: SaveMode::Snapshots, state_bytes: 64, ..setup }.play(|job| {
+        let do_both_follow = |job: &Script| job.applied_on(2) == [job.ledger().agreed; 2];
+        job.run_steps(10);
+        job.kill_host(2);
+        job.start_host(2);
+        job.run_until("both spares follow the job", do_both_follow);
+        job.run_for(secs(5));
+        job.kill_worker(2, 1);
+        job.expect_within(secs(5), "the new worker follows it too", do_both_follow);
+    });
+}

@@ -100,3 +100,25 @@ fn a_member_with_a_notice_saves_the_only_state_although_that_takes_long() {
         assert!(job.ledger().commit.step >= last, "committed steps are lost");
     });
 }
+
+/// See journal/bugs/only-copy-on-a-host-with-a-notice.md.
+#[test]
+fn a_host_with_a_notice_hands_its_only_copies_over_although_a_worker_keeps_it_from_leaving() {
+    for (min_workers, state_bytes) in [(1, 1 << 30), (3, 1 << 30), (3, 64)] {
+        Setup { copies: 1, min_workers, state_bytes, steady: true, timings: 2, ..Setup::default() }.play(|job| {
+            let has_an_only_copy = |job: &Script| {
+                let is_elsewhere = |key| (1..3).any(|host| job.disk(host).pieces.contains_key(&key));
+                job.ledger().commit.needed().any(|location| !is_elsewhere(location.key))
+            };
+            job.run_steps(10);
+            job.run_until("the host has an only copy", has_an_only_copy);
+            job.pause_worker(0, 0);
+            job.give_notice(0);
+            job.run_for(secs(5));
+            assert!(job.is_running(0) && !has_an_only_copy(job));
+            job.black_out();
+            job.lose_pieces(0);
+            job.settle();
+        });
+    }
+}

@@ -391,6 +391,39 @@ fn another_initial_state_is_kept_when_nothing_else_is_left() {
     });
 }
 
+/// See journal/bugs/recover-drops-the-only-history.md.
+#[test]
+fn the_steps_of_a_second_history_are_kept_when_nothing_is_left_of_the_first() {
+    for (state_bytes, time) in [(1 << 30, ms(500)), (64, secs(6))] {
+        Setup { cold: true, etcd: true, state_bytes, timings: 2, ..Setup::default() }.play(|job| {
+            job.start_coordinator(0);
+            job.decide(DecisionKind::Init, false);
+            let created = job.back_up_ledger();
+            job.start_all();
+            job.run_until_committed(20);
+            job.black_out();
+            (0..3).for_each(|host| job.lose_disk(host));
+
+            job.allow_excused_fork();
+            let rival = job.start_rival(created);
+            job.repeat_init(rival);
+            (0..3).for_each(|host| job.start_host(host));
+            let saved = |job: &Script| job.disk(0).record.as_ref().and_then(|it| it.confirmed).map_or(0, |it| it.0);
+            job.run_until("the new hosts have committed a step under the rival", |job| saved(job) > 0);
+            job.run_for(time);
+            job.black_out();
+            job.kill_coordinator(rival);
+            let step = saved(job);
+            job.start_all();
+            job.run_until_it_awaits(Awaited::OneHistory);
+            let report = recover(job, true).unwrap();
+            assert!(report.contains("of its other history. Committed steps 1 to"), "{report}");
+            assert!(job.ledger().commit.lineage.current().kept.is_some_and(|kept| kept.0 >= step), "{report}");
+            job.settle();
+        });
+    }
+}
+
 #[test]
 fn a_job_stays_stopped_when_its_coordinator_begins_another_term() {
     Setup { store: true, ..Setup::default() }.play(|job| {

@@ -204,3 +204,65 @@ fn a_joiner_that_misses_shards_catches_up_with_steps_of_a_millisecond_that_are_c
         job.expect_within(secs(15), "the joiner is admitted", |job| job.ledger().membership.len() == 3);
     });
 }
+
+/// See journal/bugs/recover-waits-twice-for-hosts.md.
+#[test]
+fn recover_waits_for_starting_hosts_while_it_waits_for_the_last_leader() {
+    let setup = Setup { store: true, takeover_wait: secs(10), steady: true, ..Setup::default() };
+    setup.play(|job| {
+        job.run_steps(3);
+        job.black_out();
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_all();
+        job.begin_decision(DecisionKind::Recover, true);
+        job.expect_within(setup.takeover_wait + secs(2), "a term begins", |job| job.ledger().job.is_some());
+        job.settle();
+    });
+}
+
+/// See journal/bugs/rivals-step-crosses-a-move.md.
+#[test]
+fn a_step_that_a_rival_has_agreed_is_committed_in_the_jobs_first_store_only_once_that_has_the_earlier_ones() {
+    Setup { etcd: true, compute: secs(1), steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(2);
+        job.run_into_next_step();
+        let (backup, store) = (job.back_up_ledger(), job.new_store());
+        job.begin_decision(DecisionKind::Store(Some(store.url())), false);
+        job.run_until("the ledger has the closing record", |job| job.ledger().commit.is_closing);
+        job.interrupt_decision();
+        job.kill_coordinator(0);
+
+        let step = job.ledger().agreed.next();
+        let writes = job.hold(|it| matches!(it, Request::WritePieces { is_log: true, .. }));
+        let rival = job.start_rival(backup);
+        job.run_until("the rival has agreed a step", |job| job.is_holding(writes));
+        job.kill_coordinator(rival);
+        job.release(writes);
+        job.set_store_flag(Some(store));
+        job.start_coordinator(0);
+        job.run_until("a term begins in the store", |job| !job.ledger().commit.is_closing);
+        assert_eq!(job.ledger().agreed, step);
+        job.settle();
+    });
+}
+
+/// See journal/bugs/init-judged-by-another-store.md.
+#[test]
+fn a_job_without_a_store_is_created_although_a_refused_command_has_named_a_store_with_data() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.black_out();
+        job.run_until_requests_land();
+        let url = job.store_id().url();
+        job.damage_store(|store| store.records.clear());
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.set_store_flag(None);
+        job.start_all();
+        assert!(matches!(job.decide(DecisionKind::Store(Some(url)), true), Answer::Refused(_)));
+        let answer = job.decide(DecisionKind::Init, false);
+        assert!(matches!(answer, Answer::Done(_)), "{answer:?}");
+        job.settle();
+    });
+}

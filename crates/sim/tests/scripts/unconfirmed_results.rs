@@ -1560,3 +1560,28 @@ fn a_spare_confirms_the_result_of_a_survivor_that_was_removed_and_admitted_again
         assert!(!job.has_logged(REPLAYS), "the survivor has replayed");
     });
 }
+
+/// See journal/bugs/replay-dropped-before-its-hash.md.
+#[test]
+fn a_learner_that_has_given_no_hash_keeps_its_replay_when_the_lost_survivor_is_told_to_replay() {
+    Setup { late_hosts: 1, ..with_store(2) }.play(|job| {
+        apply_unconfirmed(job, false);
+        kill_the_others(job, 2);
+        let read = job.intercept("the survivor's host has read the saved data", |request| {
+            matches!(request, Request::ToCoordinator { message: ToLeader::TrialReadDone(_), .. })
+        });
+        job.release(read);
+        job.kill_worker(0, 0);
+        job.run_until("its replacement starts", |job| !job.applied_on(0).is_empty());
+        job.pause_worker(0, 0);
+        let before = loads(job);
+        job.start_host(2);
+        job.run_until("the learner has loaded the snapshot", |job| loads(job) > before);
+        let pause = job.pause_worker(2, 0);
+        job.run_until("the replay is ordered", |job| job.has_logged(REPLAYS));
+        job.run_for(secs(1));
+        job.end(pause);
+        job.run_steps(2);
+        assert_eq!(loads(job), before + 1);
+    });
+}

@@ -536,6 +536,7 @@ impl Durability {
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
             let was_checked = |step: &Arc<AgreedStep>| !cx.job.commit.inherits_unchecked(step);
             let is_checked = cx.job.pending.iter().any(|step| step.finishes.commit && was_checked(step));
+            let is_checked = is_checked && !(store::restoring::is_awaited(cx) && self.can_restore());
             // A snapshot that took long is older than part of the committed log, and that part may be what is lost.
             let replaces_log = update.snapshot.as_ref().is_some_and(|new| new.manifest.step >= cx.job.commit.step);
             let is_safe = || replaces_log || is_checked || Protection::of(cx).allows_commit(cx);

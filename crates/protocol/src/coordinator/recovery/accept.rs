@@ -12,7 +12,7 @@
 
 use super::Recovery;
 use super::plan::{IF_GONE, IF_NEW, wait};
-use super::salvage::{alternatives, newest_in_memory, reach};
+use super::salvage::{alternatives, newest_in_memory, other_history, reach};
 use super::search::Search;
 use crate::Step;
 use crate::commit::{CommitRecord, store_name};
@@ -43,6 +43,15 @@ struct Salvaged {
     kept: Option<Step>,
     /// Workers have failed to replay the step after that.
     is_unreplayable: bool,
+    /// No state of the chosen history is left, and this is of another.
+    is_of_other_history: bool,
+}
+
+impl Salvaged {
+    /// The last step of the chosen history that is not given up.
+    fn kept_of_chosen(&self) -> Option<Step> {
+        if self.is_of_other_history { Some(Step(0)) } else { self.kept }
+    }
 }
 
 impl Recovery {
@@ -66,7 +75,8 @@ impl Recovery {
         }
         let salvaged = self.salvage(cx, id, chosen, store)?;
         let doubts = overruled.iter().map(|(doubt, _)| *doubt).collect();
-        let loss = Loss { had: chosen.state().max(salvaged.kept), kept: salvaged.kept, doubts };
+        let kept = salvaged.kept_of_chosen();
+        let loss = Loss { had: chosen.state().max(kept), kept, doubts };
         let obstacle = self.search.as_ref().and_then(|search| search.obstacle(cx));
         if let Some(why) = obstacle.filter(|_| loss.kept < loss.had) {
             return self.end(cx, id, Answer::Refused(format!("nothing has been given up, since {why}")));
@@ -87,7 +97,7 @@ impl Recovery {
             )
         });
         let notes = retried + &self.describe_contest(cx);
-        let describe = |is_accepted| describe(&loss, salvaged.is_unreplayable, overruled, is_accepted) + &notes;
+        let describe = |is_accepted| describe(&loss, &salvaged, overruled, is_accepted) + &notes;
 
         let forecast = Forecast { job: chosen.job, loss: loss.clone() };
         if decision.is_dry_run {
@@ -115,8 +125,8 @@ impl Recovery {
         let earlier = describe_earlier_loss(decision, chosen).filter(|_| bound.is_some_and(|it| it.loss != loss));
         let report = describe(true) + &earlier.unwrap_or_default();
         let mut record = salvaged.record;
-        if loss.kept < record.state() {
-            record.truncate(loss.kept);
+        if salvaged.kept < record.state() {
+            record.truncate(salvaged.kept);
         }
         Ok(Accepted { record, is_new_generation, report })
     }
@@ -202,7 +212,8 @@ impl Recovery {
         let last_kept = self.held_steps(cx, chosen).last().map_or(chosen.step, |last| last.step);
         let ours = ours.filter(|answer| answer.applied <= Some(last_kept));
         let in_memory = ours.filter_map(|answer| newest_in_memory(chosen, answer)).max();
-        let mut best = Salvaged { record: chosen.clone(), kept: in_memory, is_unreplayable: false };
+        let mut best =
+            Salvaged { record: chosen.clone(), kept: in_memory, is_unreplayable: false, is_of_other_history: false };
         if in_memory.is_some() && in_memory == chosen.state() {
             return Ok(best);
         }
@@ -264,6 +275,23 @@ impl Recovery {
                 best = Salvaged { record, kept, ..best };
             }
         }
+        if best.kept.is_none() {
+            let sighted = self.sightings.of(chosen.job).map(|sighting| (&sighting.record, sighting.committed));
+            let all = sighted.chain(search.older.iter().map(|record| (record, record.confirmed)));
+            let others = Vec::from_iter(all.filter_map(|(other, committed)| other_history(chosen, other, committed)));
+            others.iter().for_each(|other| search.seek(other));
+            search.advance(cx);
+            if !search.is_idle(cx) {
+                return searching();
+            }
+            for record in others {
+                let kept = reach(&record, &search.found, None);
+                if kept > best.kept {
+                    best = Salvaged { record, kept, is_of_other_history: true, ..best };
+                }
+            }
+            return Ok(best);
+        }
         best.is_unreplayable = limit.is_some() && best.kept >= limit && best.kept < chosen.state();
         Ok(best)
     }
@@ -274,18 +302,23 @@ fn replay_limit(cx: &Context, chosen: &CommitRecord) -> Option<Step> {
     cx.job.replay_limit.filter(|limit| limit.applies_to(chosen)).map(|limit| limit.step)
 }
 
-fn describe(loss: &Loss, is_unreplayable: bool, overruled: &Overruled, is_accepted: bool) -> String {
+fn describe(loss: &Loss, salvaged: &Salvaged, overruled: &Overruled, is_accepted: bool) -> String {
     let (goes_on, given_up) = if is_accepted { ("goes on", "are given up") } else { ("would go on", "would be lost") };
+    let Salvaged { is_unreplayable, is_of_other_history, .. } = *salvaged;
+    let from = match salvaged.kept.unwrap_or_default() {
+        step if is_of_other_history && step > Step(0) => format!("step {step} of its other history"),
+        step => format!("step {step}"),
+    };
     let mut report = match (loss.had, loss.kept) {
         (None, _) => format!("The job has no state yet, and {goes_on} from the beginning."),
         (Some(had), None) => format!(
             "No whole snapshot is left. The job {goes_on} from the beginning, and all {had} committed steps {given_up}."
         ),
         (Some(had), Some(kept)) if kept < had => {
-            format!("The job {goes_on} after step {kept}. Committed steps {} to {had} {given_up}.", kept.next())
+            format!("The job {goes_on} after {from}. Committed steps {} to {had} {given_up}.", kept.next())
         }
-        (Some(had), Some(_)) => {
-            format!("The job {goes_on} after step {had}, the newest that is known to be committed.")
+        (Some(_), Some(_)) => {
+            format!("The job {goes_on} after {from}, the newest that is known to be committed.")
         }
     };
     if is_unreplayable {

@@ -234,7 +234,10 @@ impl Recovery {
         if listing.as_ref().is_some_and(|listing| listing.highest.is_some()) {
             return wait(Awaited::Answers, "the store, which has been given a job meanwhile");
         }
-        self.check_store_has_no_data(cx)?;
+        // Without a store, the scan may be of one that an earlier command has named.
+        if listing.is_some() {
+            self.check_store_has_no_data(cx)?;
+        }
         self.outbid(cx, job)?;
         let commit = CommitRecord { job, format: Format::NEWEST, epoch_limit: Epoch(1), ..CommitRecord::default() };
         Ok(Plan::Begin(Box::new(self.start(cx, commit, store, None, true))))

@@ -191,7 +191,7 @@ impl Recovery {
         };
         self.check_all_have_promised(cx, job)?;
         let accepted = self.accept(cx, &decision, &commit, store.as_deref(), &overruled)?;
-        if accepted.record.state() < commit.state() {
+        if !accepted.record.contains(&commit, commit.state()) {
             self.states.clear();
         }
         let is_new_generation = abandons_store || accepted.is_new_generation;

@@ -36,8 +36,7 @@ impl Found {
 /// | `other` has | it offers |
 /// | --- | --- |
 /// | a snapshot on the chosen history | that snapshot with its own log, as far as the histories are one; and with the chosen log, if that reaches back to it |
-/// | another initial state, from since the last accepted loss | that state, which is no step but better than none |
-/// | anything else | nothing |
+/// | anything else | nothing, but see [`other_history`] |
 pub fn alternatives(chosen: &CommitRecord, other: &CommitRecord) -> Vec<CommitRecord> {
     let is_ours = other.job == chosen.job && chosen.snapshot.is_some();
     let Some(snapshot) = other.snapshot.as_ref().filter(|_| is_ours) else { return Vec::new() };
@@ -50,11 +49,6 @@ pub fn alternatives(chosen: &CommitRecord, other: &CommitRecord) -> Vec<CommitRe
         result_hash: other.result_hash,
         ..chosen.clone()
     };
-    if shared == Shared::UpTo(None) && snapshot.step == Step(0) && other.id.generation >= chosen.last_loss {
-        with_its_log.lineage = other.lineage.clone();
-        with_its_log.truncate(Some(Step(0)));
-        return vec![with_its_log];
-    }
     if !shared.includes(Some(snapshot.step)) || snapshot.step > chosen.step {
         return Vec::new();
     }
@@ -62,6 +56,20 @@ pub fn alternatives(chosen: &CommitRecord, other: &CommitRecord) -> Vec<CommitRe
     with_its_log.truncate(Some(last_shared.min(other.step).min(chosen.step)));
     let with_chosen_log = CommitRecord { snapshot: other.snapshot.clone(), ..chosen.clone() };
     chosen.replays_from(snapshot.step).then_some(with_chosen_log).into_iter().chain([with_its_log]).collect()
+}
+
+/// A record that could take the place of `chosen` if no state of that is left: the history of `other` up to its last
+/// `committed` step. It must have begun from another initial state, and since the last accepted loss.
+pub fn other_history(chosen: &CommitRecord, other: &CommitRecord, committed: Option<Step>) -> Option<CommitRecord> {
+    let is_ours = other.job == chosen.job && chosen.snapshot.is_some() && other.id.generation >= chosen.last_loss;
+    let is_apart = other.lineage.shared_with(&chosen.lineage) == Shared::UpTo(None);
+    let last = committed.unwrap_or_default().max(other.began_at).min(other.step);
+    other.snapshot.as_ref().filter(|snapshot| is_ours && is_apart && snapshot.step <= last)?;
+    let CommitRecord { id, last_loss, store, is_closing, quorums, epoch_limit, .. } = chosen.clone();
+    let format = chosen.format.max(other.format);
+    let mut record = CommitRecord { id, format, last_loss, store, is_closing, quorums, epoch_limit, ..other.clone() };
+    record.truncate(Some(last));
+    Some(record)
 }
 
 /// The newest state of `record` that a new worker would get. No replay gets past `replay_limit`, but a snapshot does.
@@ -117,13 +125,21 @@ mod tests {
         assert_eq!(offered(record(10, 11..=14, &[None, Some(12)])), [(10, 20), (10, 14)]);
         assert_eq!(offered(record(5, 6..=14, &[None])), [(5, 12)]);
         assert_eq!(offered(record(13, 14..=14, &[None])), []);
+    }
 
+    #[test]
+    fn another_history_offers_its_committed_steps_unless_a_loss_has_given_it_up() {
+        let chosen = record(15, 11..=20, &[None, Some(12)]);
         let mut stranger = record(0, 1..=3, &[]);
         stranger.lineage.push(Fence { sequence: 99, ..Fence::default() });
-        assert_eq!(offered(stranger.clone()), [(0, 0)]);
-        assert_eq!(alternatives(&chosen, &stranger)[0].lineage, stranger.lineage);
+        assert_eq!(alternatives(&chosen, &stranger), []);
+        for (committed, last) in [(None, 0), (Some(2), 2)] {
+            let offered = other_history(&chosen, &stranger, committed.map(Step)).unwrap();
+            assert_eq!((offered.step.0, &offered.lineage), (last, &stranger.lineage));
+        }
+        assert_eq!(other_history(&chosen, &record(13, 14..=14, &[None]), Some(Step(14))), None);
         let after_loss = CommitRecord { last_loss: crate::Generation(1), ..chosen.clone() };
-        assert_eq!(alternatives(&after_loss, &stranger), []);
+        assert_eq!(other_history(&after_loss, &stranger, None), None);
     }
 
     #[test]

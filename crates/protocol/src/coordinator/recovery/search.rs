@@ -51,6 +51,7 @@ pub struct Search {
     /// The commit records that were read from the store.
     pub older: Vec<Arc<CommitRecord>>,
     store: Option<String>,
+    began: Option<Time>,
     /// When the search of the disks began. That of the store may begin earlier.
     hosts_asked: Option<Time>,
     time_for_disks: Duration,
@@ -77,6 +78,7 @@ impl Search {
             found: Found::default(),
             older: Vec::new(),
             store: store.map(String::from),
+            began: None,
             hosts_asked: None,
             time_for_disks: READING.0 + ms(bytes / READING.1),
             asked: BTreeSet::new(),
@@ -159,6 +161,7 @@ impl Search {
 
     /// Sends the store the requests that are due.
     pub fn read_store(&mut self, cx: &mut Context) {
+        self.began.get_or_insert(cx.now);
         while self.reading.len() < READS_AT_ONCE
             && let Some(url) = &self.store
             && self.queued.front().is_some_and(|read| read.due <= cx.now)
@@ -194,9 +197,9 @@ impl Search {
         have_hosts_answered && self.queued.is_empty() && self.reading.is_empty()
     }
 
-    /// Whether hosts that are still starting have had their time.
+    /// Whether hosts that are still starting have had their time. It also passes while only the store is read.
     pub fn has_waited_for_hosts(&self, cx: &Context) -> bool {
-        self.waited_for_hosts(cx) >= ARRIVAL || (cx.config.embedded && !self.asked.is_empty())
+        self.began.is_some_and(|at| cx.since(at) >= ARRIVAL) || (cx.config.embedded && !self.asked.is_empty())
     }
 
     /// Whether the search has gone on to the store's older records.

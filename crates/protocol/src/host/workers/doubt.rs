@@ -41,7 +41,10 @@ impl Worker {
         if record.veteran_count() == 0 {
             let may_be_contradicted =
                 record.dispute == Dispute::Open && self.outlived_members == Some(record.last_agreed);
-            return has_computed || may_be_contradicted || self.opinion.attempt() == Some(record.last_agreed);
+            // A result is unconfirmed only if the leader has had no replay's hash of it.
+            let may_have_objected =
+                record.dispute != Dispute::Unconfirmed && self.opinion.attempt() == Some(record.last_agreed);
+            return has_computed || may_be_contradicted || may_have_objected;
         }
         let is_veteran = record.membership.contains(id) && !record.newcomers.contains(&id);
         has_computed && (is_veteran || self.waits_at(cx).is_some())

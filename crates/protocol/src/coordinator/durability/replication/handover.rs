@@ -3,17 +3,20 @@
 //! This applies without a store, when a host leaves with its copies, and after the job's end also when one is lost. The job's
 //! snapshot and the [log](super::log_handover) after it are copied to hosts that stay, and commit records name them again with
 //! their further replica hosts. That takes no worker, and releases nothing. Departing hosts are [held](super::last_copies) meanwhile.
+//!
+//! Members replace a host's copies only after its goodbye, and a slow worker may delay that until the machine is taken. So a last
+//! copy on a host whose members have left on a notice is handed over even if others could save a snapshot.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::copies::lacks_staying_copies;
+use super::copies::{lacks_staying_copies, replica_hosts};
 use super::log_handover::LogHandover;
 use super::snapshot_copies::SnapshotCopies;
 use crate::clock::ms;
 use crate::commit::{CommitUpdate, NewSnapshot};
 use crate::coordinator::Context;
-use crate::coordinator::durability::piece_map::{Counting, lacks_a_piece};
+use crate::coordinator::durability::piece_map::{Counting, PieceMap, lacks_a_piece};
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::members;
 use crate::message::Sink;
@@ -22,18 +25,34 @@ use crate::{HostId, Time};
 
 /// The pause after a slice could not be fetched.
 const AFTER_FAILURE: Duration = ms(1_000);
-/// When a job ends, its hosts usually all leave within this time, and nothing is copied.
+/// When a job ends, its hosts usually all leave within this time, and nothing is copied. So does a host after its notice.
 const LEAVING_TOGETHER: Duration = ms(1_000);
 
 /// Whether copying what the job has saved is the only way to protect it, and can work.
 pub fn is_possible(cx: &Context) -> bool {
-    // After their loops, the members' programs may have changed the state.
-    let can_members_save = || members::has_state(cx) && (!cx.job.finished || members::has_member_in_a_loop(cx));
-    // What was saved before an operator's decision may have been only a cache, or found by luck.
-    cx.sink() == Sink::Disk
-        && cx.job.commit.releases_before().is_some()
-        && !can_members_save()
-        && !lacks_a_piece(cx, Counting::Heard)
+    cx.sink() == Sink::Disk && !can_members_save(cx) && has_all_sources(cx)
+}
+
+/// After their loops, the members' programs may have changed the state.
+fn can_members_save(cx: &Context) -> bool {
+    members::has_state(cx) && (!cx.job.finished || members::has_member_in_a_loop(cx))
+}
+
+/// What was saved before an operator's decision may have been only a cache, or found by luck.
+fn has_all_sources(cx: &Context) -> bool {
+    cx.job.commit.releases_before().is_some() && !lacks_a_piece(cx, Counting::Heard)
+}
+
+/// Whether a host without members that is between its notice and its goodbye has a part which the staying hosts lack.
+fn is_last_copy_at_risk(cx: &Context) -> bool {
+    let is_delayed =
+        |peer: &Peer| peer.has_notice() && peer.goodbye.is_none() && cx.job.membership.host(peer.info().id).is_none();
+    if cx.sink() != Sink::Disk || !cx.fleet.iter().any(is_delayed) || replica_hosts(cx).all(Peer::is_departing) {
+        return false;
+    }
+    let lasting = PieceMap::of(cx, Counting::Lasting);
+    let mut holders = cx.job.commit.needed_replicas().filter(|part| !lasting.has_part(part)).flatten();
+    holders.any(|host| cx.fleet.on_disk_of(*host).any(is_delayed)) && has_all_sources(cx)
 }
 
 fn has_ended(cx: &Context) -> bool {
@@ -42,7 +61,7 @@ fn has_ended(cx: &Context) -> bool {
 
 fn is_wanted(cx: &Context) -> bool {
     if !is_possible(cx) {
-        return false;
+        return is_last_copy_at_risk(cx);
     }
     let is_leaving = |part: &Replicas| part.iter().any(|host| cx.fleet.on_disk_of(*host).any(Peer::is_departing));
     let lacks_copies = lacks_staying_copies(cx);
@@ -78,7 +97,8 @@ impl Handover {
     }
 
     fn is_due(&self, cx: &Context) -> bool {
-        self.wanted_since.is_some_and(|since| !has_ended(cx) || cx.since(since) >= LEAVING_TOGETHER)
+        let is_urgent = || !has_ended(cx) && !can_members_save(cx);
+        self.wanted_since.is_some_and(|since| is_urgent() || cx.since(since) >= LEAVING_TOGETHER)
     }
 
     /// Orders the log's missing copies, unless they `must_wait` for those of a new segment.

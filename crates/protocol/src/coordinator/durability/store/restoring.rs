@@ -4,6 +4,7 @@
 //! the state, for instance by loading its best weights. But some hosts have kept each slice, and the
 //! commit record has its checksum. So it is written again under its own name, and counts once the scrub has listed it.
 //! A part of the log is put back in the same way, for a job that has ended without a snapshot of its last step.
+//! Members that wait for a commit can save none either, which matters if their step [has come with a move](is_awaited).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,6 +38,15 @@ struct Upload {
     stage: Stage,
 }
 
+/// Whether every member waits for the commit of a step that may have been agreed before the job moved to its store.
+/// No leader closes the old place with such a step, but one on another ledger may have agreed it, and even committed it.
+pub fn is_awaited(cx: &Context) -> bool {
+    let commit = &cx.job.commit;
+    let has_moved = commit.store.is_some() && commit.last_loss < commit.id.generation;
+    let mut carried = cx.job.pending.iter().take_while(|it| Some(it.step) <= commit.lineage.current().kept);
+    has_moved && carried.any(|step| !step.finishes.advance) && commit.has_inherited_pieces()
+}
+
 /// The slices that are being put back.
 #[derive(Clone, Debug, Default)]
 pub struct Restoring {
@@ -58,7 +68,7 @@ impl Restoring {
             cx.store_health.fault_of(*object).is_some() && !has_lost_writer
         });
         self.hopeless.retain(|object| cx.store_health.fault_of(*object).is_some());
-        if !cx.store_health.has_faults() || is_replacing || !have_loops_ended(cx) {
+        if !cx.store_health.has_faults() || !(is_awaited(cx) || (!is_replacing && have_loops_ended(cx))) {
             return;
         }
         for (object, pieces) in damaged_objects(cx) {

@@ -93,7 +93,11 @@ impl FromMembers {
     }
 
     fn give_up(&mut self, now: Time) {
-        self.stage = Stage::Idle;
+        self.end_request(now, Stage::Idle);
+    }
+
+    fn end_request(&mut self, now: Time, next: Stage) {
+        self.stage = next;
         self.not_before = now + (FIRST_PAUSE * (1 << self.tries.saturating_sub(1).min(10))).min(LONGEST_PAUSE);
     }
 }
@@ -114,7 +118,9 @@ impl Supply {
         }
         if self.is_job_moving(cx) && self.is_worth_asking(cx, state) {
             let own = &mut self.from_members;
-            if matches!(own.stage, Stage::Idle) && cx.now >= own.not_before {
+            // Another worker of this host goes on replaying for as long as it is a spare.
+            let is_only_way = matches!(own.stage, Stage::Replaying) && cx.committed.is_unlogged;
+            if (matches!(own.stage, Stage::Idle) || is_only_way) && cx.now >= own.not_before {
                 (own.stage, own.requests, own.tries) = (Stage::Asking, own.requests.wrapping_add(1), own.tries + 1);
             }
             if matches!(own.stage, Stage::Asking) {
@@ -235,7 +241,7 @@ impl Supply {
                     self.from_members.last_use.0 == cx.now || (starting && self.has_live_step_after(manifest.step));
                 if !has_followers && !has_workers {
                     self.from_members.last_use = (cx.now, oldest.unwrap_or(manifest.step));
-                    self.from_members.stage = Stage::Replaying;
+                    self.from_members.end_request(cx.now, Stage::Replaying);
                 }
             }
             Stage::Copying(Download { manifest, .. }) => {
