@@ -11,7 +11,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
-- [Three seeds of the long sweeps are open](open-seeds-of-the-long-sweeps.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)

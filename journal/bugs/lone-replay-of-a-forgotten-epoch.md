@@ -12,4 +12,4 @@ The oracle knows that it had one.
 
 **What lost.** The first fix put a flag in every step. That adds a byte for each step of the log to every commit record, and two scripts with a log of 1,100 steps then got their snapshot earlier. It is the commit "Let a step say that it had one member".
 
-**Test.** `the_worker_of_a_job_of_one_replays_its_last_step_once_after_the_ledger_is_lost`, which fails without the fix. The long sweeps had the same failure in 1000009293 and 1004038305, which now pass, and in 1005029149, which is [still open](open-seeds-of-the-long-sweeps.md).
+**Test.** `the_worker_of_a_job_of_one_replays_its_last_step_once_after_the_ledger_is_lost`, which fails without the fix. The long sweeps had the same failure in 1000009293 and 1004038305, which now pass, and in 1005029149, which was [an error of the simulator](open-seeds-of-the-long-sweeps.md).

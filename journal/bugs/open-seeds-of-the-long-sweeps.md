@@ -1,11 +1,22 @@
-# Three seeds of the long sweeps are open
+# The open seeds of the long sweeps
 
-**Status:** open. `the_open_seeds_of_the_long_sweeps_pass` is expected to fail. None has a script, so a change of timing may hide it.
+**Status:** fixed. Each was traced on `b5858eb8`, or on `b26c498e` if it failed only there. Of ten seeds, seven were faults of the runtime, although most had been taken for waits by design or errors of the simulator.
 
-| seed | what happens |
+| seeds | cause |
 | --- | --- |
-| `--always kept` 1003035844 | A job without a store loses every disk, and its ledger goes back to before any host. That [begins a second history](l6-ledger-from-before-the-first-host.md), which commits one step, and the ledger then goes back again. `instep recover --accept-data-loss` goes on from step 0, although the second history's step 1 could be rebuilt. |
-| `--everyday` 1001030937 | No member is left, and a worker has replayed the last step. The leader then says that only one member has hashed that step, and the worker loads the state again. The cause was not found. |
-| `--always frozen-states` 1005029149 | A stray run's only worker replays the last step twice, on a ledger that has forgotten the epoch. [The fix for that](lone-replay-of-a-forgotten-epoch.md) does not cure this seed, and why was not found. |
+| 1003035844 | [`instep recover` gave up the only history that was left.](recover-drops-the-only-history.md) |
+| 1005037064 | [An only copy stayed on a host with a notice.](only-copy-on-a-host-with-a-notice.md) |
+| 1004037241 | [A learner never got a state.](second-learner-never-asks.md) |
+| 1005031374 | [`instep init` was refused for ever.](init-judged-by-another-store.md) |
+| 1003062758, 1006092065 | [`instep recover` waited twice for hosts.](recover-waits-twice-for-hosts.md) |
+| 1001030937 | [A learner dropped a replay without need.](replay-dropped-before-its-hash.md) |
 
-[The record of the sweeps](../runs/long-sweeps.md) lists the other failing seeds, which are waits by design or errors of the simulator.
+## Errors of the simulator
+Two later seeds are among these. All are corrected.
+
+| seeds | what happens | correction |
+| --- | --- | --- |
+| 1007049893, 1012043259 | One machine creates several jobs on empty ledgers. The leader rightly names a command for the job in its ledger. The oracle followed another, since a dead leader's fence had reached a store late, or since the ledger had adopted a closing record, which is no fence. | After the faults, the oracle follows the job of a ledger that has had no other. |
+| 1005029149 | A stray run repeats a lone replay, as it must. Its store is full, so only its ledger gets the hash. That ledger is lost, and the next stray run repeats the replay too. The oracle allowed one repetition for each step. | It allows another if the ledger doesn't know the leader that ordered the last. |
+| 1012059316 | An evicted worker hangs for 45 s. Its host has a last copy, learns of the notice when that worker wakes, and stays for 20 s. | The stay counts from when such a worker leaves its loop. |
+| 1007031220 | The job takes 500 steps a second, and a snapshot is being saved. The log has 1,925 steps, and 344 more are only agreed. | The bound of 2,048 steps is on the committed log. The agreed steps have their own, of 1,024. |

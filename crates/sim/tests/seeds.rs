@@ -122,9 +122,8 @@ fn a_seed_gives_the_same_run_every_time() {
     }
 }
 
-/// See journal/bugs/open-seeds-of-the-long-sweeps.md. A change of timing may hide any one of them.
+/// See journal/bugs/open-seeds-of-the-long-sweeps.md. Each cause in the runtime has a script too.
 #[test]
-#[should_panic(expected = "open seeds fail")]
 fn the_open_seeds_of_the_long_sweeps_pass() {
     let always = |rarity| Mix::Always(vec![rarity], Box::new(Mix::Full));
     let seeds = [

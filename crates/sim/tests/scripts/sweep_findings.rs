@@ -236,7 +236,8 @@ fn a_step_that_a_rival_has_agreed_is_committed_in_the_jobs_first_store_only_once
         let step = job.ledger().agreed.next();
         let writes = job.hold(|it| matches!(it, Request::WritePieces { is_log: true, .. }));
         let rival = job.start_rival(backup);
-        job.run_until("the rival has agreed a step", |job| job.is_holding(writes));
+        job.run_until("the rival has a step saved", |job| job.is_holding(writes));
+        job.run_for(ms(100));
         job.kill_coordinator(rival);
         job.release(writes);
         job.set_store_flag(Some(store));
