@@ -321,3 +321,11 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A notice killed a healthy worker in a long step](notice-kills-a-healthy-worker.md)
 - [Without a log, a joiner asked too late for a lost shard](joiner-behind-short-steps.md)
 - [`instep store` succeeded before a first store had the kept steps](first-store-lacks-kept-steps.md)
+- [The open seeds of the long sweeps](open-seeds-of-the-long-sweeps.md)
+- [`instep recover` gave up the only history of which anything was left](recover-drops-the-only-history.md)
+- [An only copy stayed on a host that had had its notice](only-copy-on-a-host-with-a-notice.md)
+- [A learner never got a state while a spare on its host followed the job](second-learner-never-asks.md)
+- [A step got its receipt in a new store that lacked the earlier steps](rivals-step-crosses-a-move.md)
+- [`instep init` was refused for ever because of a store that the coordinator didn't have](init-judged-by-another-store.md)
+- [`instep recover` waited for starting hosts after they had had ten seconds](recover-waits-twice-for-hosts.md)
+- [A learner dropped a replay that nothing had contradicted](replay-dropped-before-its-hash.md)

@@ -10,6 +10,7 @@ from .scripted import SCRIPTED
 from .step_path import STEP_PATH
 from .store_change import STORE_CHANGE
 from .store_damage import STORE_DAMAGE
+from .sweep_findings import SWEEP_FINDINGS
 from .transfers import TRANSFERS
 
 SUM = "reduce/src/sum.rs"
@@ -247,6 +248,7 @@ BUGS = [
     *SCRIPTED,
     *STORE_DAMAGE,
     *TRANSFERS,
+    *SWEEP_FINDINGS,
     *STORE_CHANGE,
     *RETENTION,
     *STEP_PATH,

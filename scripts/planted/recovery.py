@@ -149,7 +149,7 @@ RECOVERY = [
     ),
     scripted(
         "one-record-tried",
-        [Edit(SALVAGE, "let is_ours = other.job", "let is_ours = false && other.job")],
+        [Edit(SALVAGE, "let is_apart = other.lineage", "let is_apart = false && other.lineage")],
         "another_initial_state_is_kept_when_nothing_else_is_left",
     ),
     scripted(

@@ -234,9 +234,9 @@ fn a_step_that_a_rival_has_agreed_is_committed_in_the_jobs_first_store_only_once
         job.kill_coordinator(0);
 
         let step = job.ledger().agreed.next();
-        let writes = job.hold(|it| matches!(it, Request::WritePieces { is_log: true, .. }));
+        let writes = job.hold(move |it| matches!(it, Request::WriteRecord { host: 2, record } if record.step == step));
         let rival = job.start_rival(backup);
-        job.run_until("the rival has a step saved", |job| job.is_holding(writes));
+        job.run_until("the rival's record of a step lacks one witness", |job| job.is_holding(writes));
         job.run_for(ms(100));
         job.kill_coordinator(rival);
         job.release(writes);

@@ -51,8 +51,8 @@ fn is_last_copy_at_risk(cx: &Context) -> bool {
         return false;
     }
     let lasting = PieceMap::of(cx, Counting::Lasting);
-    let mut holders = cx.job.commit.needed_replicas().filter(|part| !lasting.has_part(part)).flatten();
-    holders.any(|host| cx.fleet.on_disk_of(*host).any(is_delayed)) && has_all_sources(cx)
+    let mut last = cx.job.commit.needed_replicas().filter(|part| !lasting.has_part(part));
+    last.any(|part| Counting::Departing.hosts_with(cx, part).any(is_delayed)) && has_all_sources(cx)
 }
 
 fn has_ended(cx: &Context) -> bool {
