@@ -329,3 +329,4 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [`instep init` was refused for ever because of a store that the coordinator didn't have](init-judged-by-another-store.md)
 - [`instep recover` waited for starting hosts after they had had ten seconds](recover-waits-twice-for-hosts.md)
 - [A learner dropped a replay that nothing had contradicted](replay-dropped-before-its-hash.md)
+- [The job hung on the step that admitted a host which can fetch no copy](newcomer-that-fetches-no-copy.md)

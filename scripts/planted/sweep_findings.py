@@ -25,4 +25,9 @@ SWEEP_FINDINGS = [
         [Edit("protocol/src/host/learning/supply/from_members.rs", "|| is_only_way)", "|| false)")],
         "a_learner_gets_a_state_without_a_log_although_a_spare_on_its_host_follows_the_job",
     ),
+    scripted(
+        "newcomer-never-excused",
+        [Edit("protocol/src/coordinator/shared/failed_copies.rs", "!job.newcomers.contains(&worker)", "true")],
+        "the_step_that_admits_a_host_which_can_fetch_no_copy_is_committed",
+    ),
 ]

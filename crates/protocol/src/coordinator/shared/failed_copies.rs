@@ -1,4 +1,4 @@
-//! When a host outside the membership stops counting for new copies, because it completes none.
+//! When a host that has no part in the steps stops counting for new copies, because it completes none.
 //!
 //! Its probes may pass while its fetches don't, as on a path that loses large packets, or if the address of a source leads
 //! to the host itself. So it is judged by its copies alone. Once it has been [`EXCUSED_AFTER`] at work on the log or on
@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::fleet::Peer;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::job_state::JobState;
 use crate::message::CopyError;
 use crate::piece::PieceKind;
 use crate::transfer::Flow;
@@ -49,24 +50,29 @@ impl FailedCopies {
     }
 }
 
-/// Whether nobody waits for this host's copies. A member's links are tested by every step.
+/// A member's links are tested by every step. But a newcomer's first may be waiting for this very copy.
+fn is_tested_by_steps(job: &JobState, host: HostId) -> bool {
+    job.membership.host(host).is_some_and(|members| members.workers().any(|worker| !job.newcomers.contains(&worker)))
+}
+
+/// Whether nobody waits for this host's copies.
 pub fn is_excused(cx: &Context, peer: &Peer) -> bool {
     let FailedCopies { log, snapshots } = peer.failed_copies;
-    log.in_vain.max(snapshots.in_vain) >= EXCUSED_AFTER && cx.job.membership.host(peer.info().id).is_none()
+    log.in_vain.max(snapshots.in_vain) >= EXCUSED_AFTER && !is_tested_by_steps(&cx.job, peer.info().id)
 }
 
 /// The time `elapsed` has passed. `is_awaited` says whether a host has an unanswered order of this kind.
 pub fn handle_tick(cx: &mut Context, kind: PieceKind, elapsed: Duration, is_awaited: impl Fn(HostId) -> bool) {
-    let (now, membership) = (cx.now, cx.job.membership.clone());
+    let now = cx.now;
     let is_in_touch =
         |host| cx.fleet.is_heard(now, host) && cx.fleet.get(host).is_some_and(|it| !it.beat.misses_leader);
-    if cx.config.store.is_some() || !membership.hosts.iter().all(|crew| is_in_touch(crew.host.id)) {
+    if cx.config.store.is_some() || !cx.job.membership.hosts.iter().all(|crew| is_in_touch(crew.host.id)) {
         return;
     }
     let mut excused = Vec::new();
     for peer in cx.fleet.iter_mut() {
         let host = peer.info().id;
-        if membership.host(host).is_some() {
+        if is_tested_by_steps(&cx.job, host) {
             *peer.failed_copies_mut() = FailedCopies::default();
             continue;
         }
