@@ -9,3 +9,5 @@
 **Fix.** Other settings are refused by name, and `instep run --adopt-settings STEP` takes them over ([the design](../changed-settings.md)).
 
 **Test.** `tests/test_torch_changed_settings.py`.
+
+**Review.** An independent review [tried variations](../runs/tested-wrong-models.md) on real processes.

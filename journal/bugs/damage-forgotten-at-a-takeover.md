@@ -17,3 +17,5 @@ It also reads those objects first, since an old ledger may name one that has bee
 and `damage_that_only_an_old_ledger_remembers_is_cleared_by_reading`.
 
 **Limit.** A leader that dies between its read and the ledger's entry has told nobody. That is the same history as one in which the scrub had not yet reached the object.
+
+**Review.** An independent review [tried variations](../runs/promises.md#tries-at-breaking-the-fixes) on real processes.

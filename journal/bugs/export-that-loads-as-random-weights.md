@@ -12,3 +12,5 @@ If the state has PyTorch tensors, the name `model.safetensors` needs `--weights`
 Tied weights are written under each of their names. `save_pretrained` writes one, but `load_state_dict` would then miss a key, and `from_pretrained` ties equal tensors again.
 
 **Test.** `tests/test_export_weights.py`. It has run with version 5 of transformers, and checks the metadata that version 4 asks for.
+
+**Review.** An independent review [tried variations](../runs/tested-wrong-models.md) on real processes.

@@ -22,3 +22,5 @@ The error names both ways out, and nothing is written. The leader decides, since
 **Test.** `test_a_fleet_gets_a_job_without_a_store_only_on_request` in `tests/test_init.py`.
 
 **Cost.** A script that creates such a job needs the flag or the variable.
+
+**Review.** An independent review [tried variations](../runs/promises.md#tries-at-breaking-the-fixes) on real processes.

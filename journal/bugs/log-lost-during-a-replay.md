@@ -33,3 +33,5 @@ On real processes the copy was run by hand, with the limit set to zero, also wit
 **Cost.** Up to 512 MiB of one host's memory during that replay. A longer log takes its size on that host's disk until the next snapshot, about twice the state, and the replay waits for that write: half a minute for 32 GB at 1 GB/s, by arithmetic.
 Beside a full disk it takes that much memory instead. Nothing checks that the host has it. One that lacks it should be killed during the read, when the other copies still exist, but that was not tried.
 Members whose hashes are tied or disputed [have such a read too](tied-members-drop-their-states.md).
+
+**Review.** An independent review [tried variations](../runs/promises.md#tries-at-breaking-the-fixes) on real processes.

@@ -15,3 +15,5 @@ plain PyTorch, with each batch cut into three or four weighted parts, differs fr
 **Test.** `tests/test_weights.py` and `tests/test_weighted_gradients.py`. In the simulator most workers set a weight in every other step, and the oracle checks each mean against them.
 
 **Limit.** Nothing can see that a loop which sets no weight has taken a mean over tokens.
+
+**Review.** An independent review [tried variations](../runs/tested-wrong-models.md) on real processes.

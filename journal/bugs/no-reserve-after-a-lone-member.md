@@ -23,3 +23,5 @@ The ledger and the host's disk then describe it, and other hosts copy it.
 The script before it has `--copies 1`, and new hosts that are there in time. On real processes the job went on from the spare's step in both cases, with and without the restart.
 
 **Cost.** One more entry in the ledger for a snapshot that repairs a lost piece and has to wait for its copies.
+
+**Review.** An independent review [tried variations](../runs/promises.md#tries-at-breaking-the-fixes) on real processes.

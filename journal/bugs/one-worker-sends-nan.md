@@ -13,3 +13,5 @@
 
 **What the first fix missed.** A job that ended before 128 such steps in a row still exited with 0, and a NumPy `apply` that didn't skip them gave a model of NaN.
 Now such an `apply` is undone, and a loop whose last steps were nearly all skipped ends with an error.
+
+**Review.** An independent review [tried variations](../runs/tested-wrong-models.md) on real processes.

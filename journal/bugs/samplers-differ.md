@@ -29,3 +29,5 @@ Counting the samplers whose `index` a step has called would refuse sound program
 
 ## Limits
 `Shuffle` alone knows of no job, and is not compared. Nor are the items themselves: two data sets of one size look alike.
+
+**Review.** An independent review [tried variations](../runs/tested-wrong-models.md) on real processes.

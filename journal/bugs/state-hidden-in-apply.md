@@ -10,3 +10,5 @@ At step 30 they outvoted the only right worker, and the job exited with 0.
 **Fix.** [The state is closed](../closed-state.md). The worker is not restarted, and `instep run` exits with 3. No later step was computed, so the mended program just goes on.
 
 **Test.** `tests/test_closed_state.py`, and for a state that is an object `tests/test_closed_objects.py`.
+
+**Review.** An independent review [tried variations](../runs/tested-wrong-models.md) on real processes.

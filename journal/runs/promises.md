@@ -116,3 +116,24 @@ Each failure ran again, unchanged, at a load of 70 to 140, to see whether it nee
 | changed settings; a notice to every process | Their set-up with PyTorch ran out of time. The first did so twice. | passed |
 
 Before that, on `cf4b4638`, the first 99 scenarios and 14 of the 16 reproductions passed at a load of about 80. That run was stopped for the final code, and nothing in it had failed.
+
+## Why those runs were not clean
+An independent review traced the failures on `b5858eb8`. To starve a scenario, it ran all of it on one core, beside up to 40 busy loops.
+
+**`joins_from_memory` was wrong, and the runtime right.** A host fetches the snapshot while its worker starts. Where Python took over 2 s, the host had all 48 MB before the worker asked, and 56 MB of log were then the shorter way.
+The joiner's line is now thin until its worker has started. On one core the old job took its path in none of five joins, and the new one in four.
+
+**714 was wrong too, and stuck for good.** It spoiled every connection that was opened after the spare had started. So once a member had been silent for 300 ms and dialled again, no two hosts could exchange a piece, and one host alone commits nothing.
+Starving it did not show that in two runs. Pausing a member for 3 s gave nearly the same message. The scenario now spoils only the spare's path, and has that pause too.
+Its first draft broke the members' link for a moment, and so **found a real hang:** the spare that could not fetch was admitted, and the job then waited for its disk.
+
+**710 has two causes, and both are the runtime's.**
+
+| set-up | what happened |
+| --- | --- |
+| Three busy loops | It passed. |
+| Twelve, from the 30th second | It failed, after 139 MB. In a traced run the starved store fell silent, and the learner began again from nothing, twice. In the end that store answered no request in time, and no step was committed for three minutes. |
+| No busy loop, and a line that is silent for 12 s | The learner went on where it was. But at step 3,078, with 95 MB in hand, it began again: the held log had become too long to describe in a commit record. |
+
+So a download that lasts for more than about 3,000 small steps never ended, and the scenario had passed only because its job takes fewer than 34 steps a second.
+The other four scenarios ran out of time while PyTorch started or while they were set up. They were not traced further.
