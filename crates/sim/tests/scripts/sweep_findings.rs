@@ -171,7 +171,10 @@ fn status_names_the_silent_host_that_the_last_host_of_a_finished_job_stays_for()
         job.power_off_host(1);
         job.release(goodbye);
         job.expect_within(secs(3), "status says why", |job| job.waiting_for().contains("to take a copy before"));
-        job.expect_within(secs(45), "the host leaves", |job| !job.is_running(0));
+        job.expect_throughout(secs(30), "it keeps saying so", |job| {
+            job.waiting_for().contains("to take a copy before")
+        });
+        job.expect_within(secs(45 - 30), "the host leaves", |job| !job.is_running(0));
     });
 }
 

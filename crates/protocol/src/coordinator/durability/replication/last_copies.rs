@@ -49,7 +49,8 @@ impl LastCopies {
             return None;
         }
         let successors = cx.fleet.iter().map(Peer::info).filter(|host| self.successors.contains_key(&host.id.disk));
-        let hosts = some_of(successors.map(|host| &*host.name))?;
+        let absent = || (!self.successors.is_empty()).then(|| "a host that has disconnected".into());
+        let hosts = some_of(successors.map(|host| &*host.name)).or_else(absent)?;
         let longest = COPY_STANDSTILL.as_secs();
         Some(format!(
             "a sign of life from {hosts}, to take a copy before the others exit. They wait {longest} s at most"
