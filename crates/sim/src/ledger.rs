@@ -244,7 +244,12 @@ impl World {
                 let is_since_creation = ledger.created.is_some_and(|(seat, at)| seat == call.seat && at > since);
                 Input::Uptime(Uptime { at_least: self.now - since, is_since_creation })
             }
-            Request::Pulse => return ledger.pulse += 1,
+            Request::Pulse => {
+                if call.stray {
+                    self.late_pulse_at = self.now;
+                }
+                return ledger.pulse += 1;
+            }
             Request::Compact(before, _) if *before as usize > ledger.end() => return,
             Request::Compact(before, Some(kept))
                 if ledger.items.get(*before as usize).map(Item::mark) != Some(*kept) =>

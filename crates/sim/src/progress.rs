@@ -56,6 +56,10 @@ pub struct Progress {
     pub interventions: u32,
     /// When the job was last seen to be short of workers.
     understaffed: Time,
+    /// When a stray pulse last came while no coordinator led.
+    takeover_delayed: Time,
+    /// When a leader was first seen to have finished the job after the faults. That is progress, like a step.
+    seen_finished: Option<Time>,
     /// When the last agent on each disk ended.
     pub agents_ended: BTreeMap<DiskId, Time>,
     /// When a mismatch last had to wait for a leader that was rightly still in recovery.
@@ -82,6 +86,9 @@ impl Cluster {
         self.count_copy_time();
         let World { aside_until, late_record_at, late_claim_at, .. } = self.world;
         self.nemesis.note_trouble_until(aside_until.max(late_record_at).max(late_claim_at));
+        if self.leader().is_none() {
+            self.progress.takeover_delayed = self.world.late_pulse_at;
+        }
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
         let judged = judged.and_then(|()| self.check_new_copies());
         let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_stored_bytes());
@@ -119,8 +126,9 @@ impl Cluster {
         );
         for worker in self.workers.iter().flatten() {
             if let Some((attempt, since)) = worker.awaits() {
-                let overdue =
-                    *now > since.max(self.nemesis.troubled_until).max(self.progress.held_in_recovery) + BLAME_WITHIN;
+                let Progress { held_in_recovery, takeover_delayed, .. } = self.progress;
+                let since = since.max(self.nemesis.troubled_until).max(held_in_recovery).max(takeover_delayed);
+                let overdue = *now > since + BLAME_WITHIN;
                 demand!(!overdue || !oracle.has_culprit(attempt), Blame as Hang, "{} gets no error", name(&worker.id));
             }
             let is_overdue = worker.user.drift_deadline(scenario).is_some_and(|last| worker.applied() > last);
@@ -198,16 +206,19 @@ impl Cluster {
             && record.needed().all(|location| world.oracle.copies.has_had_two(location.key))
     }
 
-    fn stay_after_notice(&self) -> Duration {
+    fn has_host_just_gone(&self) -> bool {
         let is_running = |disk: DiskId| self.agents.iter().flatten().any(|agent| agent.id.disk == disk);
         let mut ended = self.progress.agents_ended.iter();
-        let has_just_gone = ended.any(|(disk, at)| !is_running(*disk) && self.world.now < *at + STAY_FOR_ABSENT_HOST);
-        if has_just_gone { STAY_FOR_ABSENT_HOST } else { STAY_AFTER_NOTICE }
+        ended.any(|(disk, at)| !is_running(*disk) && self.world.now < *at + STAY_FOR_ABSENT_HOST)
+    }
+
+    fn stay_after_notice(&self) -> Duration {
+        if self.has_host_just_gone() { STAY_FOR_ABSENT_HOST } else { STAY_AFTER_NOTICE }
     }
 
     /// When a job that has stood still `since` then must have committed a step.
     fn deadline_to_resume(&self, since: Time) -> Time {
-        let since = since.max(self.progress.understaffed);
+        let since = since.max(self.progress.understaffed).max(self.progress.takeover_delayed);
         since + RESUME_WITHIN + self.world.copy_time.since(since)
     }
 
@@ -251,6 +262,10 @@ impl Cluster {
         let has_all_copies = self.check_lost_copies(steady && !ends)?;
         if ends {
             self.insist_on_stop();
+            let ledger = &self.world.ledgers[LedgerId::FLEET.0].state;
+            if ledger.finished && !ledger.recovering && self.leader().is_some() {
+                self.progress.seen_finished.get_or_insert(now);
+            }
             self.progress.is_done = self.progress.finished.len() == self.world.fleet().len();
         } else if steady && !drifting {
             let (running, is_store_whole) = (self.world.operator.running(), self.is_store_whole());
@@ -296,14 +311,13 @@ impl Cluster {
             return Ok(());
         }
         let why = status.waiting_for.unwrap_or(if status.leading { "nothing" } else { "a leader" }.into());
-        let awaits_successor = staff == 0
-            && status.store.is_none()
-            && !self.world.scenario.embedded
-            && oracle.notices.latest().is_some_and(|notice| now < notice + self.stay_after_notice());
+        let may_stay = oracle.notices.latest().is_some_and(|notice| now < notice + self.stay_after_notice())
+            || (status.finished && why.contains("to take a copy before") && self.has_host_just_gone());
+        let awaits_successor = staff == 0 && status.store.is_none() && !self.world.scenario.embedded && may_stay;
         if awaits_successor || (status.awaited == Some(Awaited::Workers) && now < calm + GATHER_WITHIN) {
             self.progress.understaffed = now;
         }
-        let deadline = self.deadline_to_resume(moved);
+        let deadline = self.deadline_to_resume(moved.max(self.progress.seen_finished.unwrap_or_default()));
         // A command that was refused has used up some of the time. The job must still name its wait before the deadline,
         // and keep doing so until the operator acts.
         let was_refused = matches!(self.world.operator.answer, Some(Answer::Refused(_)));

@@ -138,6 +138,8 @@ pub struct World {
     pub late_record_at: Time,
     /// When a stray copy of a claim last landed in a ledger, and so deposed a leader. The ledger's fault lasts until then.
     pub late_claim_at: Time,
+    /// When a stray copy of a pulse last landed in a ledger. A standby must take it for a live leader's.
+    pub late_pulse_at: Time,
     /// When a host last fetched something, or a worker last started, replayed a step, or may be taken to be loading.
     pub learning_until: Time,
     /// When the last fault ends that may keep sound machines from reaching the leader.
@@ -194,6 +196,7 @@ impl World {
             left_loop_after: None,
             late_record_at: Time::ZERO,
             late_claim_at: Time::ZERO,
+            late_pulse_at: Time::ZERO,
             learning_until: Time::ZERO,
             copy_time: CopyTime::default(),
             unsettled_until: Time::ZERO,

@@ -18,9 +18,8 @@ impl Notices {
         self.first.entry(whom.to_string()).or_insert(now);
     }
 
-    /// A worker leaves its loop as preempted.
-    pub fn obey(&mut self, now: Time, worker: WorkerId) {
-        if !self.first.contains_key(&worker.host.to_string()) {
+    pub fn ends_loop(&mut self, now: Time, worker: WorkerId) {
+        if self.first.contains_key(&worker.to_string()) && !self.first.contains_key(&worker.host.to_string()) {
             self.last_obeyed = Some(now);
         }
     }

@@ -37,6 +37,7 @@ impl Worker {
     pub(super) fn judge_outcome(&self, world: &mut World, rest: Rest) -> Result<(), Violation> {
         let (who, applied, until) = (name(&self.id), self.applied(), self.in_loop.until(&world.scenario));
         let has_reached = |step: Step| until.is_some_and(|until| step >= until);
+        world.oracle.notices.ends_loop(world.now, self.id);
         match self.machine.ended() {
             Some(Ending::Finished) => {
                 world.count("loops finished");
@@ -65,9 +66,6 @@ impl Worker {
             ending @ (Some(Ending::Preempted) | None) => {
                 let was_told = world.oracle.notices.since(self.id).is_some();
                 demand!(ending.is_none() || was_told, Contract, "{who} ends as preempted, and nobody told it to leave");
-                if was_told {
-                    world.oracle.notices.obey(world.now, self.id);
-                }
                 demand!(
                     rest != Rest::Ended,
                     Saved as WrongAnswer,
