@@ -50,9 +50,11 @@ impl FailedCopies {
     }
 }
 
-/// A member's links are tested by every step. But a newcomer's first may be waiting for this very copy.
+/// A member's links are tested by every step. But a newcomer's first may be waiting for its copy of the veterans' last.
 fn is_tested_by_steps(job: &JobState, host: HostId) -> bool {
-    job.membership.host(host).is_some_and(|members| members.workers().any(|worker| !job.newcomers.contains(&worker)))
+    let may_newcomers_step = job.pending.is_empty() || job.veteran_count() == 0;
+    let is_tested = |worker| may_newcomers_step || !job.newcomers.contains(&worker);
+    job.membership.host(host).is_some_and(|members| members.workers().any(is_tested))
 }
 
 /// Whether nobody waits for this host's copies.
