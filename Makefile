@@ -141,6 +141,11 @@ bench: build tools
 	benchmarks/peers/install.sh
 	PYTHONPATH=benchmarks $(BIN)/python -m peers $(ARGS)
 
+.PHONY: test-benchmarks
+# That the commands behind the manual's figures still run, at small sizes. As root.
+test-benchmarks: test-tools
+	$(BIN)/pytest -n 2 tests/benchmarks/test_benchmarks.py
+
 .PHONY: golden
 # Brings the golden bytes up to date after a deliberate change to a saved type or a message.
 golden:

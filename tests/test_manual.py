@@ -140,3 +140,19 @@ def test_every_link_leads_somewhere(page):
         if anchor:
             headings = re.findall(r"^#+ (.*)", target.read_text(), re.MULTILINE)
             assert anchor in [re.sub(r"[^\w -]", "", it.lower()).replace(" ", "-") for it in headings], (path, anchor)
+
+
+def test_every_make_target_in_the_manual_exists():
+    targets = {target for page in PAGES for target in re.findall(r"`make ([\w-]+)", page.read_text())}
+    assert "test" in targets and targets <= set(
+        re.findall(r"^([\w-]+):", (ROOT / "Makefile").read_text(), re.MULTILINE)
+    )
+
+
+def test_every_known_bug_has_an_expected_failure_or_says_that_it_has_none():
+    sources = "".join(path.read_text() for path in [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("tests/test_*.py")])
+    expected = "".join(item for item in sources.split("\n\n") if re.search(r"#\[should_panic|mark\.xfail", item))
+    section = (ROOT / "docs/limitations.md").read_text().split("\n## ")[1]
+    assert section.startswith("Known bugs")
+    bugs = [bug for bug in re.findall(r"^- .*", section, re.MULTILINE) if "no test" not in bug]
+    assert [bug for bug in bugs if not any(file in expected for file in re.findall(r"bugs/[\w-]+\.md", bug))] == []

@@ -22,7 +22,8 @@ kube-apiserver --etcd-servers http://127.0.0.1:2379 --cert-dir certificates --to
     --service-account-issuer local --service-account-key-file accounts.key \
     --service-account-signing-key-file accounts.key &
 timeout 120 sh -c 'until kubectl get --raw /readyz; do sleep 0.5; done'
-kube-controller-manager --kubeconfig "$KUBECONFIG" --controllers job,statefulset --leader-elect=false --secure-port 0 &
+kube-controller-manager --kubeconfig "$KUBECONFIG" --leader-elect=false --secure-port 0 \
+    --controllers job,statefulset,serviceaccount &
 """
 
 

@@ -95,8 +95,16 @@ def wait_for_steps_of_all_workers(cluster, start):
         cluster.wait_events("receipt", 3, timeout=120, pid=worker.pid)
 
 
+def manuals_command():
+    """It only asks whether the job would be accepted. This Slurm has two nodes, and no GPU."""
+    (line,) = [line for line in (ROOT / "deploy/README.md").read_text().splitlines() if line.startswith("sbatch")]
+    line = line.replace("--nodes 8 --gpus-per-node 8", "--test-only --nodes 2")
+    return [ROOT / word if word.startswith("deploy/") else word for word in line.split()]
+
+
 def train_through_requeues(cluster):
     slurm = Slurm(cluster)
+    slurm.command(*manuals_command())
     script, run = ROOT / "deploy/slurm/train.sbatch", cluster.dir / "shared run"
     job = slurm.command("sbatch", "--parsable", "--nodes=2", "--output=job.log", script, run, 2, *command_for(train))
 
