@@ -330,3 +330,71 @@ fn a_drifted_sole_survivor_that_has_relied_on_anothers_hash_gets_no_error() {
         job.run_until_committed(9);
     });
 }
+
+fn medium_state() -> Setup {
+    Setup { state_bytes: 96 << 20, ..twelve_hosts() }
+}
+
+/// Host 0 applies step 6 long before the others. Then these hosts die with their reports.
+fn rely_on_the_first_member(job: &mut Script, lost: &'static [usize]) {
+    job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
+    (1..12).for_each(|host| job.delay_worker(host, 0, ms(50)));
+    lose_with_their_hashes(job, lost);
+}
+
+#[test]
+fn only_the_first_member_hashes_a_medium_result_whole_and_nobody_replays() {
+    medium_state().play(|job| {
+        run_into_step_six(job);
+        let whole_hashes = job.count("results hashed whole by one of many members");
+        rely_on_the_first_member(job, &[0, 1, 3, 7]);
+        job.run_for(ms(300));
+        assert_eq!(job.count("results hashed whole by one of many members"), whole_hashes + 1);
+        // The oracle objects to any reload of a sound member.
+        job.expect_within(secs(5), "the job goes on", |job| job.committed() >= 9);
+    });
+}
+
+#[test]
+fn its_hash_shows_a_change_although_it_is_lost_with_the_hashers_and_the_leader() {
+    for loses_leader in [false, true] {
+        medium_state().play(|job| {
+            run_into_step_six(job);
+            survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
+            rely_on_the_first_member(job, &[0, 1, 3, 7]);
+            if loses_leader {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            expect_the_change_to_be_refused(job);
+        });
+    }
+}
+
+fn let_the_first_member_drift(lost: &'static [usize], is_changed: bool) {
+    Setup { timings: 4, ..medium_state() }.play(|job| {
+        run_into_step_six(job);
+        job.make_drift(0, 0);
+        survivors().filter(|_| is_changed).for_each(|host| job.make_change_state(host, 0, BLOCK));
+        rely_on_the_first_member(job, lost);
+        if is_changed {
+            return expect_the_change_to_be_refused(job);
+        }
+        job.run_until_committed(16);
+        assert_eq!(job.count("drifts healed"), u64::from(!lost.contains(&0)));
+    });
+}
+
+#[test]
+fn if_it_has_drifted_the_shares_overrule_it_and_it_hides_no_change() {
+    let_the_first_member_drift(&[], false);
+    let_the_first_member_drift(&[0, 1], false);
+    let_the_first_member_drift(&HASHERS, true);
+}
+
+/// A limit: journal/bugs/drift-taken-for-a-change.md.
+#[test]
+#[should_panic(expected = "the state was changed outside `apply`")]
+fn nobody_gets_an_error_if_it_has_drifted_and_the_hashers_of_a_block_are_lost() {
+    let_the_first_member_drift(&HASHERS, false);
+}
