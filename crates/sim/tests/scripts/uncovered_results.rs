@@ -335,11 +335,14 @@ fn medium_state() -> Setup {
     Setup { state_bytes: 96 << 20, ..twelve_hosts() }
 }
 
-/// Host 0 applies step 6 long before the others. Then these hosts die with their reports.
+/// Host 0 applies step 6 long before the others. Then these hosts die, and all but host 0 with their reports.
 fn rely_on_the_first_member(job: &mut Script, lost: &'static [usize]) {
     job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
     (1..12).for_each(|host| job.delay_worker(host, 0, ms(50)));
-    lose_with_their_hashes(job, lost);
+    lose_with_their_hashes(job, lost.strip_prefix(&[0]).unwrap_or(lost));
+    if lost.contains(&0) {
+        job.power_off_host(0);
+    }
 }
 
 #[test]
