@@ -17,3 +17,19 @@ in `crates/sim/tests/scripts/retention.rs`, which fail without the fix. Scenario
 
 **Review.** An independent review ran downloads of 60 to 80 s with two learners that began 12 s apart, with a leader that was restarted halfway, and without a store. Every learner joined.
 With a store, each read the state once.
+
+## A second cause: the size of the commit record
+An independent review found that a download still began again for ever if about 3,000 steps passed during it. A commit record describes every step that is held, in at most 256 KiB.
+Scenario 710 therefore passed only below about 34 steps a second.
+
+| option | outcome |
+| --- | --- |
+| A larger record | Not built. It only moves the limit, and an append may take 512 KiB. |
+| The learner fetches the log during its download | Not built. Each step has buffers of its own, so memory would set a limit of about 6,000 steps for that scenario. |
+| Both sides remember the descriptions | Chosen. The leader and the learner's host have seen them in earlier records, so nothing new is sent or saved. |
+
+**Fix.** When a record has to release a log that is still held, both keep its description in a `HeldLog`, by the same rule. The store keeps those objects while it has room. The bound in bytes is as before, and there is one of 50,000 steps.
+
+**Limits.** It needs a store, since hosts trim their disks by the record. A new leader doesn't know that part of the log, so the learner then begins again.
+
+**Test.** `a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_meanwhile`.

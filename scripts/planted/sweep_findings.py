@@ -30,4 +30,9 @@ SWEEP_FINDINGS = [
         [Edit("protocol/src/coordinator/shared/failed_copies.rs", "!job.newcomers.contains(&worker)", "true")],
         "the_step_that_admits_a_host_which_can_fetch_no_copy_is_committed",
     ),
+    scripted(
+        "hold-ends-with-its-description",
+        [Edit("protocol/src/held_log.rs", "commit.store.is_some() &&", "false &&")],
+        "a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_meanwhile",
+    ),
 ]

@@ -249,8 +249,7 @@ impl CommitRecord {
 
     /// A step that is still in the log.
     pub fn logged(&self, step: Step) -> Option<&Arc<AgreedStep>> {
-        let steps = &self.segment_of(step)?.steps;
-        steps.get(usize::try_from(step.0.checked_sub(steps.first()?.step.0)?).ok()?)
+        self.segment_of(step)?.step(step)
     }
 
     /// The members' hash of the state after `step`, which `attempt` has agreed, if this record has it.

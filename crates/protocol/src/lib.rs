@@ -18,6 +18,7 @@ pub mod format;
 pub mod frame;
 pub mod grid;
 pub mod hash_archive;
+mod held_log;
 pub mod host;
 pub mod ids;
 mod invariants;

@@ -204,6 +204,10 @@ pub struct PlacedShard {
 }
 
 impl Segment {
+    pub fn step(&self, step: Step) -> Option<&Arc<AgreedStep>> {
+        self.steps.get(usize::try_from(step.0.checked_sub(self.steps.first()?.step.0)?).ok()?)
+    }
+
     /// A new id for a segment that ends at `last`. It holds the lead of that step over the `committed` one, which the
     /// window keeps small. So the names in a store show which steps were committed, even if their records are lost.
     pub fn new_id(last: Step, committed: Step, random: u64) -> u64 {

@@ -156,7 +156,8 @@ impl Host {
 
     pub(super) fn handle_committed(&mut self) {
         self.witness.handle_committed();
-        self.cx.committed = self.cx.job.commit.clone();
+        let before = std::mem::replace(&mut self.cx.committed, self.cx.job.commit.clone());
+        self.supply.handle_committed(&self.cx, &before);
         self.trim();
         self.archive_hashes();
         self.tend_workers();

@@ -11,7 +11,7 @@ use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind};
 use instep_protocol::piece::{ExportHold, ObjectName, PieceKind};
 use instep_protocol::status::WorkerState;
-use instep_sim::script::{Awaited, LedgerBackup, Request, Script, Setup, StoreContents, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Request, Route, Script, Setup, StoreContents, ms, secs};
 
 const REFUSED: &str = "writes that a full store refused";
 
@@ -142,6 +142,35 @@ fn snapshots_that_no_learner_reads_are_deleted_and_do_not_end_a_hold() {
             assert_eq!(job.count("snapshots loaded"), before + 1);
         },
     );
+}
+
+/// See journal/bugs/710-slow-download-starts-again.md.
+#[test]
+fn a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_meanwhile() {
+    const STATE: u64 = 100 << 20;
+    let setup = Setup { hosts: 1, late_hosts: 1, store: true, state_bytes: STATE, ..Setup::default() };
+    for does_leader_change in [false, true] {
+        Setup { compute: ms(10), finish: Finish::Advance, steady: true, timings: 1, ..setup.clone() }.play(|job| {
+            job.run_steps(5);
+            let (loads, first) = (job.count("snapshots loaded"), job.committed());
+            let line = job.make_line_thin(Route::Hosts, STATE / 100, Duration::ZERO);
+            job.start_host(1);
+            job.expect_within(secs(95), "the record has released its log", |job| {
+                job.ledger().commit.keep_from.0 > first
+            });
+            assert_eq!(job.count("snapshots loaded"), loads);
+            if does_leader_change {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+                job.run_for(secs(20));
+                job.end(line);
+            }
+            job.expect_within(secs(90), "the learner is admitted", |job| job.ledger().membership.len() == 2);
+            assert_eq!(job.count("snapshots loaded"), loads + 1);
+            let admitted = job.committed();
+            job.run_until("nothing is held", |job| job.store().objects.keys().all(|name| name.step.0 >= admitted));
+        });
+    }
 }
 
 #[test]

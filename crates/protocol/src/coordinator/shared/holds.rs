@@ -1,23 +1,17 @@
 //! Holds: what is kept for learners and exports after a newer snapshot has replaced it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
+use crate::held_log::{HeldLog, MOST_LOG_DESCRIPTION, most_held_bytes};
 use crate::piece::ExportHold;
-use crate::saved::Manifest;
+use crate::saved::{Manifest, Segment};
 use crate::{Step, Time, encoded_len};
 
-/// Holds keep at most this many times the state, or the largest step if that is larger. A learner that can catch up at
-/// all downloads faster than the log grows, so it needs the log of one snapshot interval, and of its own loading.
-const HELD_STATES: u64 = 6;
-/// A small job's learners wait for round trips and for the user's setup, not for bytes.
-const LEAST_HELD_BYTES: u64 = 512 << 20;
-/// Every commit record describes the log that is kept, in at most this many bytes.
-const MOST_LOG_DESCRIPTION: usize = 256 << 10;
 /// A host's lease counts until its heartbeats have stayed away for this long.
 const LEASE_LASTS: Duration = ms(3_000);
 /// An export's hold expires when we have seen no progress for this long. No other clock than ours is involved.
@@ -34,11 +28,7 @@ pub struct Holds {
     replaced: Vec<Arc<Manifest>>,
     /// The steps and ids of those that nobody read, and that have gone although the log from before them is kept.
     skipped: BTreeSet<(Step, u64)>,
-}
-
-fn most_held_bytes(state_bytes: u64, commit: &CommitRecord) -> u64 {
-    let steps = commit.log.iter().flat_map(|segment| &segment.steps).map(|step| step.bytes());
-    steps.fold(state_bytes, u64::max).saturating_mul(HELD_STATES).max(LEAST_HELD_BYTES)
+    older_log: HeldLog,
 }
 
 impl Holds {
@@ -79,7 +69,7 @@ impl Holds {
     }
 
     /// The oldest of the `held` steps that is within the bounds once `manifest` replaces the snapshot of `commit`.
-    /// Whoever wants an older one starts again from the new snapshot.
+    /// Whoever wants an older one starts again from the new snapshot, unless a [`HeldLog`] takes over.
     pub fn keep_from(
         &self,
         commit: &CommitRecord,
@@ -99,6 +89,11 @@ impl Holds {
         // One step of slack, for a learner whose lease is still on its way.
         let slack = Step(manifest.step.0.saturating_sub(1));
         let oldest = held.range(commit.keep_from..).copied().find(is_affordable);
+        // The learner's host must have seen every segment in some record before that is released.
+        let previous = commit.snapshot.as_ref().map(|snapshot| snapshot.step).filter(|previous| {
+            held.range(..previous).next().is_some() && self.older_log.may_take_over(commit) && is_affordable(previous)
+        });
+        let oldest = oldest.into_iter().chain(previous).min();
         oldest.map_or(slack, |oldest| oldest.min(slack)).max(commit.keep_from).min(manifest.step)
     }
 
@@ -110,6 +105,18 @@ impl Holds {
     /// The ids of the snapshots that are released although their steps are not.
     pub fn skipped(&self) -> BTreeSet<u64> {
         self.skipped.iter().map(|(_, id)| *id).collect()
+    }
+
+    /// The ids of the segments and snapshots that are held although the `committed` record has released their steps.
+    pub fn held_beyond(&self, committed: &CommitRecord) -> impl Iterator<Item = u64> {
+        let snapshots = self.replaced.iter().filter(|snapshot| snapshot.step < committed.keep_from);
+        self.older_log.segments().map(|segment| segment.id).chain(snapshots.map(|snapshot| snapshot.id))
+    }
+
+    /// The committed record has taken the place of `before`. Returns released segments that are no longer held.
+    pub fn follow_log(cx: &mut Context, before: &CommitRecord) -> VecDeque<Arc<Segment>> {
+        let leases = Self::steps(cx);
+        cx.holds.older_log.follow(before, &cx.committed, leases)
     }
 
     /// A committed record has replaced this snapshot. Returns the snapshots that are no longer kept.
@@ -128,7 +135,10 @@ impl Holds {
         self.skipped.retain(|(step, _)| *step >= committed.keep_from);
         self.replaced.extend(old);
         // A later one is of steps that an operator has given up.
-        let is_kept = |snapshot: &Manifest| (committed.keep_from..=committed.step).contains(&snapshot.step);
+        let is_kept = |snapshot: &Manifest| {
+            (committed.keep_from..=committed.step).contains(&snapshot.step)
+                || self.older_log.step(snapshot.step.next()).is_some()
+        };
         gone.extend(self.replaced.extract_if(.., |snapshot| !is_kept(snapshot)));
         gone
     }
@@ -137,7 +147,7 @@ impl Holds {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::saved::{AgreedStep, Extent, Segment};
+    use crate::saved::{AgreedStep, Extent};
 
     const STATE: u64 = 15_800_000_000;
     const STEP: u64 = 5_260_000_000;

@@ -12,6 +12,8 @@ use self::from_members::FromMembers;
 use self::relaying::Relaying;
 use super::live::{LiveSteps, PASSING};
 use crate::clock::ms;
+use crate::commit::CommitRecord;
+use crate::held_log::HeldLog;
 use crate::host::{Action, Context, Keep, Wanted};
 use crate::job_state::JobState;
 use crate::lineage::Shared;
@@ -93,6 +95,7 @@ pub struct Supply {
     progressed: Time,
     /// The oldest state that the leader is asked to keep the log for.
     pub lease: Option<Step>,
+    older_log: HeldLog,
     live: LiveSteps,
     from_members: FromMembers,
     relaying: Relaying,
@@ -155,12 +158,29 @@ impl Supply {
 
     /// Lets go of whatever a new leader's history doesn't share with the last one's.
     pub fn keep_shared(&mut self, shared: Shared) {
+        if shared != Shared::Everything {
+            self.older_log = HeldLog::default();
+        }
         self.keep_frozen_if(|step| shared.includes(Some(step)));
         self.live.retain(|step| shared.includes(Some(step)));
         self.steps.retain(|step, _| shared.includes(Some(*step)));
         self.interrupted.retain(|step, _| shared.includes(Some(*step)));
         self.gaps.retain(|step| shared.includes(Some(*step)));
         self.image.take_if(|(manifest, _)| !shared.includes(Some(manifest.step)));
+    }
+
+    /// The committed record has taken the place of `before`.
+    pub fn handle_committed(&mut self, cx: &Context, before: &CommitRecord) {
+        self.older_log.follow(before, &cx.committed, self.lease);
+    }
+
+    /// A committed step that can still be fetched from the log.
+    fn logged<'a>(&'a self, cx: &'a Context, step: Step) -> Option<&'a Arc<AgreedStep>> {
+        cx.committed.logged(step).or_else(|| self.older_log.step(step))
+    }
+
+    fn replays_from(&self, cx: &Context, state: Step) -> bool {
+        state == cx.committed.step || self.logged(cx, state.next()).is_some()
     }
 
     /// Fetches what a worker with the state after `state` needs, and returns the first of it that is here.
@@ -175,8 +195,7 @@ impl Supply {
             let shortcut = cx.job.finished
                 || self.has_gap(state, newest.step)
                 || (may_skip && newest.step.0.saturating_sub(state.0) > WORTH_LOADING);
-            let has_next =
-                state > cx.committed.step || cx.committed.replays_from(state) || self.has_live_step_after(state);
+            let has_next = state > cx.committed.step || self.replays_from(cx, state) || self.has_live_step_after(state);
             has_next && !(shortcut && newest.step > state)
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
@@ -202,7 +221,7 @@ impl Supply {
     fn need_steps_after(&mut self, cx: &mut Context, from: Step) {
         let released = cx.released();
         for step in (1..=depth(&cx.job)).map(|ahead| Step(from.0.saturating_add(ahead))) {
-            let known = if step <= cx.committed.step { cx.committed.logged(step) } else { cx.job.step(step) };
+            let known = if step <= cx.committed.step { self.logged(cx, step) } else { cx.job.step(step) };
             let Some(known) = known.or(self.live.get(step)).filter(|_| step <= released).cloned() else { break };
             self.need_step(cx, known);
         }
@@ -235,7 +254,7 @@ impl Supply {
         if awaits_relays || self.live.is_arriving(cx, step.step) {
             return;
         }
-        let is_saved = step.step <= cx.committed.step && cx.committed.logged(step.step).is_some();
+        let is_saved = step.step <= cx.committed.step && self.logged(cx, step.step).is_some();
         // Only a step that has failed waits. Another worker may be replaying the part of the log that is there.
         let has_just_failed = self.interrupted.contains_key(&step.step) && cx.now < self.retry_at;
         if self.steps.contains_key(&step.step) || if is_saved { has_just_failed } else { cx.now < self.look_again_at } {
@@ -286,9 +305,8 @@ impl Supply {
     fn need_image(&mut self, cx: &mut Context, newest: &Arc<Manifest>, state: Option<Step>) -> Step {
         self.image_needed = true;
         let serves = |held: &Manifest| {
-            let useful = Some(held.step) > state
-                && cx.committed.replays_from(held.step)
-                && !self.has_gap(held.step, newest.step);
+            let useful =
+                Some(held.step) > state && self.replays_from(cx, held.step) && !self.has_gap(held.step, newest.step);
             held.id == newest.id || (useful && !cx.job.finished)
         };
         // A snapshot that can't be read may have been replaced for that very reason.
@@ -340,7 +358,8 @@ impl Supply {
         let mut pieces: Vec<Location> = match &what {
             Wanted::Snapshot(manifest) => manifest.locations().collect(),
             Wanted::Step(wanted) => {
-                let all = cx.committed.segment_of(wanted.step).into_iter().flat_map(|segment| segment.locations());
+                let segment = cx.committed.segment_of(wanted.step).or_else(|| self.older_log.segment_of(wanted.step));
+                let all = segment.into_iter().flat_map(|segment| segment.locations());
                 all.filter(|location| location.key.step == wanted.step).collect()
             }
         };
@@ -388,7 +407,7 @@ impl Supply {
             // An image that has arrived and been replaced would hold the log, although no worker is there to apply it.
             let is_replaced = |held: &Manifest| cx.committed.snapshot.as_ref().is_some_and(|it| it.step > held.step);
             let stale = self.image.as_ref().is_some_and(|(held, here)| {
-                !cx.committed.replays_from(held.step) || (*here && self.asked.is_empty() && is_replaced(held))
+                !self.replays_from(cx, held.step) || (*here && self.asked.is_empty() && is_replaced(held))
             });
             if !stale || last {
                 self.next(cx, None);
@@ -472,7 +491,7 @@ impl Supply {
                 self.gaps.remove(&commit.step);
                 self.interrupted.remove(&commit.step);
             }
-            self.gaps.retain(|gap| *gap > cx.committed.keep_from);
+            self.gaps.retain(|gap| *gap > cx.committed.keep_from || self.older_log.step(*gap).is_some());
             if cx.now >= self.retry_at && (self.gaps.is_empty() || matches!(what, Wanted::Snapshot(_))) {
                 self.tries /= 2;
             }

@@ -124,6 +124,7 @@ impl Deleter {
         self.has_snapshot = true;
         cx.room.handle_committed(snapshot.bytes);
         let read = Holds::being_read(cx);
+        let unheld = Holds::follow_log(cx, before);
         let mut snapshots = cx.holds.handle_replaced(before.snapshot.clone(), &committed, &read);
         snapshots.extend_from_slice(cx.holds.replaced());
         // Disks are trimmed by step, which would keep these for as long as the hold lasts.
@@ -133,6 +134,7 @@ impl Deleter {
             cx.send_to_all(ToHost::DiscardSnapshots(skipped));
         }
         self.set_fallback(cx, Fallback::Previous { record: Box::new(before.clone()), snapshots });
+        self.delete(cx, unheld.iter().flat_map(parts), &[]);
         cx.room.handle_snapshot();
     }
 

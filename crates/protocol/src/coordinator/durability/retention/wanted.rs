@@ -28,6 +28,8 @@ enum Reason {
     Export,
     /// A newer snapshot has replaced it, and a learner may still be reading it.
     Learner,
+    /// The same, although the record has had to release it. See `held_log.rs`.
+    SlowLearner,
 }
 
 /// How long the store keeps an object. The longest of its reasons counts.
@@ -50,7 +52,7 @@ pub enum OnDisks {
     Always,
 }
 
-const RULES: [(Reason, InStore, OnDisks); 9] = [
+const RULES: [(Reason, InStore, OnDisks); 10] = [
     (Reason::Saving, InStore::Always, OnDisks::UntilReleased),
     (Reason::Proposed, InStore::Always, OnDisks::UntilReleased),
     (Reason::Committed, InStore::Always, OnDisks::UntilReleased),
@@ -60,6 +62,7 @@ const RULES: [(Reason, InStore, OnDisks); 9] = [
     (Reason::Probe, InStore::Always, OnDisks::Never),
     (Reason::Export, InStore::WhileThereIsRoom, OnDisks::Always),
     (Reason::Learner, InStore::UntilReleased, OnDisks::UntilReleased),
+    (Reason::SlowLearner, InStore::WhileThereIsRoom, OnDisks::Never),
 ];
 
 /// The list as of now. Its entries are ids, and an id that has gone out of use never comes back.
@@ -92,6 +95,7 @@ impl<'a> Wanted<'a> {
             Reason::Fallback => self.fallback.into_iter().flat_map(needed_by).collect(),
             Reason::Probe => probes(cx).collect(),
             Reason::Export => cx.holds.exported(cx.now, committed).into_iter().collect(),
+            Reason::SlowLearner => cx.holds.held_beyond(committed).collect(),
             Reason::Learner => {
                 let snapshots = cx.holds.replaced().iter().map(|snapshot| snapshot.id);
                 committed.log.iter().map(|segment| segment.id).chain(snapshots).collect()
