@@ -13,7 +13,7 @@ use crate::{Step, encoded_len};
 
 /// Holds keep at most this many times the state, or the largest step if that is larger. A learner that can catch up at
 /// all downloads faster than the log grows, so it needs the log of one snapshot interval, and of its own loading.
-const HELD_STATES: u64 = 6;
+pub const HELD_STATES: u64 = 6;
 /// A small job's learners wait for round trips and for the user's setup, not for bytes.
 const LEAST_HELD_BYTES: u64 = 512 << 20;
 /// Every commit record describes the log that it keeps, in at most this many bytes.

@@ -147,6 +147,7 @@ impl Holds {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::held_log::HELD_STATES;
     use crate::saved::{AgreedStep, Extent};
 
     const STATE: u64 = 15_800_000_000;
