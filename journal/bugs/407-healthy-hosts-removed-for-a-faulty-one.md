@@ -35,3 +35,6 @@ took 39 s. A host now asks by way of a relay only if no payload is part of the w
 steps whose bytes take 8.7 s then took 9.0 to 9.2 s. That test's case with three hosts fails without this.
 
 A further review cut one or two links among three and five hosts, also with 2% of all other packets lost. The relays still carried the chunks, nobody was removed, and no step stood still for a second.
+
+**A tie is decided by the pings.** Under `INSTEP_SIM_PERTURB=3`, both ends of a link had failed equally often, and the healthy one was removed for its higher id, although both others had reported that the faulty one answered no ping.
+Those reports now break the tie. `among_three_members_no_healthy_host_is_removed_for_one_that_is_cut_off` passes under all twelve perturbations since.

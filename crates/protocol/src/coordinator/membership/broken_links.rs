@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::failure_detector;
 use super::failure_detector::FailureDetector;
+use super::link_reports::LinkReports;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::job_state::{Cause, JobState};
@@ -145,8 +146,8 @@ impl BrokenLinks {
     /// | --- | --- |
     /// | a newcomer, and one of several hosts that have taken a step together | the newcomer |
     /// | a newcomer, and the only host that took the last step, in a job without a store | the newcomer |
-    /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed since the last step, then with more that have failed at all, then the one that more removed hosts have yet to reach, then the newcomer, then the higher id |
-    pub fn separate(&mut self, cx: &mut Context, detector: &mut FailureDetector) -> Proposal {
+    /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed since the last step, then with more that have failed at all, then the one that more removed hosts have yet to reach, then the newcomer, then the one that more hosts have lately not reached, then the higher id |
+    pub fn separate(&mut self, cx: &mut Context, detector: &mut FailureDetector, reports: &LinkReports) -> Proposal {
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         let mut broken: Vec<Link> = self.failing.iter().copied().filter(|link| self.is_broken(*link)).collect();
         let unmended = count_by_host(self.failing.iter().chain(self.unmended()));
@@ -164,7 +165,8 @@ impl BrokenLinks {
         loop {
             let ends = broken.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]).filter(may_go);
             let Some((out, other)) = ends.max_by_key(|(host, _)| {
-                (unmended.get(host), fresh.get(host), failures.get(host), missed_by(cx, *host), is_new(host), *host)
+                let links = (unmended.get(host), fresh.get(host), failures.get(host));
+                (links, missed_by(cx, *host), is_new(host), reports.recent_complaints_about(*host), *host)
             }) else {
                 return proposal;
             };

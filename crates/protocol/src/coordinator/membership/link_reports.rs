@@ -104,6 +104,11 @@ impl LinkReports {
         self.standing.keys().next().copied()
     }
 
+    /// How many hosts have lately not reached this one, also by a ping that held nothing up.
+    pub fn recent_complaints_about(&self, host: HostId) -> usize {
+        self.recent.keys().filter(|complaint| complaint.about == host).count()
+    }
+
     pub fn failed_links(&self) -> impl Iterator<Item = Complaint> {
         self.standing.iter().filter(|(_, standing)| standing.is_about_link).map(|(complaint, _)| *complaint)
     }

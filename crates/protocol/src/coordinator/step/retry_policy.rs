@@ -140,10 +140,10 @@ impl RetryPolicy {
         let mut proposal = match (&cause, verdict) {
             (Cause::BrokenLink(_), Some(Verdict::Split(outside))) if outside.is_empty() => {
                 self.links.handle_relapse(cx.now);
-                self.links.separate(cx, detector)
+                self.links.separate(cx, detector, &self.link_reports)
             }
             (Cause::BrokenLink(_), Some(Verdict::Split(outside))) => self.links.cut_off(cx, detector, &outside),
-            (Cause::BrokenLink(_), _) => self.links.separate(cx, detector),
+            (Cause::BrokenLink(_), _) => self.links.separate(cx, detector, &self.link_reports),
             _ => Proposal { changes: cx.job.epoch(), ..Proposal::default() },
         };
         for worker in self.aborts.take_failed(&cx.job, detector.ready_learners(cx).count()) {
