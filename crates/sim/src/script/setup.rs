@@ -93,6 +93,8 @@ pub struct Setup {
     /// No step or message takes ten times its usual time, and no loop leaves in the middle of a step, as one now and then
     /// does. For a script that would otherwise meet another case than its own.
     pub steady: bool,
+    /// The script's figures hold for its own `compute` and a latency of 1 ms, so a perturbation changes neither.
+    pub fixed_pace: bool,
     /// With how many sets of random delays the script is played.
     pub timings: u64,
 }
@@ -133,6 +135,7 @@ impl Default for Setup {
             prefers_frozen_states: false,
             cold: false,
             steady: false,
+            fixed_pace: false,
             timings: 4,
         }
     }
@@ -199,6 +202,7 @@ impl Setup {
 
     fn scenario(&self, perturbation: &Perturbation) -> Scenario {
         const WORDS: u64 = 4;
+        let perturbation = if self.fixed_pace { &Perturbation::numbered(0) } else { perturbation };
         let members = self.hosts as u32 * self.workers_per_host;
         Scenario {
             crews: vec![self.workers_per_host; self.hosts + self.spares + self.late_hosts],

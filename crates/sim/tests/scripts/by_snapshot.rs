@@ -58,7 +58,7 @@ fn measure(job: &mut Script, time: Duration) -> (u64, Duration) {
 
 #[test]
 fn a_store_with_a_third_of_the_logs_rate_does_not_slow_the_steps() {
-    setup().play(|job| {
+    Setup { fixed_pace: true, ..setup() }.play(|job| {
         let (unhindered, _) = measure(job, secs(30));
         assert!(is_by(job, SavedBy::Log));
         slow_down(job);

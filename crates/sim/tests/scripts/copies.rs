@@ -121,7 +121,7 @@ fn a_lone_disk_that_is_full_is_at_risk_and_not_lost() {
 
 #[test]
 fn a_spare_that_cannot_reach_the_member_is_left_out_until_it_can() {
-    Setup { hosts: 1, spares: 2, ..Setup::default() }.play(|job| {
+    Setup { hosts: 1, spares: 2, fixed_pace: true, ..Setup::default() }.play(|job| {
         job.run_for(secs(2));
         let cut = job.cut(&[Node::Host(2)], &[Node::Host(0), Node::Host(1)]);
         let before = job.committed();
@@ -235,7 +235,7 @@ fn nothing_is_committed_with_one_copy_on_a_member_that_nothing_reaches() {
 
 #[test]
 fn a_spare_that_is_cut_off_keeps_its_snapshot_for_half_a_minute_while_steps_go_on() {
-    Setup { hosts: 2, spares: 1, state_bytes: 64, timings: 2, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, spares: 1, state_bytes: 64, timings: 2, fixed_pace: true, ..Setup::default() }.play(|job| {
         job.run_for(secs(2));
         let order = job.intercept("the order to copy a snapshot", is_copy_of_snapshot);
         job.cut(&[Node::Host(0), Node::Host(1)], &[Node::Host(2)]);

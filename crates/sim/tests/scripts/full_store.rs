@@ -26,7 +26,7 @@ fn with_a_store() -> Setup {
 #[test]
 fn a_fence_has_room_of_its_own() {
     for is_ledger_lost in [false, true] {
-        with_a_store().play(|job| {
+        Setup { fixed_pace: true, ..with_a_store() }.play(|job| {
             fill_with_an_uncommitted_snapshot(job);
             if is_ledger_lost {
                 job.restore_ledger(LedgerBackup::EMPTY);

@@ -127,7 +127,8 @@ fn a_repair_goes_on_if_one_member_flushes_and_the_others_have_hashed_for_another
         job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace"));
         let last = job.committed();
         job.release(puts);
-        job.expect_within(secs(15), "the job goes on", |job| job.committed() > last + 3);
+        job.expect_within(secs(13), "the loss is repaired", |job| job.committed() > last);
+        job.expect_within(secs(5), "the job goes on", |job| job.committed() > last + 3);
         job.settle();
     });
 }

@@ -378,7 +378,7 @@ fn a_member_that_hashes_all_of_a_large_result_because_hashes_are_late_is_not_rem
         let hashes =
             job.hold(|request| matches!(request, Request::ToCoordinator { message: ToLeader::Hashed { .. }, .. }));
         job.run_until("a hash is on its way", |job| job.is_holding(hashes));
-        let (epoch, agreed) = (job.ledger().epoch(), job.ledger().agreed);
+        let (epoch, agreed) = (job.ledger().epoch(), agreed.next().next());
         job.run_until("the step is applied", |job| (0..8).all(|host| job.applied_on(host)[0] == agreed));
         let pause = job.pause_coordinator(0);
         job.release(hashes);

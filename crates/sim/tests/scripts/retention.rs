@@ -225,16 +225,18 @@ fn a_starting_leader_makes_room_for_its_fence() {
 fn steps_leave_room_for_a_snapshot_where_the_free_space_is_known() {
     const STATE: u64 = 2 << 20;
     for finish in [Finish::Commit, Finish::Advance] {
-        Setup { store: true, state_bytes: STATE, compute: ms(20), finish, ..Setup::default() }.play(|job| {
-            // Two snapshots, the reserve for records, and the log of a few seconds. A snapshot is due once a minute.
-            job.limit_store(3 * STATE + 20_000, true);
-            job.kill_coordinator(0);
-            job.start_coordinator(0);
-            let most = most(job, secs(30), stored);
-            assert!(job.snapshot() > Some(300) && most < 2 * STATE + 30_000, "{:?} {most}", job.snapshot());
-            assert_eq!(job.count(REFUSED), 0);
-            job.settle();
-        });
+        Setup { store: true, state_bytes: STATE, compute: ms(20), finish, fixed_pace: true, ..Setup::default() }.play(
+            |job| {
+                // Two snapshots, the reserve for records, and the log of a few seconds. A snapshot is due once a minute.
+                job.limit_store(3 * STATE + 20_000, true);
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+                let most = most(job, secs(30), stored);
+                assert!(job.snapshot() > Some(300) && most < 2 * STATE + 30_000, "{:?} {most}", job.snapshot());
+                assert_eq!(job.count(REFUSED), 0);
+                job.settle();
+            },
+        );
     }
 }
 

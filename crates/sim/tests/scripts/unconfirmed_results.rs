@@ -9,6 +9,8 @@ use instep_protocol::message::{Command, DecisionKind, ToHost, ToLeader};
 use instep_sim::script::{Awaited, Ongoing, Request, Route, Script, Setup, ms, secs};
 
 const LARGE: u64 = 64 << 20;
+/// More steps than a trial read keeps in memory, and too few to make a snapshot due.
+const LONG_LOG: u64 = 1_040;
 const REPLAYS: &str = "only one member has hashed the last step's result";
 const DISPUTES: &str = "workers disagree about the last step's result";
 
@@ -858,8 +860,15 @@ fn the_workers_timeout_does_not_run_while_the_saved_data_is_being_read() {
 
 /// The other members hang in the step after `steps`. Their disks are lost once the survivor has dropped its state.
 fn lose_the_log_during_the_replay(steps: u64) {
-    let setup =
-        Setup { hosts: 5, state_bytes: 16 << 30, compute: ms(20), steady: true, timings: 2, ..Setup::default() };
+    let setup = Setup {
+        hosts: 5,
+        state_bytes: 16 << 30,
+        compute: ms(20),
+        steady: true,
+        timings: 2,
+        fixed_pace: true,
+        ..Setup::default()
+    };
     // Several steps share a segment, so that a long log is no reason for a snapshot.
     Setup { finish: Finish::Advance, disk_delay: ms(100), ..setup }.play(|job| {
         job.run_until_committed(steps);
@@ -881,12 +890,12 @@ fn a_host_keeps_the_log_that_it_has_read_until_its_worker_has_replayed_it() {
 
 #[test]
 fn so_it_does_if_the_log_is_long() {
-    lose_the_log_during_the_replay(1_100);
+    lose_the_log_during_the_replay(LONG_LOG);
 }
 
 /// Returns the fault that the survivor's disk suffers while its host reads a long log.
 fn read_a_long_log(job: &mut Script, fault: Fault) -> Ongoing {
-    job.run_until_committed(1_100);
+    job.run_until_committed(LONG_LOG);
     let agreed = job.ledger().agreed;
     job.run_until("the next step is agreed", |job| job.ledger().agreed > agreed);
     (1..5).for_each(|host| _ = job.pause_worker(host, 0));
@@ -894,8 +903,15 @@ fn read_a_long_log(job: &mut Script, fault: Fault) -> Ongoing {
 }
 
 fn with_a_long_log() -> Setup {
-    let setup =
-        Setup { hosts: 5, state_bytes: 16 << 30, compute: ms(20), steady: true, timings: 1, ..Setup::default() };
+    let setup = Setup {
+        hosts: 5,
+        state_bytes: 16 << 30,
+        compute: ms(20),
+        steady: true,
+        timings: 1,
+        fixed_pace: true,
+        ..Setup::default()
+    };
     Setup { finish: Finish::Advance, disk_delay: ms(100), ..setup }
 }
 
@@ -1076,7 +1092,7 @@ fn a_sound_survivor_goes_on_with_the_only_host_that_restarts_even_if_that_crashe
 fn no_step_is_lost_if_a_sound_survivor_or_the_restarted_hosts_go_for_good_meanwhile() {
     for setup in jobs_that_lack_a_piece() {
         for delay in [1_000, 2_000, 4_000] {
-            Setup { late_hosts: 1, ..setup.clone() }.play(|job| {
+            Setup { late_hosts: 1, fixed_pace: true, ..setup.clone() }.play(|job| {
                 let hosts = kill_all_but_the_survivor(job, false);
                 job.start_host(1);
                 job.run_for(ms(delay));
