@@ -132,7 +132,7 @@ BEHIND = [
     )
 ]
 NO_AUDITS = [
-    Edit(AUDIT, "window: hash(self.window)", "window: hash(0..0)"),
+    Edit(AUDIT, "hash(self.window())", "hash(0..0)"),
     Edit(AUDIT, "share_hash: hash(self.share_blocks)", "share_hash: hash(0..0)"),
     Edit("protocol/src/worker/mod.rs", "compares.then_some(saved)", "compares.then_some(saved).filter(|_| false)"),
 ]
