@@ -40,7 +40,8 @@ Nobody waits for the sum of a small state, so among many hosts the leader no lon
 Such a member compares its whole hash only when the shares change, since until then nobody is lost.
 
 A snapshot whose hashers contradict an earlier hash that has only one voter is a tie, which a replay decides (`Proof::tie_with`). Our first three scripts for it never reached it, since they lost every hasher
-of the block. It takes one that reports and is lost afterwards (`nor_does_it_if_one_of_the_lost_hashers_had_reported`).
+of the block. It takes one that reports and is lost afterwards, and a snapshot that is ordered only after the loops have run. The script for that
+[found a gap in the rule](bugs/changed-snapshot-of-removed-members.md), and fails without the rule.
 
 A worker whose last hash took over 0.4 ms tells its agent that it has submitted everything before it hashes again, so the last round runs beside that hash.
 That could gain 0.7 ms in medium.toml, which our runs can't resolve (389 ms without, 387 to 393 with). At 15.8 GB that hash takes about 23 ms, by arithmetic.

@@ -209,6 +209,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [K29, K30, K32: Three broken promises after several faults around a takeover](k29-k30-k32-takeovers.md)
 - [K31, K34, K37: Seeds that had not been traced](k31-k34-k37-seeds-that-were-not-traced.md)
 - [K33: Workers load the state again without need, after a takeover](k33-needless-reloads.md)
+- [A loop's change after the last step got into the last snapshot](changed-snapshot-of-removed-members.md)
 - [A healthy host reloaded because it alone had heard of a step](released-step-on-a-late-host.md)
 - [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md)
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)

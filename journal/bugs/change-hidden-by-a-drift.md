@@ -13,6 +13,6 @@ A snapshot is compared with the same set (`Proof::tie_with`).
 **What is left.** If that was the last step, and no hash of the block was reported, the member that had drifted replays it rightly. The changed states of the others then outvote it, and it loads once more.
 Those states prove no snapshot, since each differs from its own whole hash. The script ends at that reload, so we have not seen how such a job ends.
 
-**Test.** `a_drift_in_the_same_step_hides_no_change` in `crates/sim/tests/scripts/uncovered_results.rs` fails without the fix. The script after it has the last snapshot, and the next is the expected failure.
+**Test.** `a_drift_in_the_same_step_hides_no_change` in `crates/sim/tests/scripts/uncovered_results.rs` fails without the fix. The script after it has the last snapshot, and passes either way. The next is the expected failure.
 
 **Cost.** Nothing in a calm step. If every survivor drifts in the step in which the others are lost, they now get the needless error even if they drift differently.

@@ -133,7 +133,7 @@ BEHIND = [
 ]
 NO_AUDITS = [
     Edit(AUDIT, "hash(self.window())", "hash(0..0)"),
-    Edit(AUDIT, "share_hash: hash(self.share_blocks)", "share_hash: hash(0..0)"),
+    Edit(AUDIT, "hash(self.share_blocks())", "hash(0..0)"),
     Edit("protocol/src/worker/mod.rs", "compares.then_some(saved)", "compares.then_some(saved).filter(|_| false)"),
 ]
 

@@ -281,7 +281,11 @@ impl Audit {
     }
 
     pub fn of_hosts(&self, is_kept: impl Fn(HostId) -> bool) -> Self {
-        let kept = self.by_worker.iter().filter(|(worker, _)| is_kept(worker.host));
+        self.of_workers(|worker| is_kept(worker.host))
+    }
+
+    pub fn of_workers(&self, is_kept: impl Fn(WorkerId) -> bool) -> Self {
+        let kept = self.by_worker.iter().filter(|(worker, _)| is_kept(**worker));
         Self { by_worker: kept.map(|(worker, hashes)| (*worker, *hashes)).collect() }
     }
 

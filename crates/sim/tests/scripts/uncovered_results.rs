@@ -121,19 +121,33 @@ fn a_change_after_the_last_step_gets_into_no_snapshot() {
     });
 }
 
-/// No survivor has hashed that block, and a single report confirms no hash. So only `Proof::tie_with` objects.
-#[test]
-fn nor_does_it_if_one_of_the_lost_hashers_had_reported() {
+/// The loops change [`BLOCK`] after the last step, and its hashers are lost after one of them has reported. No survivor has
+/// hashed that block, and one report confirms no hash. `is_held` delays the copy that is taken before the loops get the state.
+fn change_the_last_result_beside_one_report(is_held: fn(&Request) -> bool) {
     Setup { last_step: Some(6), state_bytes: 4 << 30, ..twelve_hosts() }.play(|job| {
         run_into_step_six(job);
         survivors().for_each(|host| job.make_change_state(host, 0, BLOCK));
         let answers =
             job.hold(|it| matches!(it, Request::ToHost { host: 1, message: ToHost::ResultCovered { .. }, .. }));
+        let first_snapshot = job.hold(move |it| is_held(&it));
         lose_with_their_hashes(job, &[3, 7]);
         job.run_until("the leader has a hash of every block", |job| job.is_holding(answers));
         job.power_off_host(1);
+        job.run_for(ms(50));
+        job.release(first_snapshot);
         job.run_until("the last snapshot is saved", |job| job.snapshot() == Some(6));
     });
+}
+
+#[test]
+fn nor_does_it_if_one_of_the_lost_hashers_had_reported() {
+    change_the_last_result_beside_one_report(|_| false);
+}
+
+/// A held message stalls its link, so the members are removed. See journal/bugs/changed-snapshot-of-removed-members.md.
+#[test]
+fn nor_does_it_if_the_survivors_were_removed_meanwhile() {
+    change_the_last_result_beside_one_report(|it| matches!(it, Request::ToHost { message: ToHost::Order(_), .. }));
 }
 
 #[test]

@@ -105,16 +105,15 @@ impl Proof {
         finding.filter(|finding| !matches!(finding, Finding::Agreed(_)))
     }
 
-    /// The veterans, if they agree on another state than any that is `reported` from before the loops got it, by a single
-    /// voter for some block. Either that one has drifted, or the loops have changed a block that they had not hashed. A replay shows which.
-    pub fn tie_with(&self, job: &JobState, reported: impl FnOnce() -> BTreeSet<u64>) -> Option<Finding> {
-        let veterans = self.answers().filter(|_| self.comparison == Comparison::Whole)?.of_veterans(job);
-        let common = veterans.sum().filter(|common| {
-            let reported = reported();
-            !reported.is_empty() && !reported.contains(common)
-        })?;
-        let may_be_borrowed = self.unborrowed.of_veterans(job).is_empty();
-        (!may_be_borrowed).then(|| Finding::Tied(veterans.workers().map(|worker| (worker, common)).collect()))
+    /// The workers that computed the step, if they agree on a state that the reports from before the loops got it rule out.
+    /// Either a block's only reporter has drifted, or the loops have changed a block that they had not hashed. A replay shows which.
+    pub fn tie_with(&self, job: &JobState, reported: &dyn ReportedHashes) -> Option<Finding> {
+        let has_computed = |worker| reported.has_computed(job, worker);
+        let members = self.answers()?.of_whole_states().of_workers(has_computed);
+        let (common, possible) = (members.sum()?, reported.possible(job));
+        let may_be_borrowed = self.unborrowed.of_workers(has_computed).is_empty();
+        (!possible.is_empty() && !possible.contains(&common) && !may_be_borrowed)
+            .then(|| Finding::Tied(members.workers().map(|worker| (worker, common)).collect()))
     }
 
     /// `known` is the hash of the step's result, if it is saved or the next step's members have agreed on it.
@@ -162,6 +161,9 @@ pub trait ReportedHashes {
 
     /// Every sum that the reports can give, if some of them differ. There is none while a block lacks a report.
     fn possible(&self, job: &JobState) -> BTreeSet<u64>;
+
+    /// Whether the worker took part in the newest step.
+    fn has_computed(&self, job: &JobState, worker: WorkerId) -> bool;
 
     /// The worker on whose word alone `audit` would settle the newest result, if that is not enough.
     fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId>;

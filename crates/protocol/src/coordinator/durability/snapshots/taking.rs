@@ -342,9 +342,13 @@ impl Taking {
         }
         if known.is_none()
             && step == record.agreed
-            && let Some(tie) = self.proof.tie_with(record, || reported.possible(record))
+            && let Some(tie) = self.proof.tie_with(record, reported)
         {
-            return Err(Failure::Drifted(tie));
+            // A step that is coming gives the error for a change, which a replay would undo.
+            let is_step_coming = self.proof.comparison == Comparison::Shares
+                && newest.comparison == Comparison::Shares
+                && !newest.is_held_back;
+            return if is_step_coming { Ok(None) } else { Err(Failure::Drifted(tie)) };
         }
         match self.proof.verdict(record, known, copied) {
             Verdict::Proved(hash) => Ok(Some(hash)),

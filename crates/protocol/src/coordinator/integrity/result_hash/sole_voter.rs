@@ -79,12 +79,6 @@ impl ResultHashes {
         (is_in_doubt && all.confirmed_without(&[]).is_none()).then_some(worker)
     }
 
-    /// Whether the worker took part in the newest step.
-    fn has_computed(&self, job: &JobState, worker: WorkerId) -> bool {
-        let is_veteran = job.membership.contains(worker) && !job.newcomers.contains(&worker);
-        is_veteran || self.audit.get(worker).is_some()
-    }
-
     /// The same for the members' own reports, when no step and no snapshot will compare them.
     pub fn poll_unconfirmed_reports(&mut self, cx: &Context) -> bool {
         self.attempt == cx.job.last_agreed && self.poll_unconfirmed(cx, &self.audit.of_veterans(&cx.job))
@@ -103,6 +97,11 @@ impl ReportedHashes for ResultHashes {
             return BTreeSet::new();
         }
         self.audit.possible_sums().into_iter().chain(self.first_sum).collect()
+    }
+
+    fn has_computed(&self, job: &JobState, worker: WorkerId) -> bool {
+        let is_veteran = job.membership.contains(worker) && !job.newcomers.contains(&worker);
+        is_veteran || self.audit.get(worker).is_some()
     }
 
     fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {
