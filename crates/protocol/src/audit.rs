@@ -39,6 +39,8 @@ const FEW_SHARES: u32 = 3;
 const MOST_POSSIBLE_SUMS: usize = 4096;
 /// Hashing this much takes about 4 ms.
 pub const SMALL_STATE_BYTES: u64 = 32 << 20;
+/// Hashing more takes longer than members usually wait for each other, and takes memory bandwidth from their `apply`.
+pub const MEDIUM_STATE_BYTES: u64 = 512 << 20;
 /// How fast one core hashes.
 const HASHED_BYTES_PER_MS: u64 = 8 << 20;
 /// How fast a member on a busy machine is taken to hash.
@@ -59,6 +61,11 @@ impl JobState {
 /// A member waits for the others' hashes of a result about as long as it would take to hash all of it.
 pub fn wait_for_others(state_bytes: u64) -> Duration {
     ms(state_bytes / HASHED_BYTES_PER_MS).max(SHORTEST_WAIT)
+}
+
+/// Whether it hashes the rest of the result meanwhile. The first to finish ends every member's wait.
+pub fn is_hashed_while_waiting(state_bytes: u64) -> bool {
+    (SMALL_STATE_BYTES + 1..=MEDIUM_STATE_BYTES).contains(&state_bytes)
 }
 
 /// The time that is allowed for one hash of a whole state.
@@ -149,16 +156,21 @@ impl Plan {
         (self.window.end - self.window.start) + (self.share_blocks.end - self.share_blocks.start)
     }
 
+    pub fn window(&self) -> Range<u64> {
+        self.window.clone()
+    }
+
+    pub fn share_blocks(&self) -> Range<u64> {
+        self.share_blocks.clone()
+    }
+
     /// `hash` gives the hash of a run of blocks.
     pub fn hashes(self, state_bytes: u64, hash: impl Fn(Range<u64>) -> u64) -> Hashes {
-        Hashes {
-            state_bytes,
-            window: hash(self.window),
-            share: self.share,
-            share_hash: hash(self.share_blocks),
-            is_changed: false,
-            may_miss_change: false,
-        }
+        self.with_hashes(state_bytes, hash(self.window()), hash(self.share_blocks()))
+    }
+
+    pub fn with_hashes(&self, state_bytes: u64, window: u64, share_hash: u64) -> Hashes {
+        Hashes { state_bytes, window, share: self.share, share_hash, is_changed: false, may_miss_change: false }
     }
 }
 

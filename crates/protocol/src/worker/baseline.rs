@@ -52,7 +52,7 @@ impl Baseline {
     pub fn hash_whole_result<P: Process>(&mut self, process: &mut P, step: Step) -> Result<Hashes, P::Error> {
         match self.whole_result {
             Some(hashes) => Ok(hashes),
-            None => Ok(*self.whole_result.insert(process.audit(step, Duty::Whole)?)),
+            None => Ok(*self.whole_result.insert(process.audit_whole_result(step)?)),
         }
     }
 

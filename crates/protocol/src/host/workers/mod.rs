@@ -372,6 +372,9 @@ impl Host {
                 }
                 return;
             }
+            ToAgent::HashedWhole { attempt, hashes } if crate::audit::is_hashed_while_waiting(hashes.state_bytes()) => {
+                return self.result_hashes.offer_as_sum(cx, attempt, hashes);
+            }
             ToAgent::HashedWhole { attempt, hashes } => {
                 if self.crew.0.len() > 1 && self.result_hashes.keep_whole_hash(cx, serial, attempt, hashes) {
                     for other in self.crew.0.iter().filter(|other| **other != serial) {

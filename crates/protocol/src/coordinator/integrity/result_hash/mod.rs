@@ -27,7 +27,7 @@ use super::returning_members::ReturningMembers;
 use super::second_opinion;
 use super::tie::TieRead;
 use super::unconfirmed_result::TrialRead;
-use crate::audit::{Audit, Coverage, Finding, SMALL_STATE_BYTES};
+use crate::audit::{Audit, Coverage, Finding, SMALL_STATE_BYTES, is_hashed_while_waiting};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
@@ -117,6 +117,10 @@ impl ResultHashes {
         self.replays.extend(replays.iter().map(|replay| replay.hash));
         self.reported_replays.extend(replays);
         self.added_in = None;
+        if let Some(sum) = sum.filter(|_| self.first_sum.is_none() && is_hashed_while_waiting(self.audit.state_bytes()))
+        {
+            cx.send_to_all(ToHost::ResultCovered { attempt, sum });
+        }
         self.first_sum = self.first_sum.or(sum);
         if !was_complete
             && self.coverage.is_complete()
