@@ -9,11 +9,14 @@ const BOOST: i32 = 10;
 /// `CAP_SYS_NICE` or a raised `ulimit -e` nothing changes, and the failure timeout follows the longer silences. Threads that
 /// it starts don't inherit that. See journal/failure-detector.md.
 pub fn raise_thread_priority() {
+    if instep_protocol::is_off('N') {
+        return;
+    }
     let parameters = libc::sched_param { sched_priority: 0 };
     // SAFETY: both calls are about the calling thread, and the second only reads `parameters`.
     let is_ordinary = unsafe {
         libc::sched_getscheduler(0) == libc::SCHED_OTHER
-            && libc::sched_setscheduler(0, libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK, &parameters) == 0
+            && libc::sched_setscheduler(0, (if instep_protocol::is_off('B') { libc::SCHED_BATCH } else { libc::SCHED_OTHER }) | libc::SCHED_RESET_ON_FORK, &parameters) == 0
     };
     // On Linux these are about the calling thread too.
     if is_ordinary && let Ok(niceness) = getpriority_process(None) {

@@ -181,7 +181,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         .build()?;
     let writers = writer_threads()?;
     instep_agent::raise_thread_priority();
-    let outcome = crate::block_on(async {
+    instep_worker::hurry('l');
+let outcome = crate::block_on(async {
         let security = args.security.load()?;
         let listen = match args.listen.rsplit_once(':') {
             Some((host, port)) if security.has_token() && is_loopback_only_here(host) => format!("0.0.0.0:{port}"),

@@ -202,7 +202,7 @@ impl Shell {
             }
             Event::AppendRefused(why) => self.machine.handle_append_refused(why),
             Event::Uptime(uptime) => self.machine.handle_uptime(now, uptime),
-            Event::Appended(landed) => self.machine.handle_appended(now, landed),
+            Event::Appended(landed) => { instep_protocol::mark("l_appended", 0); self.machine.handle_appended(now, landed) }
             // The store that an operator names is only refused, but with such a store of its own no coordinator can work.
             Event::Stored(id, StoreAnswer::Failed(failure))
                 if failure.kind == FailureKind::OtherVersion && self.machine.is_call_to_own_store(id) =>
@@ -252,7 +252,8 @@ impl Shell {
             Action::Append { position, after, item } => {
                 let is_new_job = matches!(&item, Item::Checkpoint(record) if record.commit.store.is_none())
                     && self.machine.record().job.is_none();
-                self.ledger.append(position, after, item, is_new_job);
+                instep_protocol::mark("l_append", 0);
+self.ledger.append(position, after, item, is_new_job);
             }
             Action::Read { from } => self.ledger.read(from, self.machine.record().job.is_none()),
             Action::Pulse => self.ledger.pulse(),

@@ -65,7 +65,7 @@ pub fn wait_for_others(state_bytes: u64) -> Duration {
 
 /// Whether it hashes the rest of the result meanwhile. The first to finish ends every member's wait.
 pub fn is_hashed_while_waiting(state_bytes: u64) -> bool {
-    (SMALL_STATE_BYTES + 1..=MEDIUM_STATE_BYTES).contains(&state_bytes)
+    !crate::is_off('w') && (SMALL_STATE_BYTES + 1..=MEDIUM_STATE_BYTES).contains(&state_bytes) || crate::is_off('g')
 }
 
 /// The time that is allowed for one hash of a whole state.
@@ -208,7 +208,7 @@ impl Hashes {
     /// Whether a member with this share should also hash all of a result, by which it could later tell a drift from a
     /// change by its loop. It needs that only if nearly all others are lost, which is likely only among a few.
     pub fn is_whole_worthwhile(&self) -> bool {
-        self.is_one_of_few() || self.state_bytes <= SMALL_STATE_BYTES
+        self.is_one_of_few() || self.state_bytes <= if crate::is_off('g') { 0 } else { SMALL_STATE_BYTES }
     }
 
     pub fn is_one_of_few(&self) -> bool {

@@ -11,7 +11,7 @@ impl JobState {
     /// Whether the open attempt may be released early. Without a store, a host that is ahead of the ledger would look like
     /// a rollback.
     pub fn may_release_early(&self) -> bool {
-        self.commit.store.is_some()
+        !crate::is_off('e') && self.commit.store.is_some()
             && self.format == Format::NEWEST
             && self.can_step()
             && self.step(self.agreed).is_some_and(|last| is_routine(last))

@@ -66,3 +66,27 @@ pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postc
         _ => Err(postcard::Error::DeserializeBadEncoding),
     }
 }
+
+/// Whether the change with this letter is switched off, for `ablate.py`.
+pub fn is_off(letter: char) -> bool {
+    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("INSTEP_OFF").unwrap_or_default());
+    OFF.contains(letter)
+}
+
+/// Appends the time, a name and a number to this process's file in the folder `INSTEP_MARKS`.
+pub fn mark(name: &str, number: u64) {
+    use std::io::Write;
+    static FILE: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| {
+        let path = format!("{}/{}", std::env::var("INSTEP_MARKS").ok()?, std::process::id());
+        std::fs::OpenOptions::new().create(true).append(true).open(path).ok()
+    });
+    if let Some(mut file) = FILE.as_ref() {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros();
+        file.write_all(format!("{now} {name} {number}\n").as_bytes()).ok();
+    }
+}
+
+/// A number from the environment.
+pub fn knob(name: &str) -> Option<u64> {
+    std::env::var(name).ok()?.parse().ok()
+}

@@ -111,12 +111,13 @@ pub struct ApplyTime {
     took: Duration,
     /// The thread's total wait for a core when the `apply` ended.
     queued: Duration,
+    ended: Instant,
 }
 
 impl ApplyTime {
     pub fn since(start: Instant) -> Self {
         let queued = run_queue::total_wait();
-        Self { took: start.elapsed(), queued }
+        Self { took: start.elapsed(), queued, ended: Instant::now() }
     }
 }
 
@@ -126,6 +127,8 @@ pub struct Clock<'a> {
     /// At `mark`, this much compute was done, and from then on it took `factor` times as long.
     mark: Instant,
     done_s: f64,
+    pub charged: Duration,
+ pub between: Duration,
     factor: f64,
 }
 
@@ -135,7 +138,7 @@ impl<'a> Clock<'a> {
         // The mark comes first, so that no wait for a core can fall between the two readings and be missed.
         let mark = Instant::now();
         let done = apply.map_or(Duration::ZERO, |it| it.took + run_queue::total_wait().saturating_sub(it.queued));
-        Self { control, mark, done_s: done.as_secs_f64() / factor, factor }
+        Self { charged: Duration::ZERO, between: apply.map_or(Duration::ZERO, |it| (mark - it.ended + it.took).saturating_sub(done)), control, mark, done_s: done.as_secs_f64() / factor, factor }
     }
 
     /// Makes calls to the runtime. The time that they take is not compute, except for any wait for a core.
@@ -144,7 +147,9 @@ impl<'a> Clock<'a> {
         let stopped = Instant::now();
         let outcome = calls();
         let took = stopped.elapsed();
-        self.mark += took.saturating_sub(run_queue::total_wait().saturating_sub(queued_before));
+        let took = took.saturating_sub(run_queue::total_wait().saturating_sub(queued_before));
+self.mark += took;
+self.charged += took;
         outcome
     }
 

@@ -169,6 +169,7 @@ impl Replica for State {
     }
 
     fn apply(&mut self, update: &Update<'_>) -> Result<(), Failure> {
+instep_worker::mark("s_apply", update.replayed.into());
         let start = Instant::now();
         if !update.replayed && !self.give_way.is_zero() {
             std::thread::sleep(self.give_way);

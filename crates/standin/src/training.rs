@@ -103,7 +103,8 @@ impl Trainer<'_> {
         let (step, samples) = (offer.number.0, offer.samples.ranges().to_vec());
         let orders = self.control.read().map_err(ours)?;
         self.schedule.draw(step, samples.iter().map(|range| range.end - range.start).sum());
-        let state = self.job.state();
+        instep_worker::mark("w_step", (self.schedule.compute_s * 1e6) as u64);
+let state = self.job.state();
         let mut clock = Clock::start(self.control, orders.factor, state.take_time_in_apply());
         let (depth, state) = (state.depth(), state.digest());
         let gradient = recipe::gradient(self.job.worker(), &samples, state);
@@ -119,7 +120,9 @@ impl Trainer<'_> {
             clock.sleep_until(due_s).map_err(ours)?;
             clock.stop_for(|| self.submit(step, places, mistake.as_ref()))?;
         }
-        self.recorder.hold(&Record::Submitted).map_err(ours)?;
+        instep_worker::mark("s_calls", clock.charged.as_micros() as u64);
+instep_worker::mark("s_between", clock.between.as_micros() as u64);
+self.recorder.hold(&Record::Submitted).map_err(ours)?;
         self.finish_step()
     }
 

@@ -191,7 +191,9 @@ impl Link {
 
     /// Passes the messages that have arrived to the worker, waiting at most this long for one. Returns whether any had.
     pub fn receive(&mut self, worker: &mut Worker<Pinned>, longest: Duration) -> Result<bool, Error> {
-        if !longest.is_zero() {
+        if !longest.is_zero() && instep_protocol::is_off('d') {
+ wait_for(&self.voice.socket, PollFlags::IN, longest);
+ } else if !longest.is_zero() {
             self.doorbell.wait(self.worker.serial, longest, || self.has_news());
         }
         self.unparsed.reserve(16 << 10);

@@ -12,7 +12,12 @@ use crate::message::ToHost;
 impl Leader {
     /// Our entry is in the ledger and in the record.
     pub fn enact(&mut self, cx: &mut Context, entry: Entry) {
-        if cx.job.veteran_count() == 0 {
+        match &entry.body {
+ Body::Agree { proposal, .. } => crate::mark("l_agree", proposal.is_some().into()),
+ Body::Propose(_) | Body::Retry { .. } => crate::mark("l_abort", 0),
+ _ => {}
+}
+if cx.job.veteran_count() == 0 {
             self.result_hashes.announce(cx);
         }
         if let Some(proposal) = entry.body.proposal() {

@@ -65,7 +65,7 @@ impl FailureTimeout {
         let mut false_suspicions: Vec<Duration> = self.false_suspicions.values().map(|(_, silence)| *silence).collect();
         false_suspicions.sort_unstable();
         let noise = false_suspicions.iter().rev().nth(NOISE.1 - 1).map_or(Duration::ZERO, |silence| *silence * 3 / 2);
-        let usual = PATIENCE + heartbeat(cx) * 3 / 2 - ms(25);
+        let usual = (if crate::is_off('u') { ms(100) } else { PATIENCE }) + heartbeat(cx) * 3 / 2 - ms(25);
         usual.max(noise.min(MOST_PATIENCE)).max(cx.config.patience.unwrap_or_default())
     }
 

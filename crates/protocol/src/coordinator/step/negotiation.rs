@@ -153,7 +153,8 @@ impl Negotiation {
             self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
             self.trace.closed.push((host, cx.now));
             if self.closed == self.seats.len() {
-                self.finding = Some(results.judge(cx, &self.audit));
+                crate::mark("l_closed", self.is_planned().into());
+self.finding = Some(results.judge(cx, &self.audit));
             }
         }
         if news {
@@ -244,7 +245,8 @@ impl Negotiation {
         }
         if let Some(state_hash) = self.state_hash().filter(|_| last && !self.sealed) {
             (self.sealed, self.trace.sealed) = (true, cx.now);
-            cx.send_to_members(ToHost::Prepare { attempt: cx.job.attempt, state_hash });
+            crate::mark("l_prepare", 0);
+cx.send_to_members(ToHost::Prepare { attempt: cx.job.attempt, state_hash });
         }
     }
 
@@ -263,6 +265,7 @@ impl Negotiation {
         let Some(seat) = self.seats.get_mut(&host).filter(|seat| self.sealed && seat.vote.is_none()) else { return };
         seat.vote = Some(digest);
         self.votes += 1;
+if self.is_voted() { crate::mark("l_voted", 0); }
         self.gradients.extend(gradients.into_iter().map(|(serial, found)| (WorkerId { host, serial }, found)));
         self.trace.voted.push((host, now));
     }

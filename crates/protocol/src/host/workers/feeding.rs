@@ -192,7 +192,7 @@ impl Host {
         let behind = worker.last_to_replay(cx, serial).0.saturating_sub(worker.reached.0);
         let keeps_up = worker.presence.is_in_loop()
             && worker.sent.is_some()
-            && (behind == 0 || (worker.readiness.is_candidate() && behind <= 2));
+            && (behind == 0 || (worker.readiness.is_candidate() && behind <= if crate::is_off('l') { 0 } else { 2 }));
         // As a member of a job that stands still, it could neither take a step nor save its state.
         let must_save = is_stranded && !cx.job.can_step() && cx.job.commit.store.is_none();
         let keeps_up = keeps_up && !worker.catch_up.awaits_commit(cx);
