@@ -322,6 +322,11 @@ impl Arena {
         Some(())
     }
 
+    /// A part of the queue, for the worker that has pushed it.
+    pub(crate) fn own_queue(&self, range: Range<u64>) -> Option<&[u8]> {
+        self.memory.get(QUEUE.start + range.start, range.end - range.start)
+    }
+
     /// Copies out what was submitted for `attempt` beyond the first `read` bytes. `None`: the header is nonsense.
     pub fn read_queue(&self, attempt: u64, read: u64, into: &mut Vec<u8>) -> Option<()> {
         into.clear();
