@@ -73,6 +73,14 @@ def trace(folder, faults):
 seed = os.environ.get("SEED") or str(random.randrange(10**6))
 for case in sys.argv[1:]:
     name, seconds, off, *sets = case.split(":")
+    if name in ("bw", "jo"):
+        speed, env = "../shared/checks/speed", dict(os.environ, INSTEP_OFF=off)
+        speed = os.environ.get("SPEED", speed)
+        line = f"unshare -n .venv/bin/python {speed}/joiner.py --joiner-mbit 480 --warm 8 --after 1.5 --wait 15" if name == "jo" else f".venv/bin/python {speed}/bandwidth.py --mib 128 --hosts 2 --workers 2 --runtimes instep --turns 1 --steps 40 --state-ratio {seconds}"
+        done = subprocess.run(line, shell=True, env=env, capture_output=True, text=True)
+        import re
+        print(case, *re.findall(r"m\w+_ms\S*|link/log \S+|first step after \S+|NOT adm|(?:\d+, ){6}\d+\]$", done.stdout) or [done.stderr[-150:]], flush=True)
+        continue
     env = dict(os.environ, INSTEP_OFF=off, PATH=f"{os.getcwd()}/.tools/bin:{os.environ['PATH']}")
     env.update(it.split("=") for it in sets if it[0].isupper())
     sets = [it for it in sets if not it[0].isupper()] + (["fault=[]"] if "C" in off else [])
@@ -81,7 +89,7 @@ for case in sys.argv[1:]:
     folder = tempfile.mkdtemp(dir="/dev/shm", prefix="marks")
     if "T" in off:
         env["INSTEP_MARKS"] = folder
-    path = next(p for p in (f"{d}/{name}.toml" for d in ["../shared/workloads", "workloads"]) if os.path.exists(p))
+    path = next(p for p in (f"{d}/{name}.toml" for d in [os.environ.get("LOADS", "../shared/workloads"), "workloads"]) if os.path.exists(p))
     out = os.environ.get("DRILL_OUT", "out/a")
     command = [os.environ.get("INSTEP_BIN", "target/release/instep"), "drill", path, "--duration", seconds, "--seed", seed, *(f"--set={it}" for it in sets)]
     if "P" in off:
@@ -94,7 +102,7 @@ for case in sys.argv[1:]:
         stalls += " all " + " ".join(f"{k['do'][0]}{k['stall_ms']:.0f}" for k in r["stalls"] if not k["undo"]) if stalls else ""
         figure = f"g={r['goodput']}" if r["goodput"] else f"rep={r['reports_per_s'] / 1e6:.2f}"
         churn = f"lag={r['commit_lag_ms']['p99']:.0f} {stalls}" if stalls else ""
-        print(case, "" if r["passed"] else "FAILED", figure, f"p50={r['step_ms']['p50']:.1f} cpu={r['runtime']['total']['cpu_cores']:.2f}",
+        print(case[:3] + case[len(name):], "" if r["passed"] else "FAILED", figure, f"p50={r['step_ms']['p50']:.1f} cpu={r['runtime']['total']['cpu_cores']:.2f}",
               churn, f"bad={r['healthy_removed']},{r['reloads']}", flush=True)
         if "T" in off:
             trace(folder, r["stalls"])

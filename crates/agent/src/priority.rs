@@ -20,7 +20,7 @@ pub fn raise_thread_priority() {
     };
     // On Linux these are about the calling thread too.
     if is_ordinary && let Ok(niceness) = getpriority_process(None) {
-        setpriority_process(None, niceness - BOOST).ok();
+        setpriority_process(None, niceness - instep_protocol::knob("BOOST").map_or(BOOST, |it| it as i32)).ok();
     }
 }
 

@@ -36,7 +36,9 @@ pub struct Tally {
 
 impl Tally {
     pub fn new(seats: usize) -> Self {
-        Self { seats, counts: vec![0; seats], ..Self::default() }
+let mut tally = Self { seats, counts: vec![0; seats], ..Self::default() };
+if crate::is_off('t') { tally.index.reserve(400); tally.names.reserve(400); tally.slots.reserve(400); tally.places.reserve(400 * seats); }
+tally
     }
 
     pub fn find(&self, key: Key) -> Option<usize> {
