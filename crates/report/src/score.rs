@@ -59,6 +59,8 @@ pub struct Scores {
     pub leader_cpu_cores: f64,
     pub runtime: Usage,
     pub stall_ms: Spread,
+    /// For each epoch that only admits: the step that admits and the joiners' first step, less two median steps.
+    pub join_stall_ms: Spread,
     pub stalls_by_kind: Vec<stalls::Kind>,
     /// Every fault that was really applied, and every undoing.
     pub stalls: Vec<Stall>,
@@ -166,6 +168,7 @@ impl Scores {
             leader_cpu_cores: runtime.leader.cpu_cores,
             runtime,
             stall_ms: Spread::of(stalls.iter().map(|stall| stall.stall_ms).collect()),
+            join_stall_ms: Spread::of(stalls::of_joins(commits, &timeline.rosters, step_ms.p50)),
             stalls_by_kind: stalls::by_kind(&stalls),
             stalls,
             healthy_removed_labels,

@@ -1,8 +1,9 @@
 //! What each fault, and each undoing, cost in time between commits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use instep_check::Commit;
 use instep_workload::{Do, How, Target};
 use serde::Serialize;
 
@@ -63,6 +64,18 @@ pub fn each(account: &Account, window: &Range<u64>, gaps: &[Range<u64>], median_
     stalls
 }
 
+/// What each epoch that only admits cost: the step that admits and the joiners' first step, less two median steps.
+pub fn of_joins(commits: &[Commit], rosters: &BTreeMap<u64, Vec<String>>, median_gap_ms: f64) -> Vec<f64> {
+    let members = |commit: &Commit| BTreeSet::from_iter(rosters.get(&commit.epoch).into_iter().flatten());
+    let stall = |[before, admitting, first]: &[Commit; 3]| {
+        let is_one_change = before.epoch == admitting.epoch && first.epoch == admitting.epoch + 1;
+        let is_join =
+            is_one_change && first.members > admitting.members && members(first).is_superset(&members(admitting));
+        is_join.then(|| (millis(&(before.at_us..first.at_us)) - 2.0 * median_gap_ms).max(0.0))
+    };
+    commits.windows(3).filter_map(|steps| stall(steps.try_into().ok()?)).collect()
+}
+
 pub fn by_kind(stalls: &[Stall]) -> Vec<Kind> {
     let mut kinds: BTreeMap<_, Vec<f64>> = BTreeMap::new();
     for stall in stalls {
@@ -73,4 +86,22 @@ pub fn by_kind(stalls: &[Stall]) -> Vec<Kind> {
         Kind { kind, target, undo, count, median_ms: p50, worst_ms: max }
     };
     kinds.into_iter().map(summed_up).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_join_is_charged_its_own_two_steps_and_no_loss_nearby() {
+        let rosters = ["ab", "abc", "ab", "ade", "adef"].map(|names| Vec::from_iter(names.chars().map(String::from)));
+        let commit = |(at_ms, epoch): (u64, u64)| Commit {
+            at_us: at_ms * 1_000,
+            epoch,
+            members: rosters[epoch as usize].len(),
+            ..Commit::default()
+        };
+        let commits = [(0, 0), (110, 0), (240, 1), (900, 2), (1_000, 2), (1_500, 3), (1_600, 4)].map(commit);
+        assert_eq!(of_joins(&commits, &(0..).zip(rosters).collect(), 100.0), [40.0]);
+    }
 }

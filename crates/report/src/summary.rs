@@ -10,6 +10,7 @@ use serde::Serialize;
 use crate::Scores;
 use crate::account::Account;
 use crate::environment::{CpuSteal, SlowestHost, StoreUse};
+use crate::figures::Spread;
 use crate::network::PerStep;
 
 /// How many of a list are printed, and how many are kept in the report.
@@ -155,6 +156,9 @@ impl fmt::Display for Scores {
                 "stall     {what:26} {:3} x  median {:5.0} ms  worst {:5.0} ms",
                 it.count, it.median_ms, it.worst_ms
             )?;
+        }
+        if let Spread { count: count @ 1.., p50, max, .. } = self.join_stall_ms {
+            writeln!(f, "stall     {:26} {count:3} x  median {p50:5.0} ms  worst {max:5.0} ms", "steps that admit")?;
         }
         if self.leader_changes > 0 {
             writeln!(f, "leader    {} changes", self.leader_changes)?;
