@@ -20,6 +20,8 @@ pub struct Connection {
 #[derive(Clone, Copy, Default)]
 struct Path {
     cut_until: Time,
+    /// Until then packets are dropped, and TCP backs off.
+    drops_until: Time,
     last_arrival: Time,
     /// Until then a payload is trickling in over a thin line.
     trickles_until: Time,
@@ -45,6 +47,7 @@ struct HostLine {
 
 /// The rate of a line that is not thin.
 const FULL_RATE: u64 = 1 << 30;
+const FIRST_RETRANSMISSION: Time = ms(200);
 
 /// Nodes are the machines, then the seats, then the ledger.
 pub struct Net {
@@ -109,6 +112,12 @@ impl Net {
         path.cut_until = path.cut_until.max(until);
     }
 
+    /// As [`Self::cut`], but what is sent meanwhile waits for TCP's first retransmission after that.
+    pub fn drop_packets(&mut self, from: usize, to: usize, until: Time) {
+        self.cut(from, to, until);
+        self.paths[from * self.nodes + to].drops_until = until;
+    }
+
     /// The times at which the cuts end, and at which what they hold up arrives.
     pub fn deadlines(&mut self) -> impl Iterator<Item = &mut Time> {
         let cuts = self.paths.iter_mut().flat_map(|path| [&mut path.cut_until, &mut path.last_arrival]);
@@ -144,6 +153,10 @@ impl World {
 
     fn send_with_latency(&mut self, latency: Time, from: usize, to: usize, event: Event) {
         let path = &mut self.net.paths[from * self.net.nodes + to];
+        if self.now < path.drops_until && path.last_arrival < path.drops_until {
+            let mut retransmissions = (1..).map(|tries| self.now + FIRST_RETRANSMISSION * ((1 << tries) - 1));
+            path.last_arrival = retransmissions.find(|at| *at >= path.drops_until).expect("they never end");
+        }
         path.last_arrival = path.last_arrival.max(self.now.max(path.cut_until) + latency);
         let arrival = path.last_arrival;
         self.at(arrival, event);

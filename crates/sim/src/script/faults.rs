@@ -187,6 +187,15 @@ impl Script {
         })
     }
 
+    /// Runs while all packets between a host and a coordinator are dropped. Connections that sent any are in TCP's backoff afterwards.
+    pub fn run_dropping_packets(&mut self, host: usize, coordinator: usize, time: Duration) {
+        self.note(&format!("packets between m{host} and c{coordinator} are dropped for {time:?}"), Reach::Shared);
+        let (until, net) = (self.now() + time, &mut self.cluster.world.net);
+        net.drop_packets(host, net.seat(coordinator), until);
+        net.drop_packets(net.seat(coordinator), host, until);
+        self.run_for(time);
+    }
+
     /// Cuts a host off from all other hosts and coordinators. It still reaches the store.
     pub fn isolate_host(&mut self, host: usize) -> Ongoing {
         self.begin(&format!("m{host} is isolated"), Reach::Machine(host), |Cluster { world, .. }, until| {

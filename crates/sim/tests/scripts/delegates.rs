@@ -101,6 +101,19 @@ fn a_host_that_cannot_reach_its_delegate_costs_no_attempt() {
 }
 
 #[test]
+fn a_host_outlives_its_delegate_just_after_its_link_to_the_leader_has_healed() {
+    for (lose, seconds) in [Script::kill_host, Script::power_off_host].into_iter().zip([12, 17]) {
+        small_groups().play(|job| {
+            let (delegate, other) = pair(job);
+            job.run_steps(1);
+            job.run_dropping_packets(other, job.leader().unwrap(), ms(1_000 * seconds));
+            lose(job, delegate);
+            go_on(job, 10, HOSTS - 1);
+        });
+    }
+}
+
+#[test]
 fn hosts_of_a_narrow_job_that_are_cut_off_from_the_leader_for_a_moment_hardly_delay_a_step() {
     fleet(12).play(|job| {
         // After a loss the failure timeout is at its shortest.
