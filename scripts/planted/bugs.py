@@ -71,7 +71,7 @@ NO_FENCING = [
     Edit(
         "protocol/src/coordinator/reading.rs",
         "self.check_office(from, &page);",
-        "self.cx.out.push_back(Action::Pulse);",
+        "self.cx.out.push_back(Action::Pulse { lacks_hosts: false });",
     ),
 ]
 # Hosts remember how far the job has got, and a leader that they find behind steps down.

@@ -72,21 +72,24 @@ impl LedgerCalls {
         });
     }
 
-    pub(crate) fn read(&self, from: u64, may_create_job: bool) {
+    pub(crate) fn read(&self, from: u64, may_create_job: bool, is_behind_writes: bool) {
         let (ledger, sender) = (self.ledger.clone(), self.sender.clone());
         self.runtime.spawn(async move {
             if may_create_job && ledger.uptime_lease().is_none() {
                 ledger.uptime().await.ok();
+            }
+            if is_behind_writes {
+                persist("read the ledger", || ledger.await_writes()).await;
             }
             sender.post(Event::Page(persist("read the ledger", || ledger.read(from)).await));
         });
     }
 
     /// It is skipped while the last one is on its way.
-    pub(crate) fn pulse(&mut self) {
+    pub(crate) fn pulse(&mut self, lacks_hosts: bool) {
         if self.pulsing.as_ref().is_none_or(JoinHandle::is_finished) {
             let ledger = self.ledger.clone();
-            self.pulsing = Some(self.runtime.spawn(async move { drop(ledger.pulse().await) }));
+            self.pulsing = Some(self.runtime.spawn(async move { drop(ledger.pulse(lacks_hosts).await) }));
         }
     }
 

@@ -198,7 +198,8 @@ impl Shell {
                     let error = instep_storage::Error::Version(format!("the ledger (entry {position})"));
                     Error::OtherVersion(error.to_string())
                 };
-                self.machine.handle_page(now, Page::decode(page.first, page.entries, page.pulse).map_err(unreadable)?);
+                let decoded = Page::decode(page.first, page.entries, page.pulse).map_err(unreadable)?;
+                self.machine.handle_page(now, Page { leader_lacks_hosts: page.leader_lacks_hosts, ..decoded });
             }
             Event::AppendRefused(why) => self.machine.handle_append_refused(why),
             Event::Uptime(uptime) => self.machine.handle_uptime(now, uptime),
@@ -254,8 +255,10 @@ impl Shell {
                     && self.machine.record().job.is_none();
                 self.ledger.append(position, after, item, is_new_job);
             }
-            Action::Read { from } => self.ledger.read(from, self.machine.record().job.is_none()),
-            Action::Pulse => self.ledger.pulse(),
+            Action::Read { from } => {
+                self.ledger.read(from, self.machine.record().job.is_none(), self.machine.must_read_behind_writes())
+            }
+            Action::Pulse { lacks_hosts } => self.ledger.pulse(lacks_hosts),
             Action::ReadUptime => self.ledger.read_uptime(),
             Action::Compact { before, kept } => self.ledger.compact(before, kept),
             Action::Store { id, url, request } => match self.store(url) {

@@ -355,7 +355,7 @@ impl Control {
                 call(world, Request::Append(position, after, Rc::new(item)));
             }
             Action::Read { from } => call(world, Request::Read(from)),
-            Action::Pulse => call(world, Request::Pulse),
+            Action::Pulse { lacks_hosts } => call(world, Request::Pulse { lacks_hosts }),
             Action::ReadUptime => call(world, Request::Uptime),
             Action::Compact { before, kept } => call(world, Request::Compact(before, kept)),
             Action::Store { id, url, request } => {

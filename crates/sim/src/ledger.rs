@@ -35,7 +35,7 @@ impl LedgerId {
 pub enum Request {
     Append(u64, Option<u64>, Rc<Item>),
     Read(u64),
-    Pulse,
+    Pulse { lacks_hosts: bool },
     Uptime,
     Compact(u64, Option<u64>),
 }
@@ -56,6 +56,7 @@ pub struct Ledger {
     items: Vec<Item>,
     first: usize,
     pulse: u64,
+    leader_lacks_hosts: bool,
     /// What the items add up to.
     pub state: JobState,
     recent: VecDeque<Call>,
@@ -142,7 +143,8 @@ impl Ledger {
 
     fn read(&self, from: u64) -> Page {
         let first = (from as usize).clamp(self.first, self.items.len());
-        Page::decode(first as u64, self.items[first..].iter().map(Item::to_saved), self.pulse).expect("our own items")
+        let page = Page::decode(first as u64, self.items[first..].iter().map(Item::to_saved), self.pulse);
+        Page { leader_lacks_hosts: self.leader_lacks_hosts, ..page.expect("our own items") }
     }
 }
 
@@ -239,7 +241,10 @@ impl World {
                 let is_since_creation = ledger.created.is_some_and(|(seat, at)| seat == call.seat && at > since);
                 Input::Uptime(Uptime { at_least: self.now - since, is_since_creation })
             }
-            Request::Pulse => return ledger.pulse += 1,
+            Request::Pulse { lacks_hosts } => {
+                ledger.leader_lacks_hosts = *lacks_hosts;
+                return ledger.pulse += 1;
+            }
             Request::Compact(before, _) if *before as usize > ledger.end() => return,
             Request::Compact(before, Some(kept))
                 if ledger.items.get(*before as usize).map(Item::mark) != Some(*kept) =>

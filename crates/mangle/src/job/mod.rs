@@ -278,7 +278,7 @@ impl Job {
                 // The shell stops at an item that it can't decode.
                 if let Some(items) = items.collect() {
                     let marks = self.ledger[first as usize..].iter().map(Item::mark).collect();
-                    self.coordinator.handle_page(self.now, Page { first, items, marks, pulse: 0 });
+                    self.coordinator.handle_page(self.now, Page { first, items, marks, ..Page::default() });
                 }
             }
             _ => {}

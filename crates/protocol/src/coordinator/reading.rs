@@ -32,6 +32,12 @@ impl Coordinator {
         self.cx.out.push_back(Action::Read { from });
     }
 
+    /// Whether the next [`Action::Read`] must wait for the writes that the ledger has been sent. With a slow disk etcd
+    /// still answers reads, and a live leader's pulse would seem to have stopped.
+    pub fn must_read_behind_writes(&self) -> bool {
+        matches!(&self.role, Role::Standby(watch) if watch.suspects_leader())
+    }
+
     /// Answers [`Action::ReadUptime`].
     pub fn handle_uptime(&mut self, now: Time, uptime: Uptime) {
         self.advance_clock(now);
@@ -72,16 +78,17 @@ impl Coordinator {
             return;
         }
         let office = match &self.role {
-            Role::Leading(leader) if !leader.detector.is_cut_off(&self.cx) => {
-                Office::Leading { last_agreed: leader.timing.last_agreed }
-            }
+            Role::Leading(leader) if leader.detector.is_cut_off(&self.cx) => Office::CutOff,
+            Role::Leading(leader) => Office::Leading { last_agreed: leader.timing.last_agreed },
             Role::Recovering(recovery) if !recovery.is_misconfigured => {
                 Office::Recovering { is_hindered: recovery.is_hindered() }
             }
             _ => return,
         };
         if !self.handover.poll_turn_over(&self.cx, office) {
-            self.cx.out.push_back(Action::Pulse);
+            self.cx.out.push_back(Action::Pulse { lacks_hosts: false });
+        } else if office.lacks_only_hosts(&self.cx) {
+            self.cx.out.push_back(Action::Pulse { lacks_hosts: true });
         }
     }
 

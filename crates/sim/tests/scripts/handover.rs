@@ -144,3 +144,38 @@ fn coordinators_that_each_hear_enough_hosts_do_not_take_turns_during_long_steps(
         });
     }
 }
+
+#[test]
+fn a_leader_keeps_its_office_while_no_coordinator_hears_a_host() {
+    for lose in [Script::power_off_host, Script::kill_host] {
+        Setup { coordinators: 3, store: true, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            let (leader, goal) = (job.ledger().leader.clone(), job.committed() + 5);
+            (0..3).for_each(|host| lose(job, host));
+            job.expect_throughout(secs(60), "the leader stays", |job| job.ledger().leader == leader);
+            (0..3).for_each(|host| job.start_host(host));
+            job.run_until_committed(goal);
+            assert_eq!(job.ledger().leader, leader);
+        });
+    }
+}
+
+#[test]
+fn a_leader_without_hosts_is_replaced_when_it_dies_or_hosts_reach_only_a_standby() {
+    for dies in [false, true] {
+        Setup { coordinators: 2, store: true, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            let (leader, term) = (job.leader().unwrap(), job.ledger().term);
+            (0..3).for_each(|host| job.power_off_host(host));
+            job.run_for(secs(20));
+            if dies {
+                job.power_off_coordinator(leader);
+            } else {
+                job.cut(&[Node::Coordinator(leader)], &[0, 1, 2].map(Node::Host));
+                (0..3).for_each(|host| job.start_host(host));
+            }
+            job.expect_within(secs(1), "the standby takes over", |job| job.ledger().term > term);
+            job.settle();
+        });
+    }
+}

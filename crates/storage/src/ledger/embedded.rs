@@ -50,7 +50,12 @@ impl Embedded {
             for row in snapshot.open_table(ENTRIES)?.range(from..)? {
                 entries.push(row?.1.value().to_vec());
             }
-            Ok(Page { first: end - entries.len() as u64, entries, pulse: self.pulse.load(Ordering::Relaxed) })
+            Ok(Page {
+                first: end - entries.len() as u64,
+                entries,
+                pulse: self.pulse.load(Ordering::Relaxed),
+                leader_lacks_hosts: false,
+            })
         })
     }
 

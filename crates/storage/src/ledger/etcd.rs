@@ -5,7 +5,7 @@
 //! | `PREFIX/entry/POSITION` | one entry, or a reference to its chunks |
 //! | `PREFIX/chunk/POSITION/HASH/INDEX` | a part of a large entry |
 //! | `PREFIX/end` | the hash of the last entry. Its version is the ledger's end, whatever has been compacted |
-//! | `PREFIX/pulse` | its version is the pulse |
+//! | `PREFIX/pulse` | its version is the pulse, and its value says whether the leader lacks hosts |
 //! | `PREFIX/created` | a lease from before the job's creation, and when it was granted. It expires with that lease |
 
 use std::sync::Arc;
@@ -28,6 +28,7 @@ const ENTRIES_PER_CALL: i64 = 256;
 const CHUNKS_PER_CALL: u64 = 8;
 /// Pulses leave revisions too, also while the job is idle and compacts nothing. This is about ten minutes of them.
 const PULSES_PER_CLEANUP: u64 = 4096;
+const LACKS_HOSTS: &str = "lacks hosts";
 
 pub struct Etcd {
     endpoints: Endpoints,
@@ -63,7 +64,7 @@ impl Etcd {
                 page = more;
             } else {
                 page.entries.extend(more.entries);
-                page.pulse = more.pulse;
+                (page.pulse, page.leader_lacks_hosts) = (more.pulse, more.leader_lacks_hosts);
             }
         }
         Ok(page)
@@ -113,6 +114,7 @@ impl Etcd {
         ]);
         let [end, pulse, rows] = found(&self.run(Pace::Read, txn).await?)?;
         let version = |rows: &[KeyValue]| rows.first().map_or(0, |row| row.version().unsigned_abs());
+        let leader_lacks_hosts = pulse.first().is_some_and(|row| row.value() == LACKS_HOSTS.as_bytes());
         let (end, pulse) = (version(&end), version(&pulse));
         let first = rows.first().map_or(Some(end), |row| row.key_str().ok()?.rsplit('/').next()?.parse().ok());
         let whole = |&first: &u64| {
@@ -123,7 +125,7 @@ impl Etcd {
             return Err(self.changed_by_something_else());
         };
         let entries = rows.into_iter().map(|row| row.into_key_value().1).collect();
-        Ok((Page { first, entries, pulse }, end))
+        Ok((Page { first, entries, pulse, leader_lacks_hosts }, end))
     }
 
     pub async fn append(&self, position: u64, after: Option<u64>, entry: &[u8]) -> Result<Appended> {
@@ -224,11 +226,17 @@ impl Etcd {
         }
     }
 
-    pub async fn pulse(self: &Arc<Self>) -> Result<()> {
+    /// A deletion goes through etcd's log even if it finds nothing, and even while etcd is full.
+    pub async fn await_writes(&self) -> Result<()> {
+        self.run(Pace::Write, Txn::new().and_then([TxnOp::delete(self.key("absent"), None)])).await.map(drop)
+    }
+
+    pub async fn pulse(self: &Arc<Self>, lacks_hosts: bool) -> Result<()> {
         // A slow call is sent many times. Only one copy may land, or a dead leader's late copies would look like a live one.
         let is_first_copy =
             Compare::mod_revision(self.key("pulse"), CompareOp::Less, self.revision.load(Ordering::Relaxed) + 1);
-        let txn = Txn::new().when([is_first_copy]).and_then([TxnOp::put(self.key("pulse"), "", None)]);
+        let value = if lacks_hosts { LACKS_HOSTS } else { "" };
+        let txn = Txn::new().when([is_first_copy]).and_then([TxnOp::put(self.key("pulse"), value, None)]);
         let response = self.run(Pace::Write, txn).await?;
         if (self.pulses.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(PULSES_PER_CLEANUP) {
             let etcd = self.clone();

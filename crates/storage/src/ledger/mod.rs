@@ -27,6 +27,8 @@ pub struct Page {
     pub entries: Vec<Vec<u8>>,
     /// Moves with every [`Ledger::pulse`].
     pub pulse: u64,
+    /// What the last of those said, in a shared ledger.
+    pub leader_lacks_hosts: bool,
 }
 
 impl Page {
@@ -77,6 +79,14 @@ impl Ledger {
         match self.0.clone() {
             Backend::Embedded(file) => unblock(move || file.read(from)).await,
             Backend::Etcd(etcd) => etcd.read(from).await,
+        }
+    }
+
+    /// Returns once the writes that the ledger has accepted from anyone can be read. It changes nothing.
+    pub async fn await_writes(&self) -> Result<()> {
+        match &self.0 {
+            Backend::Embedded(_) => Ok(()),
+            Backend::Etcd(etcd) => etcd.await_writes().await,
         }
     }
 
@@ -156,10 +166,10 @@ impl Ledger {
     }
 
     /// Shows standbys that the leader is alive, by moving [`Page::pulse`] by one or more.
-    pub async fn pulse(&self) -> Result<()> {
+    pub async fn pulse(&self, lacks_hosts: bool) -> Result<()> {
         match &self.0 {
             Backend::Embedded(file) => file.pulse(),
-            Backend::Etcd(etcd) => etcd.pulse().await?,
+            Backend::Etcd(etcd) => etcd.pulse(lacks_hosts).await?,
         }
         Ok(())
     }

@@ -97,7 +97,7 @@ async fn a_user_needs_the_password_and_only_the_prefix_and_outlasts_a_restart() 
     let (right, wrong) = (login("secret\n"), login("guess"));
     let ledger = open(&right).await.unwrap();
     fill(&ledger, 0..3).await;
-    ledger.pulse().await.unwrap();
+    ledger.pulse(false).await.unwrap();
     ledger.compact(1).await.unwrap();
 
     let (_, error) = tokio::join!(refusal(&anonymous), refusal(&wrong));

@@ -59,7 +59,7 @@ async fn keeps_its_promises(ledger: Ledger) {
     assert_holds(&ledger, 0, 300..300).await;
 
     let before = ledger.read(0).await.unwrap();
-    ledger.pulse().await.unwrap();
+    ledger.pulse(false).await.unwrap();
     let after = ledger.read(0).await.unwrap();
     assert!(after.pulse > before.pulse && after.end() == before.end());
 

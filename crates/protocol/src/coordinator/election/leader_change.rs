@@ -2,6 +2,7 @@
 //!
 //! A leader can't tell hosts or a store that are gone from ones that only it can't reach. So after a while it stops its
 //! pulse, and a standby, if there is one, has a try. If the fault is everyone's, the turns get longer and longer.
+//! A leader that lacks only hosts says so with its pulse instead, and keeps the office unless a standby hears a host.
 //!
 //! A leader that hears some hosts, but too few, stays. If the others are gone, a successor without a store would lack its
 //! quorum, and need an operator where this leader needs only new hosts. Hosts are linked to every coordinator, so a
@@ -108,13 +109,22 @@ fn has_quorum(cx: &Context, hosts: &BTreeMap<DiskId, Reachable>) -> bool {
 /// What the holder of the office is doing.
 #[derive(Clone, Copy, Debug)]
 pub enum Office {
-    Recovering { is_hindered: bool },
-    Leading { last_agreed: Time },
+    Recovering {
+        is_hindered: bool,
+    },
+    Leading {
+        last_agreed: Time,
+    },
+    /// It leads, and has stopped hearing any host.
+    CutOff,
 }
 
 impl Handover {
     /// Whether this leader has been hindered for its whole turn.
     pub fn poll_turn_over(&mut self, cx: &Context, office: Office) -> bool {
+        if matches!(office, Office::CutOff) {
+            return true;
+        }
         if !office.is_hindered(cx) {
             if matches!(office, Office::Leading { .. }) && cx.fleet.heard(cx.now).next().is_some() {
                 *self = Handover { takeovers: self.takeovers, ..Handover::default() };
@@ -133,10 +143,19 @@ impl Handover {
 }
 
 impl Office {
+    /// Whether a standby that hears no host either could do no better.
+    pub fn lacks_only_hosts(self, cx: &Context) -> bool {
+        let lacks_access = matches!(self, Self::Recovering { is_hindered: true });
+        // A standby of the earlier release takes any pulse for a sound leader's, and may be the only one that hosts can reach.
+        let may_have_earlier_standby = cx.job.job.is_some() && cx.job.format < Format::NEWEST;
+        !lacks_access && !may_have_earlier_standby && cx.store_calls.trouble(cx.now).is_none()
+    }
+
     fn is_hindered(self, cx: &Context) -> bool {
         let has_no_hosts = cx.fleet.iter().next().is_none();
         let has_store_trouble = cx.store_calls.trouble(cx.now).is_some();
         match self {
+            Self::CutOff => true,
             Self::Recovering { is_hindered } => has_no_hosts || has_store_trouble || is_hindered,
             Self::Leading { last_agreed } => {
                 // Without a store, a successor would need a quorum, where this leader needs only one host.

@@ -43,10 +43,16 @@ impl Watch {
         self.moves > MOVES_OF_A_DEAD_LEADER
     }
 
-    /// Returns whether the ledger has moved since the last page.
+    pub fn suspects_leader(&self) -> bool {
+        self.quiet_reads + 1 >= TAKEOVER.1
+    }
+
+    /// Returns whether the ledger has moved since the last page. The pulse of a leader that lacks hosts counts only until
+    /// this standby hears one.
     pub fn handle_page(&mut self, cx: &Context, page: &Page) -> bool {
         let seen = self.pulse.replace(page.pulse);
-        if seen != Some(page.pulse) || !page.items.is_empty() {
+        let could_do_better = page.leader_lacks_hosts && cx.fleet.iter().any(|peer| peer.heard > self.moved);
+        if seen.is_none_or(|seen| seen != page.pulse && !could_do_better) || !page.items.is_empty() {
             if seen.is_some() {
                 self.moves = (self.moves + 1).min(MOVES_OF_A_DEAD_LEADER + 1);
                 let delay = cx.since(self.moved).saturating_sub(USUAL_PULSE_GAP);

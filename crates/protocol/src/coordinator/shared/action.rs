@@ -70,7 +70,10 @@ pub enum Action {
     Read {
         from: u64,
     },
-    Pulse,
+    /// Shows standbys that the leader is alive. If it lacks hosts, a standby that hears one takes over all the same.
+    Pulse {
+        lacks_hosts: bool,
+    },
     /// Try once to learn for how long the ledger has run without being restored, then call
     /// [`crate::coordinator::Coordinator::handle_uptime`]. The answer may understate that, and is the default after a failure.
     ReadUptime,
@@ -159,6 +162,8 @@ pub struct Page {
     /// The hash of each item's bytes. Another release may have written them, so they can't be derived from the item.
     pub marks: Vec<u64>,
     pub pulse: u64,
+    /// What the last [`Action::Pulse`] said.
+    pub leader_lacks_hosts: bool,
 }
 
 impl Page {
