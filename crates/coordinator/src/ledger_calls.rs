@@ -72,14 +72,11 @@ impl LedgerCalls {
         });
     }
 
-    pub(crate) fn read(&self, from: u64, may_create_job: bool, is_behind_writes: bool) {
+    pub(crate) fn read(&self, from: u64, may_create_job: bool) {
         let (ledger, sender) = (self.ledger.clone(), self.sender.clone());
         self.runtime.spawn(async move {
             if may_create_job && ledger.uptime_lease().is_none() {
                 ledger.uptime().await.ok();
-            }
-            if is_behind_writes {
-                persist("read the ledger", || ledger.await_writes()).await;
             }
             sender.post(Event::Page(persist("read the ledger", || ledger.read(from)).await));
         });

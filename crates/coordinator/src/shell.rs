@@ -255,9 +255,7 @@ impl Shell {
                     && self.machine.record().job.is_none();
                 self.ledger.append(position, after, item, is_new_job);
             }
-            Action::Read { from } => {
-                self.ledger.read(from, self.machine.record().job.is_none(), self.machine.must_read_behind_writes())
-            }
+            Action::Read { from } => self.ledger.read(from, self.machine.record().job.is_none()),
             Action::Pulse { lacks_hosts } => self.ledger.pulse(lacks_hosts),
             Action::ReadUptime => self.ledger.read_uptime(),
             Action::Compact { before, kept } => self.ledger.compact(before, kept),

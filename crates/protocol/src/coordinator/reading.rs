@@ -32,12 +32,6 @@ impl Coordinator {
         self.cx.out.push_back(Action::Read { from });
     }
 
-    /// Whether the next [`Action::Read`] must wait for the writes that the ledger has been sent. With a slow disk etcd
-    /// still answers reads, and a live leader's pulse would seem to have stopped.
-    pub fn must_read_behind_writes(&self) -> bool {
-        matches!(&self.role, Role::Standby(watch) if watch.suspects_leader())
-    }
-
     /// Answers [`Action::ReadUptime`].
     pub fn handle_uptime(&mut self, now: Time, uptime: Uptime) {
         self.advance_clock(now);

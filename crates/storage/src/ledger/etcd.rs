@@ -226,11 +226,6 @@ impl Etcd {
         }
     }
 
-    /// A deletion goes through etcd's log even if it finds nothing, and even while etcd is full.
-    pub async fn await_writes(&self) -> Result<()> {
-        self.run(Pace::Write, Txn::new().and_then([TxnOp::delete(self.key("absent"), None)])).await.map(drop)
-    }
-
     pub async fn pulse(self: &Arc<Self>, lacks_hosts: bool) -> Result<()> {
         // A slow call is sent many times. Only one copy may land, or a dead leader's late copies would look like a live one.
         let is_first_copy =

@@ -82,14 +82,6 @@ impl Ledger {
         }
     }
 
-    /// Returns once the writes that the ledger has accepted from anyone can be read. It changes nothing.
-    pub async fn await_writes(&self) -> Result<()> {
-        match &self.0 {
-            Backend::Embedded(_) => Ok(()),
-            Backend::Etcd(etcd) => etcd.await_writes().await,
-        }
-    }
-
     /// Appends `entry`, of any size, if `position` is exactly the end. After an error the entry may have landed, or may
     /// land later: only repeating the call settles it.
     pub async fn append(&self, position: u64, entry: &[u8]) -> Result<Appended> {

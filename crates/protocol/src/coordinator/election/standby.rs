@@ -43,10 +43,6 @@ impl Watch {
         self.moves > MOVES_OF_A_DEAD_LEADER
     }
 
-    pub fn suspects_leader(&self) -> bool {
-        self.quiet_reads + 1 >= TAKEOVER.1
-    }
-
     /// Returns whether the ledger has moved since the last page. The pulse of a leader that lacks hosts counts only until
     /// this standby hears one.
     pub fn handle_page(&mut self, cx: &Context, page: &Page) -> bool {
