@@ -40,8 +40,6 @@ pub enum Up {
     Switch,
     Close(Parcel),
     Batch(Vec<(HostId, Parcel)>),
-    /// So that no firewall forgets the direct link.
-    KeepAlive,
 }
 
 /// Between a delegate and a host of its group.

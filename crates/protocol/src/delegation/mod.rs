@@ -3,6 +3,7 @@
 //!
 //! This is a transport, between the shells and the machines. Every message still arrives whole, once, in order and under its
 //! sender's name, so no rule of the protocol knows of it. Each host keeps its direct link, which still tells of its exit.
+//! Only TCP's own keepalive uses it meanwhile, since a message that met a cut would leave it in backoff when it is needed.
 //!
 //! | who | sends | on | after which |
 //! | --- | --- | --- | --- |

@@ -11,7 +11,6 @@ use crate::membership::HostInfo;
 use crate::message::{ToHost, ToLeader};
 use crate::{HostId, Time};
 
-const KEEP_ALIVE_EVERY: Duration = ms(10_000);
 /// The leader has stopped using the relays if it has not asked for this long.
 const RELAYED_FOR: Duration = super::ASK_EVERY.saturating_mul(2);
 /// A host ticks much more often towards the end of a step, and what can wait is not sent at each of those ticks.
@@ -87,7 +86,6 @@ pub struct Uplink {
     sessions: BTreeMap<Link, Session>,
     last_tick: Time,
     last_batches: Time,
-    last_keep_alive: Time,
     out: VecDeque<UplinkAction>,
 }
 
@@ -98,7 +96,6 @@ impl Uplink {
             sessions: BTreeMap::new(),
             last_tick: Time::ZERO,
             last_batches: Time::ZERO,
-            last_keep_alive: Time::ZERO,
             out: VecDeque::new(),
         }
     }
@@ -228,10 +225,6 @@ impl Uplink {
             for (link, session) in &mut self.sessions {
                 self.out.extend(session.collected.as_mut().and_then(|collected| collected.take(*link)));
             }
-        }
-        if now >= self.last_keep_alive + KEEP_ALIVE_EVERY {
-            self.last_keep_alive = now;
-            self.out.extend(self.sessions.keys().map(|link| send(*link, Up::KeepAlive)));
         }
     }
 }

@@ -230,7 +230,7 @@ impl Dispatcher {
                     }
                 }
             }
-            Up::Close(_) | Up::KeepAlive => {}
+            Up::Close(_) => {}
         }
     }
 
