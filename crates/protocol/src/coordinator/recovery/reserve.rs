@@ -17,7 +17,7 @@ use crate::coordinator::shared::fleet::GONE;
 use crate::coordinator::shared::fleet::REDIAL;
 use crate::hash_archive::Descent;
 use crate::job_state::JobState;
-use crate::message::{CopyError, CopyId, Inventory, ReserveStatus, ToHost};
+use crate::message::{CopyError, CopyId, ReserveStatus, ToHost};
 use crate::reserve::Reserve;
 use crate::saved::Manifest;
 use crate::{HostId, Step};
@@ -78,15 +78,6 @@ impl Recovery {
             self.reserve_copies.advance(cx, false);
             self.reserve_copies.hold_sources(cx);
         }
-    }
-
-    /// Takes from a host's answer what the copying of the reserve would otherwise learn from its heartbeats.
-    pub(super) fn note_copying(cx: &mut Context, host: HostId, answer: &Inventory) {
-        let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.job.reserve.is_some()) else { return };
-        peer.activity.observe(cx.now, answer.moved);
-        peer.beat.disk_failing = answer.disk_failing;
-        // That is from an earlier term, and nothing would take it back.
-        peer.beat.unreached.clear();
     }
 
     pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, id: CopyId, error: Option<CopyError>) {
