@@ -131,9 +131,11 @@ impl Coordinator {
         let is_better_placed = self.handover.poll_better_placed(&self.cx);
         let Context { job, config, .. } = &self.cx;
         if watch.wants_office(&self.cx, self.own_claim, is_better_placed) {
+            let note = watch.describe_takeover(&self.cx, page.leader_lacks_hosts || is_better_placed);
             let (leader, limits) = (config.address.clone(), config.limits.unwrap_or(job.configured));
             let nonce = *self.own_claim.insert(self.cx.random());
             let claim = Body::Term { leader, nonce, limits };
+            note.into_iter().for_each(|note| self.cx.note(note));
             self.role = Role::Claiming;
             self.handover.handle_claim();
             self.append(Item::Entry(self.cx.job.entry(claim)));

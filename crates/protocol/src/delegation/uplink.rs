@@ -91,13 +91,7 @@ pub struct Uplink {
 
 impl Uplink {
     pub fn new(me: HostId) -> Self {
-        Self {
-            me,
-            sessions: BTreeMap::new(),
-            last_tick: Time::ZERO,
-            last_batches: Time::ZERO,
-            out: VecDeque::new(),
-        }
+        Self { me, sessions: BTreeMap::new(), last_tick: Time::ZERO, last_batches: Time::ZERO, out: VecDeque::new() }
     }
 
     pub fn poll(&mut self) -> Option<UplinkAction> {

@@ -61,6 +61,15 @@ impl Watch {
         false
     }
 
+    /// For the log, if this standby has seen the leader at work.
+    pub fn describe_takeover(&self, cx: &Context, hears_more_hosts: bool) -> Option<String> {
+        let why = match hears_more_hosts {
+            true => "it lacks hosts that this coordinator hears".into(),
+            false => format!("it has not written to the ledger for {} ms", cx.since(self.moved).as_millis()),
+        };
+        self.has_seen_live_leader().then(|| format!("taking over from {}: {why}", cx.job.leader))
+    }
+
     /// `own_claim` is the nonce of the last claim that this process made.
     pub fn wants_office(&self, cx: &Context, own_claim: Option<u64>, is_better_placed: bool) -> bool {
         let Context { job, config, .. } = cx;

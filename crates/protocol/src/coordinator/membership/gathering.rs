@@ -27,9 +27,15 @@ pub fn has_gathered(cx: &Context, is_data_lost: bool) -> bool {
         return !are_workers_coming || cx.since(first_ready) >= if is_data_lost { WAIT } else { WAIT_EMBEDDED };
     }
     let scale = 1 + (cx.fleet.len() / HOSTS_PER_INCREASE) as u32;
-    let gap = (ARRIVAL_GAP * scale).min(LONGEST_ARRIVAL_GAP);
+    let gap = if is_fleet_replaced(cx) { ARRIVAL_GAP } else { (ARRIVAL_GAP * scale).min(LONGEST_ARRIVAL_GAP) };
     let are_hosts_coming = cx.fleet.iter().any(|peer| cx.since(peer.connected) < gap);
     let is_growing = cx.fleet.iter().any(|it| cx.since(it.applied.unwrap_or(it.connected)) < WAIT + cx.fleet.slack());
     let may_wait = is_growing && cx.since(first_ready) < (WAIT * scale).min(LONGEST_WAIT);
     !(may_wait && (are_hosts_coming || are_workers_coming))
+}
+
+/// Whether just as many workers are ready as the job has lately had at most, so that no more are expected.
+fn is_fleet_replaced(cx: &Context) -> bool {
+    let ready: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.candidates.len()).sum();
+    cx.job.history.iter().map(|epoch| epoch.members as usize).max() == Some(cx.job.membership.len() + ready)
 }
