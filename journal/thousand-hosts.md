@@ -191,3 +191,11 @@ Not built: seating the hosts of one machine in one circle would keep five sixths
 ### The fourth cluster
 The question: with surveys that sample, the fix for [a replaced link](bugs/replaced-link-taken-for-an-exit.md) and the new plan, is nobody healthy removed in three runs of each size, also after a real partition, and what are the figures?
 The removals showed only at 512 and 1,000 hosts on starved machines, and a core for every two of 1,000 hosts takes 64 machines with 8 cores. [runs/figures-width.md](runs/figures-width.md) has the answer.
+
+### The fifth cluster
+The questions, none of which one machine can answer, since it has neither a core for every two of 1,000 hosts nor a network:
+1. Did 1,000 hosts fall from 0.55 to 0.47 by the code or by the machines? That takes f3fe8c6f, today's code and the reverted plans in turns, on the same machines.
+2. Where does a step's time go among 512 and 1,000 hosts, and that of a loss and of a join? Does less patience shorten a loss's stall without removing healthy hosts?
+3. What does the leader of 1,000 hosts spend its processor time on?
+
+The smallest cluster for 1,000 hosts is again 64 machines with 8 cores, and four for the coordinators and the store.
