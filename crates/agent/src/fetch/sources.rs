@@ -154,7 +154,8 @@ impl Fetcher {
         let mut sources = Vec::from_iter(disks.chain(others).chain(store));
         let memory = lock(&self.memory);
         let now = memory.origin.elapsed();
-        sources.sort_by_cached_key(|source| source.host().is_some_and(|host| memory.silent.is_asked_last(now, host)));
+        let is_silent = |host| self.relays.silent.contains(&host) || memory.silent.is_asked_last(now, host);
+        sources.sort_by_cached_key(|source| source.host().is_some_and(is_silent));
         sources
     }
 }

@@ -1,12 +1,13 @@
 //! How hosts get the state from each other: through relays, and from the members' memory.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::membership::HostInfo;
 use crate::saved::Manifest;
-use crate::{Serial, Step};
+use crate::{HostId, Serial, Step};
 
 /// What a host's learners ask of the leader. Each request has a new number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,6 +39,8 @@ pub struct RelayList {
     /// `None` if no other host will ask this one.
     pub ticket: Option<Ticket>,
     pub hosts: Vec<HostInfo>,
+    /// For a host without relays: the hosts that the leader doesn't hear. They are asked only after the store.
+    pub silent: BTreeSet<HostId>,
 }
 
 /// A donor's part in a frozen state.

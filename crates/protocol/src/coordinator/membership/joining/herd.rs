@@ -60,8 +60,15 @@ impl Herd {
         }
         self.0.push(Downloader { host, since: cx.now, followers: 0 });
         tickets.0 += 1;
-        RelayList { ticket: Some(Ticket { entry: cx.job.head.index, number: tickets.0 }), hosts }
+        let silent = if hosts.is_empty() { silent_hosts(cx) } else { BTreeSet::new() };
+        RelayList { ticket: Some(Ticket { entry: cx.job.head.index, number: tickets.0 }), hosts, silent }
     }
+}
+
+/// After a wave each piece has other lost replica hosts, and a root would wait for them all in turn.
+fn silent_hosts(cx: &Context) -> BTreeSet<HostId> {
+    let members = cx.job.membership.hosts.iter().map(|members| members.host.id);
+    members.chain(cx.fleet.ids()).filter(|host| !cx.fleet.is_heard(cx.now, *host)).collect()
 }
 
 /// Whether a host that is welcomed now may be one of many that need the snapshot, or would have to read it from the store.
@@ -88,6 +95,18 @@ pub fn roots(cx: &Context, snapshot: &Manifest) -> usize {
 mod tests {
     use super::*;
     use crate::membership::HostInfo;
+
+    #[test]
+    fn a_root_is_told_which_hosts_are_silent() {
+        let (mut cx, mut herd, mut tickets) = (Context::default(), Herd::default(), Tickets::default());
+        let [lost, root, follower] = [0, 1, 2].map(|disk| HostId { disk, boot: 0 });
+        for (id, at) in [(lost, 0), (root, 5_000), (follower, 5_000)] {
+            cx.now = ms(at);
+            cx.connect(HostInfo { id, ..HostInfo::default() });
+        }
+        assert_eq!(herd.add(&cx, &mut tickets, root, 1).silent, [lost].into());
+        assert_eq!(herd.add(&cx, &mut tickets, follower, 1).silent, [].into());
+    }
 
     #[test]
     fn a_thousand_hosts_have_one_root_and_are_at_most_twelve_hops_from_it() {

@@ -66,7 +66,7 @@ impl Relaying {
             self.stage = Stage::Begun;
         }
         if !is_image_needed && !is_behind && self.asked_steps.is_empty() {
-            self.list.hosts.clear();
+            self.list = RelayList { ticket: self.list.ticket, ..RelayList::default() };
         }
     }
 
