@@ -248,6 +248,9 @@ impl World {
             }
             Request::Pulse { lacks_hosts } => {
                 ledger.leader_lacks_hosts = *lacks_hosts;
+                if call.stray {
+                    self.late_pulse_at = self.now;
+                }
                 return ledger.pulse += 1;
             }
             Request::Compact(before, _) if *before as usize > ledger.end() => return,
