@@ -53,6 +53,12 @@ const READ_EVERY: Duration = ms(80);
 /// Entries between checkpoints, which bounds the ledger's size and the time to read it.
 const CHECKPOINT_EVERY: u64 = 512;
 
+/// In such a step each decision compares all members' hashes, so one for each message would take all of the leader's time.
+fn is_first_step_of_many(job: &JobState) -> bool {
+    const MANY_MEMBERS: usize = 128;
+    job.veteran_count() < 2 && job.membership.len() >= MANY_MEMBERS
+}
+
 #[derive(Clone, Debug)]
 enum Role {
     Standby(Watch),
@@ -456,6 +462,7 @@ impl Coordinator {
             Role::Leading(_) if self.has_migrated || self.position - self.checkpoint >= CHECKPOINT_EVERY => {
                 Some(Item::Checkpoint(Box::new(self.cx.job.clone())))
             }
+            Role::Leading(_) if !tick && is_first_step_of_many(&self.cx.job) => None,
             Role::Leading(leader) => leader.decide(&mut self.cx, tick).map(|body| Item::Entry(self.cx.job.entry(body))),
             Role::Standby(_) | Role::Claiming => None,
         };
