@@ -179,3 +179,16 @@ fn a_leader_without_hosts_is_replaced_when_it_dies_or_hosts_reach_only_a_standby
         });
     }
 }
+
+#[test]
+fn a_second_standby_does_not_depose_the_first_for_the_old_leaders_fault() {
+    Setup { coordinators: 3, hosts: 4, min_workers: 3, store: true, store_delay: ms(100), ..Setup::default() }.play(
+        |job| {
+            job.run_steps(3);
+            let term = job.ledger().term;
+            job.cut(&[Node::Coordinator(job.leader().unwrap())], &[1, 2, 3].map(Node::Host));
+            job.run_steps(10);
+            assert_eq!(job.ledger().term, term.next());
+        },
+    );
+}

@@ -18,7 +18,7 @@ use crate::coordinator::shared::quorum::Heard;
 use crate::coordinator::{Context, StoreRequest};
 use crate::format::Format;
 use crate::message::Reachable;
-use crate::{DiskId, Step, Time};
+use crate::{DiskId, Step, Term, Time};
 
 /// How long a hindered leader keeps the office. It doubles with each turn, up to about four minutes.
 const FIRST_TURN: Duration = ms(4_000);
@@ -37,8 +37,8 @@ pub struct Handover {
     turns: u32,
     /// When this term's turn ended with the store out of reach.
     making_way_since: Option<Time>,
-    /// The job's last committed step, and since when this standby has been better placed than the leader at that step.
-    better_placed: Option<(Step, Time)>,
+    /// The job's term and last committed step, and since when this standby has been better placed than the leader at those.
+    better_placed: Option<((Term, Step), Time)>,
     /// The step at which this coordinator last took the office for that reason, and how often it has at that step.
     takeovers: (Step, u32),
 }
@@ -58,8 +58,8 @@ impl Handover {
     /// Whether this standby is to take the office, since it has been better placed for a whole turn without a new step.
     pub fn poll_better_placed(&mut self, cx: &Context) -> bool {
         let step = cx.job.commit.step;
-        let earlier = self.better_placed.filter(|(earlier, _)| *earlier == step);
-        self.better_placed = is_better_placed(cx).then(|| earlier.unwrap_or((step, cx.now)));
+        let earlier = self.better_placed.filter(|(earlier, _)| *earlier == (cx.job.term, step));
+        self.better_placed = is_better_placed(cx).then(|| earlier.unwrap_or(((cx.job.term, step), cx.now)));
         let takeovers = if self.takeovers.0 == step { self.takeovers.1 } else { 0 };
         let is_due = self.better_placed.is_some_and(|(_, since)| cx.since(since) >= FIRST_TURN * (1 << takeovers));
         if is_due {
