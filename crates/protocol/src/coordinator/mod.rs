@@ -278,6 +278,9 @@ impl Coordinator {
 
     /// How often to call [`Self::handle_tick`].
     pub fn tick_every(&self) -> Duration {
+        if matches!(&self.role, Role::Leading(leader) if leader.detector.has_just_found_loss(self.cx.now)) {
+            return TICK;
+        }
         (TICK_PER_HOST * self.cx.fleet.len() as u32).clamp(TICK, READ_EVERY / 2)
     }
 

@@ -64,6 +64,11 @@ impl FailureDetector {
         self.silences.is_cut_off(cx)
     }
 
+    /// The next tick may then propose it.
+    pub fn has_just_found_loss(&self, now: Time) -> bool {
+        self.gathering.is_some_and(|(first, ..)| first == now)
+    }
+
     pub fn next_attempt(&mut self, now: Time) {
         self.gathering = None;
         self.late.next_attempt(now);
