@@ -1,8 +1,11 @@
 //! The hosts that have a link to this coordinator, members or not, and the last that each said about itself.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::time::Duration;
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 
 use super::new_links::NewLinks;
 use super::overload::Overload;
@@ -28,7 +31,8 @@ const TWO_PINGS: Duration = ms(1_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct Fleet {
-    peers: BTreeMap<HostId, PeerEntry>,
+    /// In the order of their ids. They are hashed too, since each tick looks every member up several times.
+    peers: IndexMap<HostId, PeerEntry, FxBuildHasher>,
     /// The disks whose hosts have said goodbye, and have not connected since. It outlasts their links, and the term.
     departed: BTreeSet<DiskId>,
     /// See [`Self::expect_only_pings`].
@@ -42,7 +46,7 @@ impl Fleet {
     pub fn connect(&mut self, now: Time, hello: Hello) {
         let peer = PeerEntry::new(now, hello);
         self.departed.remove(&peer.info().id.disk);
-        self.peers.insert(peer.info().id, peer);
+        self.peers.insert_sorted(peer.info().id, peer);
     }
 
     pub fn handle_goodbye(&mut self, now: Time, host: HostId) {
@@ -62,7 +66,7 @@ impl Fleet {
     }
 
     pub fn remove(&mut self, host: HostId) {
-        self.peers.remove(&host);
+        self.peers.shift_remove(&host);
     }
 
     /// Notes a sign of life, and returns how long the silence before it was.
@@ -101,7 +105,8 @@ impl Fleet {
 
     /// The processes that have, or had, the same disk as this host.
     pub fn on_disk_of(&self, host: HostId) -> impl Iterator<Item = &Peer> {
-        self.peers.range(HostId { boot: 0, ..host }..=HostId { boot: u32::MAX, ..host }).map(|(_, peer)| &**peer)
+        let first = self.peers.partition_point(|other, _| other.disk < host.disk);
+        self.peers[first..].iter().take_while(move |(other, _)| other.disk == host.disk).map(|(_, peer)| &**peer)
     }
 
     /// Whether some process with this disk has a link, and none is heard.
