@@ -24,6 +24,11 @@ const PROFILES: (usize, usize) = (3, 5);
 const REPLAN_EVERY: u32 = 16;
 /// Tensors that are ready this close to the end gain nothing from a round of their own.
 const TAIL: Duration = ms(4);
+/// From about a hundred hosts on, rounds are this far apart.
+const WIDE_SPACING: Duration = ms(50);
+/// A round waits for its latest host, and among so many some host has any of the last few tensors at the very end. A round
+/// that ended closer to it than this would in effect be part of the last. See journal/thousand-hosts.md.
+const WIDE_TAIL: Duration = ms(25);
 
 #[derive(Clone, Debug, Default)]
 pub struct Planner {
@@ -115,6 +120,7 @@ impl Planner {
 fn cut(tensors: &[Tensor], spacing: Duration) -> Vec<PlannedRound> {
     let payload = |tensors: &[Tensor]| tensors.iter().map(|tensor| tensor.payload).fold(0, u64::saturating_add);
     let total = payload(tensors);
+    let (spacing, tail) = if spacing >= WIDE_SPACING { (WIDE_SPACING, WIDE_TAIL) } else { (spacing, TAIL) };
     let mut rounds = Vec::new();
     let (mut first, mut bytes, mut left, mut last_lead) = (0, 0u64, total, Duration::MAX);
     for (index, pair) in tensors.windows(2).enumerate() {
@@ -122,7 +128,7 @@ fn cut(tensors: &[Tensor], spacing: Duration) -> Vec<PlannedRound> {
         bytes = bytes.saturating_add(tensor.payload);
         let is_worth =
             bytes >= (left / 2).min(total / EARLY_ROUNDS) && last_lead.saturating_sub(tensor.lead) >= spacing;
-        let is_due = is_worth || bytes >= SHARD_BYTES || next.lead <= TAIL;
+        let is_due = bytes >= SHARD_BYTES || (tensor.lead > tail && (is_worth || next.lead <= tail));
         if is_due && tensor.lead > TAIL.max(next.lead) && bytes >= SMALLEST_ROUND && bytes < left {
             rounds.push(round(&tensors[first..=index]));
             (first, left, last_lead) = (index + 1, left - bytes, tensor.lead);
@@ -163,8 +169,14 @@ mod tests {
     }
 
     #[test]
-    fn a_large_fleet_has_fewer_rounds() {
-        assert_eq!(sizes(backward_pass(), 120), [800, 2400, 600, 200]);
+    fn a_large_fleet_has_fewer_rounds_and_only_one_near_the_end() {
+        assert_eq!(sizes(backward_pass(), 120), [800, 1000, 1000, 800, 400]);
+    }
+
+    #[test]
+    fn a_large_fleet_holds_no_large_round_back_for_the_end() {
+        let shard = SHARD_BYTES >> 10;
+        assert_eq!(sizes([(20, shard), (10, shard), (0, 200)], 120), [shard, shard, 200]);
     }
 
     #[test]
