@@ -253,3 +253,21 @@ fn a_busy_standby_takes_over_a_wide_job_and_removes_nobody() {
         assert_eq!(job.ledger().term, term.next());
     });
 }
+
+#[test]
+fn an_overload_that_is_over_does_not_delay_finding_a_loss() {
+    Setup { timings: 1, ..fleet(64) }.play(|job| {
+        job.run_steps(2);
+        // The first shows the overload, and is too short to earn any host more patience.
+        for pause in [120, 160, 250, 400] {
+            let pauses = Vec::from_iter((0..64).map(|host| job.pause_host(host)));
+            job.run_for(ms(pause));
+            pauses.into_iter().for_each(|pause| job.end(pause));
+            job.run_for(ms(200));
+        }
+        go_on(job, 40, 64);
+        job.run_into_next_step();
+        job.power_off_host(7);
+        job.expect_within(ms(450), "it is removed", |job| members(job) == 63);
+    });
+}

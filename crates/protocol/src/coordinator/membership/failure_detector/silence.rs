@@ -8,7 +8,7 @@ use crate::coordinator::Context;
 use crate::coordinator::membership::failure_timeout::{FailureTimeout, PATIENCE, Subject};
 use crate::coordinator::shared::members::Census;
 use crate::membership::{Membership, Proposal};
-use crate::message::Heartbeat;
+use crate::message::{Cadence, Heartbeat};
 use crate::removal::RemovalCause;
 use crate::{HostId, Serial, Time, WorkerId};
 
@@ -35,7 +35,9 @@ impl Silences {
         // The rest may have been spent in this leader's queue, which is emptied before each look.
         let seen = cx.job.membership.host(host).map(|_| silence.saturating_sub(cx.since(self.last_look)));
         self.patience.handle_heard(cx.now, whole(host), silence, seen.unwrap_or_default());
-        let earned = match seen {
+        // A wide fleet's rarer heartbeats, and an overload such as that of its first step, say nothing about this host.
+        let longer_heartbeat = Cadence::of(cx.job.membership.hosts.len()).heartbeat - Cadence::of(1).heartbeat;
+        let earned = match seen.map(|seen| seen.saturating_sub(longer_heartbeat + cx.fleet.slack() / 2)) {
             _ if silence >= HICCUP => None,
             Some(seen) if seen >= LONG_SILENCE => Some(3 * seen),
             _ => (silence >= PATIENCE && reputations.get(whole(host)).is_some()).then_some(2 * silence),
