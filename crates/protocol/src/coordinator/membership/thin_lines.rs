@@ -187,9 +187,11 @@ impl ThinLines {
         let leaving: usize = thin.iter().map(|(_, it)| it.members.len()).sum();
         let staying = membership.len().saturating_sub(proposal.leave.len() + leaving);
         let quick_step = step.work + step.time_at(median);
-        let pays = staying as f64 / quick_step.as_secs_f64()
-            > GAIN * (staying + leaving) as f64 / (step.work + step.all_reduce).as_secs_f64();
         let unasked = membership.hosts.len().saturating_sub(SURVEYED);
+        // The slowest lines of a wide fleet lie close together, and the next would set the pace.
+        let next_rate = tested.iter().map(|(rate, _)| *rate).find(|rate| *rate > limit && unasked > 0);
+        let pays = staying as f64 / (step.work + step.time_at(next_rate.unwrap_or(median))).as_secs_f64()
+            > GAIN * (staying + leaving) as f64 / (step.work + step.all_reduce).as_secs_f64();
         let can_spare = thin.len() <= (tested.len() + unasked) / 4 && staying >= cx.job.min_members();
         if !pays || !can_spare || cx.config.patience.is_some() {
             return cx.note(format!("warning: steps wait for the network, since {finding}"));
