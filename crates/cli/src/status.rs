@@ -72,6 +72,10 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
         [only] => row("kept", format!("step {only}")),
         all @ [first, .., last] => row("kept", format!("{} steps, from {first} to {last}", all.len())),
     }
+    if !status.missed.is_empty() {
+        let steps = Vec::from_iter(status.missed.iter().map(ToString::to_string)).join(", ");
+        row("missed", format!("step {steps}: not kept, since every copy of a slice was lost"));
+    }
     if let Some(why) = status.snapshot_failure.as_ref().filter(|_| status.failed_snapshots >= FAILED_SNAPSHOTS) {
         let steps = count(status.committed.0.saturating_sub(status.snapshot.unwrap_or_default().0) as usize, "step");
         row(

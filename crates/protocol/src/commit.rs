@@ -165,6 +165,9 @@ pub struct CommitUpdate {
     pub keep_policy: Option<KeepPolicy>,
     #[serde(default)]
     pub kept_parts: Vec<KeptPart>,
+    /// Steps that were to be kept, and that the job goes on without.
+    #[serde(default)]
+    pub missed_steps: Vec<Step>,
 }
 
 impl CommitUpdate {
@@ -416,6 +419,7 @@ impl CommitRecord {
 
     fn update_kept(&mut self, update: &CommitUpdate) {
         self.kept.policy = update.keep_policy.unwrap_or(self.kept.policy);
+        update.missed_steps.iter().for_each(|step| self.kept.miss(*step));
         if let Some(snapshot) = &self.snapshot
             && (update.snapshot.is_some() || self.kept.with_id(snapshot.id).is_none())
         {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::Step;
+use crate::local::Copied;
 use crate::piece::Replicas;
 use crate::saved::Manifest;
 
@@ -45,17 +46,30 @@ pub struct KeptPart {
     pub replicas: Replicas,
 }
 
+/// The slices of a step that is to be kept, which a host holds in memory until that step is saved.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HeldSlices {
+    pub step: Step,
+    /// The snapshot that they were copied for, and how many slices it has in all.
+    pub snapshot: u64,
+    pub count: u32,
+    pub copied: Copied,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeptSteps {
     pub policy: KeepPolicy,
     /// Oldest first, and one for each step.
     snapshots: Vec<Arc<Manifest>>,
+    /// The steps that the policy wants and that the job has gone on without, oldest first.
+    #[serde(default)]
+    missed: Vec<Step>,
 }
 
 impl KeptSteps {
     pub fn new(policy: KeepPolicy) -> Self {
-        Self { policy, snapshots: Vec::new() }
+        Self { policy, ..Self::default() }
     }
 
     /// Oldest first.
@@ -75,22 +89,40 @@ impl KeptSteps {
         self.iter().rfind(|snapshot| snapshot.id == id)
     }
 
+    pub fn missed(&self) -> &[Step] {
+        &self.missed
+    }
+
+    pub fn miss(&mut self, step: Step) {
+        self.snapshots.retain(|kept| kept.step != step);
+        if let Err(place) = self.missed.binary_search(&step) {
+            self.missed.insert(place, step);
+        }
+    }
+
     /// Keeps the job's snapshot if the policy wants its step, or in place of an earlier snapshot of that step.
     pub fn add(&mut self, snapshot: &Manifest) {
         if self.policy.wants(snapshot.step) || self.of_step(snapshot.step).is_some() {
             self.snapshots.retain(|kept| kept.step != snapshot.step);
+            self.missed.retain(|step| *step != snapshot.step);
             let place = self.snapshots.partition_point(|kept| kept.step < snapshot.step);
             self.snapshots.insert(place, Arc::new(Manifest { farewell_hashes: Vec::new(), ..snapshot.clone() }));
         }
     }
 
+    /// A missed step is forgotten when it would have been deleted.
     pub fn drop_oldest(&mut self) {
+        let mut steps = Vec::from_iter(self.iter().map(|kept| kept.step).chain(self.missed.iter().copied()));
+        steps.sort_unstable();
+        let newest_dropped = steps.into_iter().nth_back(self.policy.last as usize);
+        self.missed.retain(|step| Some(*step) > newest_dropped);
         self.snapshots.drain(..self.snapshots.len().saturating_sub(self.policy.last as usize));
     }
 
     /// The job gives up its steps after `last`.
     pub fn truncate(&mut self, last: Option<Step>) {
         self.snapshots.retain(|kept| Some(kept.step) <= last);
+        self.missed.retain(|step| Some(*step) <= last);
     }
 
     pub fn place(&mut self, placed: &KeptPart) {
@@ -114,5 +146,21 @@ mod tests {
         }
         assert_eq!(Vec::from_iter(kept.iter().map(|it| (it.step.0, it.id))), [(8, 3), (12, 5)]);
         assert!(!KeepPolicy::default().wants(Step(4)));
+    }
+
+    #[test]
+    fn a_missed_step_displaces_no_kept_one_and_is_listed_until_it_would_have_been_deleted() {
+        let mut kept = KeptSteps::new(KeepPolicy { every: 1, last: 2 });
+        let mut after = |step, is_saved| {
+            if is_saved {
+                kept.add(&Manifest { step: Step(step), ..Manifest::default() });
+            } else {
+                kept.miss(Step(step));
+            }
+            kept.drop_oldest();
+            (Vec::from_iter(kept.iter().map(|it| it.step.0)), kept.missed().len())
+        };
+        let lists = [after(1, true), after(2, true), after(3, false), after(4, true), after(5, true)];
+        assert_eq!(lists[2..], [(vec![1, 2], 1), (vec![2, 4], 1), (vec![4, 5], 0)]);
     }
 }

@@ -57,6 +57,8 @@ pub struct Status {
     pub snapshot: Option<Step>,
     /// The steps that can be exported or forked from, oldest first. One that is known to be damaged is in `warnings` instead.
     pub kept: Vec<Step>,
+    /// Steps that were to be kept, and of which part was lost for good.
+    pub missed: Vec<Step>,
     /// How many were given up since the last that was saved, and why the last one was.
     pub failed_snapshots: u32,
     pub snapshot_failure: Option<String>,

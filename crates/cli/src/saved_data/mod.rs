@@ -132,7 +132,9 @@ impl Found {
             list if list.is_empty() => "the job keeps no steps, which takes --keep-every".into(),
             list => format!("the kept steps are {list}"),
         };
-        bail!("step {step} is not kept\nhint: {others}. The newest snapshot is of step {}", newest.step)
+        let is_missed = self.newest.kept.missed().contains(&step);
+        let why = if is_missed { ", since every copy of one of its slices was lost" } else { "" };
+        bail!("step {step} is not kept{why}\nhint: {others}. The newest snapshot is of step {}", newest.step)
     }
 
     /// Reads a snapshot, while a running job is asked to keep it. A job that has ended needs no hold, so the reading never

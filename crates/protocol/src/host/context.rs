@@ -13,6 +13,7 @@ use super::persist::kept_slices::KeptSnapshot;
 use crate::budget::Budget;
 use crate::commit::CommitRecord;
 use crate::job_state::JobState;
+use crate::kept::HeldSlices;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{Cadence, LastStep, Sink, ToLeader};
@@ -47,6 +48,7 @@ pub struct Context {
     pub disk: DiskHealth,
     pub disk_snapshots: DiskSnapshots,
     pub kept_snapshots: Vec<KeptSnapshot>,
+    pub held_slices: Option<Arc<HeldSlices>>,
     /// When this host last moved bytes.
     pub activity: Activity,
     /// The writes that are under way.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::attempt::Attempt;
-use super::persist::kept_slices;
 use super::persist::own_reserve::OwnReserve;
+use super::persist::{held_slices, kept_slices};
 use super::workers::Worker;
 use super::{Action, Exit, Host, Link};
 use crate::AttemptId;
@@ -157,6 +157,7 @@ impl Host {
     pub(super) fn handle_committed(&mut self) {
         self.witness.handle_committed();
         self.cx.committed = self.cx.job.commit.clone();
+        held_slices::release_unneeded(&mut self.cx);
         self.trim();
         self.archive_hashes();
         self.tend_workers();
@@ -165,6 +166,7 @@ impl Host {
     pub(super) fn follow_record(&mut self) {
         self.follow_reserve();
         kept_slices::release_unneeded(&mut self.cx);
+        held_slices::release_unneeded(&mut self.cx);
         if self.cx.job.can_step() {
             self.cx.seen_running_at = Some(self.cx.job.agreed);
         }

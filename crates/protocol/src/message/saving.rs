@@ -55,6 +55,8 @@ pub struct Order {
     pub puts: Vec<u32>,
     /// The workers to copy the slices from.
     pub from: Vec<Serial>,
+    /// In their place, the earlier snapshot whose [slices the host holds](crate::kept::HeldSlices).
+    pub from_held: Option<u64>,
     /// The workers that hash the state, to prove the snapshot.
     pub hashers: Vec<(Serial, Duty)>,
     /// The user's loop waits until the slices are copied.

@@ -1,7 +1,7 @@
 //! What saving waits for, as an operator is told.
 
 use super::replication::lone_disk;
-use super::{Durability, retention, why_unprotected};
+use super::{Durability, kept, retention, why_unprotected};
 use crate::HostId;
 use crate::coordinator::Context;
 use crate::coordinator::shared::moving;
@@ -28,6 +28,7 @@ impl Durability {
         let named = |hosts: &mut dyn Iterator<Item = HostId>| {
             some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
         };
+        let is_writing = || cx.fleet.heard(cx.now).any(|peer| peer.beat.advancing.writes);
         let (awaited, reason) = if let Some(room) = self.room_holdup(cx) {
             (Awaited::Room, room)
         } else if let Some(reason) = moving::own_store_holdup(cx) {
@@ -49,8 +50,7 @@ impl Durability {
             (Awaited::Snapshot, format!("{}{}", why_unprotected(cx), moving::writes(cx)))
         } else if self.segments.is_paused() && cx.store_access_trouble().is_none() {
             // Steps that wait their turn while snapshots are being written are no holdup.
-            let is_writing = cx.fleet.heard(cx.now).any(|peer| peer.beat.advancing.writes);
-            let is_awaited = self.segments.is_awaited() || self.by_snapshot.is_blocking(cx) || !is_writing;
+            let is_awaited = self.segments.is_awaited() || self.by_snapshot.is_blocking(cx) || !is_writing();
             is_awaited
                 .then(|| (Awaited::Snapshot, format!("a snapshot, to commit the agreed steps{}", moving::writes(cx))))?
         } else if let Some(step) = self.segments.first_unsaved() {
@@ -63,6 +63,9 @@ impl Durability {
                 (None, Sink::Disk) => format!("a host that has step {step} and a disk that works{error}"),
             };
             (if cx.sink() == Sink::Store { Awaited::Store } else { Awaited::Disk }, reason)
+        } else if let Some(step) = kept::overtaken(cx).filter(|_| self.records.is_idle()) {
+            let reason = format!("a snapshot of step {step}, to keep it{}", moving::writes(cx));
+            (self.by_snapshot.is_blocking(cx) || !is_writing()).then_some((Awaited::Snapshot, reason))?
         } else {
             let awaited = self.records.blamed(cx)?;
             let hosts = named(&mut cx.fleet.ids().filter(|host| awaited.contains(&host.disk)));

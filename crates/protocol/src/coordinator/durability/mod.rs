@@ -22,6 +22,7 @@ use std::time::Duration;
 use self::budgets::Budgets;
 use self::by_snapshot::BySnapshot;
 use self::kept::copies::KeptCopies;
+use self::kept::missing::MissingSlices;
 use self::log::segments::Intake;
 pub use self::log::segments::SegmentWriter;
 use self::log::stranded::StrandedSteps;
@@ -77,6 +78,7 @@ pub struct Durability {
     pub reserve_copies: ReserveCopies,
     last_copies: LastCopies,
     kept_copies: KeptCopies,
+    missing_slices: MissingSlices,
     records: RecordWriter,
     scrub: Scrub,
     deleter: Deleter,
@@ -115,6 +117,7 @@ impl Durability {
             reserve_copies: ReserveCopies::default(),
             last_copies: LastCopies::new(cx),
             kept_copies: KeptCopies::default(),
+            missing_slices: MissingSlices::default(),
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
@@ -366,6 +369,10 @@ impl Durability {
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
             cx.store_health.forget_unneeded(&cx.committed);
         }
+        let committed = cx.committed.clone();
+        for step in committed.kept.missed().iter().filter(|step| !before.kept.missed().contains(step)) {
+            cx.note(format!("warning: step {step} is not kept, since every copy of one of its slices was lost"));
+        }
         if let Some((id, report)) = self.outcome.take() {
             cx.note(format!("an operator's decision is carried out: {}", report.replace('\n', " ")));
             cx.decisions.conclude(id, Answer::Done(report));
@@ -402,6 +409,7 @@ impl Durability {
         self.budgets.review(cx, snapshots.state_bytes);
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
+        self.save_overtaken_step(cx, snapshots, elapsed);
         self.snapshot_copies.advance(cx, snapshots);
         // A host copies one snapshot at a time, and a member with the state can save one that the job goes on from.
         let is_copying_another = !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some();
@@ -409,6 +417,13 @@ impl Durability {
         self.handover.handle_tick(cx);
         self.handover.advance_snapshot(cx, is_copying_another || self.reserve_copies.is_under_way());
         self.advance_log_handover(cx);
+    }
+
+    fn save_overtaken_step(&mut self, cx: &mut Context, snapshots: &mut Snapshots, elapsed: Duration) {
+        snapshots.order_overtaken(cx);
+        let are_steps_here = || self.segments.first_stranded(true, |host| cx.fleet.is_heard(cx.now, *host)).is_none();
+        let step = kept::overtaken(cx).filter(|_| !snapshots.is_taking() && are_steps_here());
+        self.missing_slices.handle_tick(cx, step, elapsed);
     }
 
     fn advance_log_handover(&mut self, cx: &mut Context) {
@@ -471,7 +486,8 @@ impl Durability {
     }
 
     fn give_up_if_stranded(&mut self, cx: &mut Context) {
-        if let Some(restart) = self.stranded.handle_tick(cx, &self.segments, self.is_held_back) {
+        let awaits_snapshot = self.is_held_back || kept::overtaken(cx).is_some();
+        if let Some(restart) = self.stranded.handle_tick(cx, &self.segments, awaits_snapshot) {
             cx.restart = Some(restart);
         }
     }
@@ -485,7 +501,8 @@ impl Durability {
             return None;
         }
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
-        let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
+        let awaits_kept = snapshots.saved().is_none() && kept::overtaken(cx).is_some();
+        let is_stuck = self.is_held_back || awaits_kept || self.lacks_witnesses() || !self.records.is_idle();
         let may_have_news = self.segments.has_saved(cx.job.commit.step.next())
             || snapshots.is_ready(self.newest_for_snapshot(cx, cx.job.commit.step))
             || self.new_result_hash(cx, cx.job.commit.step).is_some()
@@ -533,6 +550,12 @@ impl Durability {
             update.segments = self.segments.ready(cx);
             let snapshot = snapshots.ready(cx, self.newest_for_snapshot(cx, update.last_step(&cx.job.commit)));
             update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
+            match kept::overtaken(cx).filter(|step| update.snapshot.as_ref().is_none_or(|it| it.manifest.step != *step))
+            {
+                Some(step) if self.missing_slices.is_missed(step) => update.missed_steps.push(step),
+                Some(step) => update.segments.retain(|segment| segment.last <= step),
+                None => {}
+            }
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
             let was_checked = |step: &Arc<AgreedStep>| !cx.job.commit.inherits_unchecked(step);
             let is_checked = cx.job.pending.iter().any(|step| step.finishes.commit && was_checked(step));
@@ -550,10 +573,7 @@ impl Durability {
             update.damaged = (cx.job.damaged != cx.job.commit.damaged).then(|| cx.job.damaged.clone());
             update.ended_after = cx.job.unsaved_end(&cx.job.commit);
             update.kept_parts = self.kept_copies.unrecorded(cx);
-            // The same policy is named again if it wants the present snapshot, which a fence may have put in place.
-            let is_unkept =
-                kept::is_owed(cx) && cx.job.commit.snapshot.as_ref().is_some_and(|it| it.step == cx.job.agreed);
-            update.keep_policy = Some(kept::policy(cx)).filter(|it| *it != cx.job.commit.kept.policy || is_unkept);
+            update.keep_policy = kept::policy_to_record(cx, update.last_step(&cx.job.commit));
         }
         update
     }

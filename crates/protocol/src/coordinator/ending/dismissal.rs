@@ -85,6 +85,8 @@ impl Dismissal<'_> {
             };
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
             let saving = saving || self.durability.reserve_copies.is_under_way();
+            let roster = cx.fleet.get(host).and_then(|peer| peer.roster.as_ref());
+            let saving = saving || roster.is_some_and(|it| it.held_slices.is_some());
             // Its roster may be the only sign that a loop has reached its end.
             let saving = saving || finish::awaits_only_silent_members(cx);
             // After a crash, a starting leader would wait for a witness that has left.

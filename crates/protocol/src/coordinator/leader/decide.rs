@@ -166,7 +166,10 @@ impl Leader {
         }
         self.snapshots.handle_state_size(negotiation.audit.state_bytes());
         cx.room.handle_state_size(self.snapshots.state_bytes);
-        if self.snapshots.await_kept(cx) {
+        // When all leave together they stay members, to save the last snapshot.
+        let ending = negotiation.leaving.len() == cx.job.assignment.by_rank.len();
+        let is_last = ending || self.admission.is_stopping() || step.cursor.is_exhausted(cx.job.pace);
+        if self.snapshots.await_kept(cx, &step, is_last) {
             return None;
         }
         if self.snapshots.needs_remaining_room(cx) {
@@ -183,8 +186,6 @@ impl Leader {
             self.snapshots.order_repair(cx, protection);
             return None;
         }
-        // When all leave together they stay members, to save the last snapshot.
-        let ending = negotiation.leaving.len() == cx.job.assignment.by_rank.len();
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         if !ending && let Some(first) = negotiation.leaving.first() {
             let (count, first) = (negotiation.leaving.len(), cx.job.membership.whereabouts(*first));

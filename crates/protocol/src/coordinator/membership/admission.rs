@@ -46,6 +46,11 @@ pub struct Admission {
 }
 
 impl Admission {
+    /// Whether a stop takes effect with the next step.
+    pub fn is_stopping(&self) -> bool {
+        self.stop
+    }
+
     pub fn handle_command(&mut self, cx: &mut Context, command: Command) -> Answer {
         let change = match command {
             Command::Resize { min_workers, max_workers } => Change::Resize(NewLimits { min_workers, max_workers }),

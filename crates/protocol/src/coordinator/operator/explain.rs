@@ -69,6 +69,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
         snapshot: snapshot.map(|snapshot| snapshot.step),
         kept: kept_steps(cx, leader),
+        missed: cx.job.commit.kept.missed().to_vec(),
         failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
         snapshot_failure: leader.and_then(|leader| {
             let room = leader.durability.room_holdup(cx).map(|room| format!("; it waits for {room}"));
@@ -213,12 +214,12 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
             moving::writes(cx)
         )));
     }
-    if is_stalled && leader.snapshots.is_awaited_for_keeping(cx) {
+    if is_stalled && let Some(step) = leader.snapshots.awaited_for_keeping(cx) {
         let failure = leader.snapshots.last_failure.as_ref().map(|why| {
             format!(". The last was given up: {why}. To go on without it, start the coordinator with --keep-every 0")
         });
         let detail = failure.unwrap_or_else(|| moving::writes(cx));
-        return Some(Awaited::Snapshot.said_as(format!("a snapshot of step {}, to keep it{detail}", job.agreed)));
+        return Some(Awaited::Snapshot.said_as(format!("a snapshot of step {step}, to keep it{detail}")));
     }
     let Some(negotiation) = &leader.negotiation else {
         // The job has not stopped while its last step is still being committed.

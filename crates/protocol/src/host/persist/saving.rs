@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::held_slices;
 use super::kept_slices::{self, KeptSnapshot};
 use crate::audit::Hashes;
 use crate::host::workers::Worker;
@@ -74,13 +75,15 @@ impl Saving {
             }
         }
         let able: Vec<Serial> = order.from.iter().copied().filter(is_able).collect();
-        if able.is_empty() || (order.required == Sink::Disk && cx.disk.is_hung(cx.now)) {
-            refusals.push(SnapshotReport::NotCopied(order.slices.clone()));
-        } else {
+        let can_write = order.required == Sink::Store || !cx.disk.is_hung(cx.now);
+        let held = held_slices::ordered(cx, &order).filter(|_| can_write);
+        if can_write && !able.is_empty() {
             // Starting anywhere, so that it is not always the same workers that are kept from their compute.
             for (&slice, turn) in order.slices.iter().zip(snapshot as u16 as usize..) {
                 chores.entry(able[turn % able.len()]).or_insert_with(|| blank.clone()).copy.push(slice);
             }
+        } else if held.is_none() {
+            refusals.push(SnapshotReport::NotCopied(order.slices.clone()));
         }
         let copiers = chores.iter().filter(|(_, chore)| !chore.copy.is_empty());
         let mut saving = Self {
@@ -95,6 +98,9 @@ impl Saving {
         };
         chores.into_iter().for_each(|(serial, chore)| cx.tell(serial, ToWorker::SnapshotTask(chore)));
         refusals.into_iter().for_each(|report| saving.report(cx, report));
+        if let Some((copied, sources)) = held {
+            saving.save(cx, copied, sources);
+        }
         saving
     }
 
@@ -156,12 +162,26 @@ impl Saving {
             Some(rest) if !reported.is_empty() => drop(self.copying.insert(serial, rest.to_vec())),
             _ => return self.report(cx, SnapshotReport::NotCopied(asked)),
         }
-        self.report(cx, SnapshotReport::Copied(copied.clone()));
-        for slice in copied.slices {
-            let range = slice_range(copied.state_bytes, slice.index, self.order.count);
-            let len = range.end - range.start;
-            let source = Source::Slice { serial, place, len, hash: slice.checksum };
+        let mut sources = Vec::new();
+        for slice in &copied.slices {
+            let len = self.len_of(&copied, slice.index);
+            sources.push(Source::Slice { serial, place, len, hash: slice.checksum });
             place = place.saturating_add(len);
+        }
+        held_slices::handle_copied(cx, &self.order, &copied, &mut sources);
+        self.save(cx, copied, sources);
+    }
+
+    fn len_of(&self, copied: &Copied, index: u32) -> u64 {
+        let range = slice_range(copied.state_bytes, index, self.order.count);
+        range.end - range.start
+    }
+
+    /// Reports slices that are in memory, each at its source, and starts their writes.
+    fn save(&mut self, cx: &mut Context, copied: Copied, sources: Vec<Source>) {
+        self.report(cx, SnapshotReport::Copied(copied.clone()));
+        for (slice, source) in copied.slices.iter().zip(sources) {
+            let len = self.len_of(&copied, slice.index);
             if self.order.required == Sink::Store {
                 cx.out.push_back(Action::KeepSlice(self.key(slice.index), source.clone()));
             }

@@ -159,6 +159,7 @@ impl Host {
                 .collect(),
             is_end_overdue: crew.iter().filter_map(|serial| self.workers.get(serial)).any(|it| it.is_end_overdue(cx)),
             has_notice: self.departure.has_notice(self.cx.now),
+            held_slices: cx.held_slices.clone().filter(|held| held.step < cx.job.agreed),
             going: crew
                 .iter()
                 .copied()

@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use self::choice::{Choice, Sample};
 use self::log_rate::LogRate;
-use super::Snapshots;
 use super::log::segments::{Intake, SegmentWriter, Written};
 use super::log::window::Bounds;
+use super::{Snapshots, kept};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
@@ -124,7 +124,8 @@ impl BySnapshot {
     }
 
     pub fn bounds(&self, cx: &Context, room: Option<u64>, step: &AgreedStep) -> Bounds {
-        if self.is_chosen(cx) { Bounds::of_snapshots(room) } else { Bounds::of_log(room, step.bytes()) }
+        let awaits_snapshot = self.is_chosen(cx) || kept::overtaken(cx).is_some();
+        if awaits_snapshot { Bounds::of_snapshots(room) } else { Bounds::of_log(room, step.bytes()) }
     }
 
     /// Every member's host has the results of this step.
@@ -268,7 +269,7 @@ impl BySnapshot {
 }
 
 /// A fleet without a store has rules of its own for the copies of each step. Format 4 can't describe such a commit.
-fn is_possible(cx: &Context) -> bool {
+pub fn is_possible(cx: &Context) -> bool {
     let has_place = cx.config.store.is_some() || cx.config.embedded || cx.config.allows_snapshots_on_disks;
     has_place && cx.job.format > Format::V4 && cx.job.commit.snapshot.is_some()
 }

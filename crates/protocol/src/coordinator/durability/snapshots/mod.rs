@@ -17,11 +17,12 @@ use self::proof::Comparison;
 pub use self::proof::ReportedHashes;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
+use super::kept::held::HeldCopy;
 use super::piece_map::{Counting, lacks_a_piece};
 use super::replication::copies::Protection;
 use super::replication::lone_disk;
 use super::retention::disk_room;
-use super::{kept, retention};
+use super::{by_snapshot, kept, retention};
 use crate::audit::{Finding, time_to_hash};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
@@ -30,7 +31,7 @@ use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::job_state::Body;
 use crate::message::{SnapshotReport, ToHost};
-use crate::saved::Manifest;
+use crate::saved::{AgreedStep, Manifest};
 use crate::transfer::{FetchFailure, STALL};
 use crate::{HostId, Step, Time, WorkerId};
 
@@ -98,7 +99,7 @@ pub struct Snapshots {
     pub missing: Option<(String, Time)>,
     /// The step of the last snapshot that was saved after such a report.
     saved_for_learner: Option<Step>,
-    /// The last step whose kept snapshot the next step has had to wait for.
+    /// The last step that has had to wait for the snapshot of a kept step.
     awaited_kept: Option<Step>,
 }
 
@@ -233,7 +234,6 @@ impl Snapshots {
     /// `apply`, so this doesn't wait for an older snapshot to end, nor for a pause after a failure.
     pub fn order_last(&mut self, cx: &mut Context) {
         if let Some(sources) = Sources::choose(cx, Comparison::Whole) {
-            self.cancel(cx);
             self.begin(cx, sources);
         }
     }
@@ -242,25 +242,51 @@ impl Snapshots {
     pub fn order_kept(&mut self, cx: &mut Context) {
         let comparison = if self.has_ended_flushes { Comparison::Whole } else { Comparison::of(cx) };
         if let Some(sources) = Sources::choose(cx, comparison) {
-            self.cancel(cx);
             self.begin(cx, sources);
         }
     }
 
-    /// Returns whether the next step must wait, since the newest is to be kept and is not yet. If so, this sees to that.
-    pub fn await_kept(&mut self, cx: &mut Context) -> bool {
-        if !kept::is_owed(cx) {
+    /// Returns whether the `next` step must wait for the snapshot of a kept step. If so, this sees to that.
+    /// `is_last` says that its members take no further step.
+    pub fn await_kept(&mut self, cx: &mut Context, next: &AgreedStep, is_last: bool) -> bool {
+        // It would need a snapshot or a commit at once, and could have neither.
+        let must_follow = is_last || kept::policy(cx).wants(next.step) || next.finishes.commit;
+        let must_wait = if kept::is_owed(cx) {
+            must_follow || !self.may_be_overtaken(cx)
+        } else {
+            must_follow && kept::overtaken(cx).is_some()
+        };
+        if !must_wait {
             return false;
         }
-        self.awaited_kept = Some(cx.job.agreed);
+        self.awaited_kept = Some(next.step);
         if cx.job.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.job.agreed) {
             self.order_from_members(cx);
         }
         true
     }
 
-    pub fn is_awaited_for_keeping(&self, cx: &Context) -> bool {
-        self.awaited_kept == Some(cx.job.agreed) && kept::is_owed(cx)
+    /// Like commits by snapshot, this needs a store or one machine.
+    fn may_be_overtaken(&self, cx: &Context) -> bool {
+        let newest = self.taking.as_ref().filter(|taking| taking.manifest.step == cx.job.agreed);
+        let is_in_doubt = self.is_withheld || self.is_contested || self.is_unconfirmed();
+        by_snapshot::is_possible(cx) && !is_in_doubt && newest.is_some_and(|taking| taking.can_outlast_its_step(cx))
+    }
+
+    /// The kept step whose snapshot the next step waits for.
+    pub fn awaited_for_keeping(&self, cx: &Context) -> Option<Step> {
+        let owed = kept::is_owed(cx).then_some(cx.job.agreed).or_else(|| kept::overtaken(cx));
+        owed.filter(|_| self.awaited_kept == Some(cx.job.agreed.next()))
+    }
+
+    /// Has an overtaken step written again, if its snapshot was given up or was an earlier leader's.
+    pub fn order_overtaken(&mut self, cx: &mut Context) {
+        if let Some(step) = kept::overtaken(cx).filter(|_| self.may_order(cx) && !is_checking_stores(cx))
+            && let Some(held) = HeldCopy::find(cx, step, |peer| peer.can_write(cx.sink()))
+        {
+            (self.began, self.room_for_log) = (cx.now, self.present_room(cx));
+            self.taking = Some(Taking::begin_from_held(cx, step, &held));
+        }
     }
 
     /// Called when the membership changes between steps. If every member is new, they save the snapshot that their
@@ -339,7 +365,12 @@ impl Snapshots {
         }
     }
 
+    /// Begins a snapshot in place of any other, but for that of an overtaken step.
     fn begin(&mut self, cx: &mut Context, sources: Sources) {
+        if kept::overtaken(cx).is_some() {
+            return;
+        }
+        self.cancel(cx);
         // A loop that has no step to compute gains nothing by going on.
         let hold = self.holds_loop || sources.comparison == Comparison::Whole;
         (self.began, self.room_for_log) = (cx.now, self.present_room(cx));

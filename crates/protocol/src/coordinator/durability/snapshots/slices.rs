@@ -243,6 +243,15 @@ impl Slices {
         Some(holders(index).collect())
     }
 
+    /// Whether each part is in the memory of so many hosts that count.
+    pub fn are_held_by(&self, hosts: usize, counts: impl Fn(HostId) -> bool) -> bool {
+        (0..self.parts).all(|first| {
+            let has_it =
+                |host| self.part(first).all(|it| matches!(it.copy_of(host), Some(Copy::InMemory | Copy::OnDisk)));
+            self.slices[first].holders.iter().filter(|(host, _)| counts(*host) && has_it(*host)).count() >= hosts
+        })
+    }
+
     /// The slices that have the same holders as slice `first`.
     fn part(&self, first: usize) -> impl Iterator<Item = &Slice> {
         self.slices.iter().skip(first).step_by(self.parts)

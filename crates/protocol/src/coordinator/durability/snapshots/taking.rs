@@ -12,6 +12,7 @@ use super::slices::{Lost, Saved, Slices};
 use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
+use crate::coordinator::durability::kept::held::HeldCopy;
 use crate::coordinator::durability::replication::placement::Ring;
 use crate::coordinator::shared::members::is_leaving;
 use crate::coordinator::{Context, StoreRequest};
@@ -19,7 +20,7 @@ use crate::message::{Order, Sink, SnapshotReport, ToHost};
 use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
 use crate::saved::{MOST_PARTS, Manifest, slice_count, slice_range};
 use crate::transfer::{STALL, is_straggler};
-use crate::{HostId, Time, WorkerId};
+use crate::{HostId, Step, Time, WorkerId};
 
 /// The pause after a put has failed, before any slice is given to another writer.
 const RETRY_AFTER: Duration = ms(200);
@@ -64,6 +65,10 @@ pub struct Taking {
     pub saved: Option<Arc<Manifest>>,
     /// Only a sole survivor's hash has proved it. It may be copied and become the reserve, but no commit record may name it.
     pub is_unconfirmed: bool,
+    /// Its bytes had the hash of the step's result when it was last looked at.
+    is_proved: bool,
+    /// The hosts knew that its step is to be kept, so they hold its slices until that is done.
+    is_held: bool,
     /// Each host's order, without its puts.
     orders: BTreeMap<HostId, Order>,
     /// The hosts that are to be sent theirs.
@@ -122,17 +127,43 @@ impl Taking {
             Some(old_state) => old_state.begin_manifest(&cx.job, id),
             None => Manifest::begin(&cx.job, id, step),
         };
+        let remembered_hash = old_state
+            .filter(|_| cx.job.commit.snapshot.is_some())
+            .and_then(|it| it.hash.or(cx.job.hash_of_result(it.step, it.attempt)));
+        let proof = Proof::new(comparison, hashers.into_keys());
+        Self { remembered_hash, ..Self::order(cx, manifest, orders, slices, proof) }
+    }
+
+    /// Sends the orders for a snapshot of an overtaken step. No worker takes part, since the next step has its hash.
+    pub fn begin_from_held(cx: &mut Context, step: Step, held: &HeldCopy) -> Self {
+        let id = Manifest::new_id(cx.job.commit.id.generation, cx.random());
+        let (owner, required, from_held) = (cx.job.commit.owner(), cx.sink(), Some(held.snapshot));
+        let blank = Order { owner, snapshot: id, step, count: held.count, from_held, required, ..Order::default() };
+        let slices = Slices::new(held.count, &held.placed, required);
+        let hosts = BTreeSet::from_iter(held.placed.iter().flatten().copied());
+        let orders = hosts.into_iter().map(|host| (host, Order { slices: slices.held_by(host), ..blank.clone() }));
+        let (manifest, orders) = (Manifest::begin(&cx.job, id, step), orders.collect());
+        Self::order(cx, manifest, orders, slices, Proof::new(Comparison::Shares, []))
+    }
+
+    fn order(
+        cx: &mut Context,
+        manifest: Manifest,
+        orders: BTreeMap<HostId, Order>,
+        slices: Slices,
+        proof: Proof,
+    ) -> Self {
         let mut taking = Self {
+            is_held: cx.job.commit.kept.policy.wants(manifest.step),
             manifest,
-            remembered_hash: old_state
-                .filter(|_| cx.job.commit.snapshot.is_some())
-                .and_then(|it| it.hash.or(cx.job.hash_of_result(it.step, it.attempt))),
+            remembered_hash: None,
             saved: None,
+            is_proved: false,
             is_unconfirmed: false,
             unsent: orders.keys().copied().collect(),
             orders,
             slices,
-            proof: Proof::new(comparison, hashers.into_keys()),
+            proof,
             do_sizes_differ: false,
             unprovable_since: None,
             began: cx.now,
@@ -163,6 +194,15 @@ impl Taking {
     /// Whether no worker has passed, and the loops of all may have had the state borrowed.
     pub fn may_all_have_borrowed(&self, finding: &Finding) -> bool {
         self.proof.may_all_have_borrowed(finding)
+    }
+
+    /// Whether it could be saved without the workers' states, also after the loss of the leader and of one of several hosts.
+    pub fn can_outlast_its_step(&self, cx: &Context) -> bool {
+        let stays = |host| !is_gone(cx, host) && cx.fleet.get(host).is_some_and(|peer| !peer.is_departing());
+        self.is_held
+            && self.is_proved
+            && self.slices.awaited().all(|host| is_gone(cx, host))
+            && self.slices.are_held_by(cx.job.membership.hosts.len().clamp(1, 2), stays)
     }
 
     pub fn is_being_written_by(&self, host: HostId) -> bool {
@@ -255,6 +295,7 @@ impl Taking {
             self.proof.handle_answer(worker, None, false);
         }
         let state_hash = self.proved_hash(cx, newest, reported)?;
+        self.is_proved = state_hash.is_some();
         // A saved snapshot needs nothing more from its writers. Its further copies are made from their disks.
         self.saved.take_if(|_| state_hash.is_none());
         if self.saved.is_some() {
@@ -415,11 +456,11 @@ fn can_write(cx: &Context, host: HostId) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::AttemptId;
     use crate::commit::CommitRecord;
     use crate::coordinator::{Config, Coordinator};
     use crate::cursor::Cursor;
     use crate::membership::HostInfo;
-    use crate::{AttemptId, Step};
 
     #[test]
     fn a_second_snapshot_of_a_step_that_has_left_the_log_has_that_steps_cursor_and_not_the_newest() {
