@@ -12,7 +12,7 @@ use crate::world::ms;
 
 /// The design's 10 s, and the time between two inspections.
 const LONGEST: Duration = ms(10_000 + 200);
-/// While steps are committed by snapshot, the design allows 60 s.
+/// While steps are committed by snapshot, or wait for that of a kept step, the design allows 60 s.
 const LONGEST_BY_SNAPSHOT: Duration = ms(60_000 + 200);
 const MOST_STEPS: usize = 1_024;
 
@@ -37,7 +37,10 @@ impl Cluster {
         let paused_until = self.world.seats[leader.seat].paused_until;
         let before = before.filter(|it| (it.term, it.attempt) == (term, attempt) && paused_until < it.since);
         let mut oldest = before.unwrap_or(OldestPending { term, attempt, since: now, closed_at: None });
-        let longest = if leader.machine.has_chosen_snapshots() { LONGEST_BY_SNAPSHOT } else { LONGEST };
+        let kept = &record.commit.kept;
+        let is_unsaved = |step: Step| kept.policy.wants(step) && kept.of_step(step).is_none();
+        let is_keeping = kept.policy.every > 0 && (record.commit.step.0..agreed.0).map(Step).any(is_unsaved);
+        let longest = if leader.machine.has_chosen_snapshots() || is_keeping { LONGEST_BY_SNAPSHOT } else { LONGEST };
         oldest.closed_at.take_if(|_| now <= oldest.since + longest);
         if now > oldest.since + longest {
             self.world.tally.add("windows that closed", u64::from(oldest.closed_at.is_none()));

@@ -77,7 +77,10 @@ impl Agent {
         }
     }
 
-    pub(super) fn keep_slice(&mut self, world: &World, key: PieceKey, source: &Source) {
+    pub(super) fn keep_slice(&mut self, world: &mut World, key: PieceKey, source: &Source) {
+        if matches!(source, Source::Slice { .. }) && world.scenario.keep.is_some_and(|policy| policy.wants(key.step)) {
+            world.oracle.slice_holders.add(key, self.id);
+        }
         let piece = self.read_source(world, key, source);
         self.slices.extend(piece.map(|piece| (key, piece)));
     }

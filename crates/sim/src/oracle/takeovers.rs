@@ -133,6 +133,8 @@ impl World {
         let judged = self.oracle.names_snapshot(record, self.scenario.word_bytes);
         self.check(judged);
         self.tally.add("records with a kept step", record.kept.iter().next().is_some().into());
+        let judged = self.judge_missed_steps(record);
+        self.check(judged);
         let judged = self.oracle.keeps_steps(record, self.scenario.keep);
         self.check(judged);
         let fence = self.oracle.lands(authority, ledger, record);
