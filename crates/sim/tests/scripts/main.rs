@@ -43,6 +43,7 @@ mod notice;
 mod open_waits;
 mod other_jobs;
 mod overload;
+mod overtaken_steps;
 mod recover;
 mod refusals;
 mod removed_member;
