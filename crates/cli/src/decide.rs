@@ -9,6 +9,7 @@ use instep_agent::{Options, Source, random};
 use instep_coordinator::Client;
 use instep_net::Security;
 use instep_protocol::commit::store_name;
+use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::message::{Answer, Command, Decision, DecisionKind};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -75,7 +76,7 @@ pub struct ChangeStore {
     // Frees a job from a store that is gone. It is off because steps that only that store has are given up for good.
     // Turn it on once --dry-run has printed the loss, and the store won't return. The gain was not measured. See
     // journal/store-change.md.
-    /// Go on even if the old store can't be reached, and give up any committed steps that only it has.
+    /// Go on even if the old store can't be reached, and give up any committed steps that only it has. Also succeed without the kept steps that no running host has.
     #[arg(long)]
     accept_data_loss: bool,
     // Shows the loss beforehand, and limits the later command to it. It is off because the store is not changed then.
@@ -159,13 +160,32 @@ fn completed_move(target: &Target, decision: &Decision) -> Option<String> {
     (is_plain && target.has_exited() && target.has_snapshot_in(url.as_deref())).then_some(report)
 }
 
-/// Repeats one decision, through changes of leader, until it is carried out or refused.
+/// The job on this machine may have exited before its new store had every kept step.
+async fn check_kept_steps(target: &Target, decision: &Decision) -> anyhow::Result<()> {
+    let DecisionKind::Store(Some(url)) = &decision.kind else { return Ok(()) };
+    let Some(record) = target.last_record().filter(|it| it.kept.iter().next().is_some()) else { return Ok(()) };
+    let objects = match instep_storage::Store::open(url)?.answer(StoreRequest::ListObjects).await {
+        StoreAnswer::Objects(objects) => objects,
+        _ => Default::default(),
+    };
+    let lacking = record.kept.iter().filter(|kept| !kept.locations().all(|slice| slice.is_listed(&objects)));
+    let steps = Vec::from_iter(lacking.map(|kept| kept.step.to_string())).join(", ");
+    ensure!(
+        steps.is_empty(),
+        "the job has moved to the store {} and exited, but the kept step {steps} was not found there. Keep the job's \
+         directory\nhint: run the job with that --store, and this command again",
+        store_name(url)
+    );
+    Ok(())
+}
+
 /// A store's error has the time that the request took, so it differs at every try.
 fn is_worth_showing(last: &str, age: Duration, reason: &str) -> bool {
     let words = |text: &str| text.replace(|it: char| !it.is_ascii_alphabetic(), "").replace("ms", "s");
     reason != last && (age >= Duration::from_secs(10) || words(reason) != words(last))
 }
 
+/// Repeats one decision, through changes of leader, until it is carried out or refused.
 fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Result<ExitCode> {
     let client = Client::new(target.security()?);
     // A URL with the store's own name may be of another server, and only a leader can tell.
@@ -192,7 +212,7 @@ fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Resu
                     }
                     return Ok(ExitCode::SUCCESS);
                 }
-                Ok(Answer::Refused(why)) => bail!(why),
+                Ok(Answer::Refused(why) | Answer::Incomplete(why)) => bail!(why),
                 Ok(Answer::Waiting(reason)) => reason,
                 Ok(Answer::Announced(text, forecast)) => {
                     if decision.bound.is_none() && !forecast.loss.is_nothing() {
@@ -204,6 +224,7 @@ fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Resu
                 Ok(_) => bail!("the leader's answer makes no sense"),
                 // A finished job on one machine exits as soon as it has moved, and takes its leader along.
                 Err(_) if is_move && let Some(outcome) = completed_move(target, &decision) => {
+                    check_kept_steps(target, &decision).await?;
                     println!("{outcome}");
                     return Ok(ExitCode::SUCCESS);
                 }

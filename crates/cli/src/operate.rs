@@ -98,7 +98,7 @@ impl Target {
     }
 
     /// The commit record on the disk of the job on this machine.
-    fn last_record(&self) -> Option<Arc<CommitRecord>> {
+    pub fn last_record(&self) -> Option<Arc<CommitRecord>> {
         Disk::open_read_only(&self.dir.as_ref()?.join("pieces")).ok()?.record()
     }
 }

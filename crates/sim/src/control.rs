@@ -168,7 +168,7 @@ impl Control {
                 }
                 let id = decision.id;
                 let answer = self.machine.handle_command(now, Command::Decide(decision));
-                if matches!(answer, Answer::Done(_) | Answer::Refused(_)) {
+                if matches!(answer, Answer::Done(_) | Answer::Incomplete(_) | Answer::Refused(_)) {
                     world.knowledge[self.pid].accepted.take_if(|accepted| *accepted == since);
                 }
                 world.hear_answer(id, answer);

@@ -103,13 +103,15 @@ impl World {
     /// One answer in eight is lost, so that the command is repeated after it is done.
     pub fn hear_answer(&mut self, id: u64, answer: Answer) {
         let answer = self.operator.hear(id, answer);
-        if !matches!(answer, Answer::Done(_) | Answer::Refused(_)) || self.one_in(8) {
+        if !matches!(answer, Answer::Done(_) | Answer::Incomplete(_) | Answer::Refused(_)) || self.one_in(8) {
             return;
         }
         let Some(running) = self.operator.running.take_if(|running| running.decision.id == id) else { return };
         trace!(self, Story, "the operator is told: {answer:?}");
-        if let (Decision { kind: DecisionKind::Store(url), is_dry_run: false, .. }, Answer::Done(_)) =
-            (running.decision, answer)
+        if let (
+            Decision { kind: DecisionKind::Store(url), is_dry_run: false, .. },
+            Answer::Done(_) | Answer::Incomplete(_),
+        ) = (running.decision, answer)
         {
             self.operator.store = url.as_deref().map(StoreId::parse);
         }

@@ -112,6 +112,8 @@ pub enum Answer {
     Pending(Demand),
     /// The decision is carried out, with this outcome.
     Done(String),
+    /// The decision is carried out, but some data has stayed behind, so the command must not report success.
+    Incomplete(String),
     /// The decision is under way, and waits for this.
     Waiting(String),
     /// The decision would give this up, and waits to be repeated with a [`Decision::bound`].

@@ -458,7 +458,8 @@ impl Durability {
 
     /// Whether the hosts may have kept steps left to put in the store.
     pub fn awaits_kept_steps(&self, cx: &Context) -> bool {
-        self.scrub.kept.is_filling_store(cx, self.scrub.fence())
+        let is_inherited = |step| Some(step) < cx.job.commit.lineage.current().kept;
+        self.scrub.kept.is_filling_store(cx, self.scrub.fence()) || kept::overtaken(cx).is_some_and(is_inherited)
     }
 
     /// The kept steps of which some part can't be had.
@@ -511,7 +512,10 @@ impl Durability {
         let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
             let change = self.store_change.as_ref().filter(|_| self.records.is_idle() && !self.do_disks_lack_kept(cx));
-            let closing = change.and_then(|change| change.closing_update(cx, self.window.lag(cx.now)));
+            let closing = change.and_then(|change| {
+                let closing = change.closing_update(cx, self.window.lag(cx.now))?;
+                change.leave_behind(cx, closing, self.kept_copies.uncopied(cx))
+            });
             let is_closing = closing.is_some();
             let update = closing.unwrap_or_else(|| self.next_update(cx, snapshots));
             let is_due = update != CommitUpdate::default() || self.records.is_due(cx);

@@ -45,15 +45,22 @@ fn is_new_place_filled(cx: &Context) -> bool {
     cx.job.commit.snapshot.is_none() || Protection::of(cx).allows_commit(cx)
 }
 
-/// A line for the report of `instep store`, if some kept steps could not be taken along.
-fn describe_steps_left_behind(cx: &Context, leader: &LeaderView) -> Option<String> {
+/// The answer to an `instep store` that has been carried out. It is no success while a kept step is not in the new place.
+fn answer_to_move(cx: &Context, leader: &LeaderView, decision: &Decision, report: &str) -> Answer {
     let steps = Vec::from_iter(leader.durability.damaged_kept_steps(cx).iter().map(ToString::to_string)).join(", ");
-    (!steps.is_empty()).then(|| {
-        format!(
-            "\nwarning: no running host has all of the kept step {steps}. If a stopped host has it, start that host, \
-             and keep its disk until `instep status` lists the step"
-        )
-    })
+    if steps.is_empty() {
+        Answer::Done(report.into())
+    } else if decision.accept_data_loss {
+        Answer::Done(format!(
+            "{report}\nwarning: the kept step {steps} was left behind, since no running host has all of it"
+        ))
+    } else {
+        Answer::Incomplete(format!(
+            "the kept step {steps} was left behind, since no running host has all of it. Keep the hosts' disks and any old \
+             store\n{report}\nhint: start the stopped hosts that may have it, and run this command again. If it is gone for \
+             good, add --accept-data-loss"
+        ))
+    }
 }
 
 /// Whether the job has left its store for a single disk, and has no running member that would make a second copy later.
@@ -109,6 +116,9 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
             RoleView::Leading(_) if is_moved && !is_new_place_filled(cx) => Answer::Waiting(NEW_SNAPSHOT.into()),
             RoleView::Leading(leader) if is_moved && leader.durability.awaits_kept_steps(cx) => {
                 Answer::Waiting(KEPT_STEPS.into())
+            }
+            RoleView::Leading(leader) if is_moved && let Answer::Done(report) = answer => {
+                answer_to_move(cx, leader, decision, report)
             }
             _ => answer.clone(),
         });
@@ -167,7 +177,6 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
             let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
             let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
             let done = done + &describe_earlier_loss(decision, committed).unwrap_or_default();
-            let done = done + &leader.and_then(|it| describe_steps_left_behind(cx, it)).unwrap_or_default();
             let is_checked = is_store_checked_for(cx, decision);
             awaited = if is_checked { NEW_SNAPSHOT } else { "a listing of the store" };
             let lacks_a_copy = is_new_place_filled(cx) && stays_on_one_disk(cx);
@@ -186,8 +195,8 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
     // The report of a decision that recovery has carried out is better than any of those.
     let is_carried_out = leader.is_some_and(|leader| leader.durability.concludes(decision.id));
     if let Some(answer) = answer.filter(|_| !is_carried_out) {
-        cx.decisions.conclude(decision.id, answer.clone());
-        return Outcome::Answer(answer);
+        cx.decisions.conclude(decision.id, answer);
+        return handle_decision(cx, view, decision);
     }
     cx.decisions.handle_repeated(cx.now, decision.clone());
     if let Some(announced) = cx.decisions.take_announcement(decision.id) {

@@ -3,7 +3,7 @@
 //! A part that has too few copies on hosts that stay is copied to one more, and the next commit record names that host.
 //! With a store the disks are only a cache, so on leaving it only those copies count that are made or checked for that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::older;
@@ -30,6 +30,8 @@ pub struct KeptCopies {
     placed: BTreeMap<Portion, Replicas>,
     /// When the last copy of each part failed.
     failed: BTreeMap<Portion, Time>,
+    /// The parts that the store lacks, and that a host has then failed to get from the disks too.
+    unobtainable: BTreeSet<Portion>,
     is_leaving_store: bool,
     next_review: Time,
 }
@@ -73,8 +75,9 @@ impl KeptCopies {
         for snapshot in snapshots {
             for (part, recorded) in parts(snapshot) {
                 let writers = self.writers(part, recorded);
-                let is_stored = || self.is_leaving_store && !slices(snapshot, part).any(|it| scrub.has_fault(it));
-                if lacks_copies(&writers) && (heard.has_part(&writers) || is_stored()) {
+                let is_lost =
+                    || self.unobtainable.contains(&part) && slices(snapshot, part).any(|it| scrub.has_fault(it));
+                if lacks_copies(&writers) && (heard.has_part(&writers) || (self.is_leaving_store && !is_lost())) {
                     lacking.push(part);
                 }
             }
@@ -138,6 +141,9 @@ impl KeptCopies {
         self.next_review = cx.now;
         if error.is_some() {
             self.failed.insert(part, cx.now);
+            if slices(snapshot, part).any(|slice| scrub.has_fault(slice)) {
+                self.unobtainable.insert(part);
+            }
             slices(snapshot, part).filter(|_| self.is_leaving_store).for_each(|slice| scrub.suspect(slice));
             return;
         }
@@ -162,6 +168,12 @@ impl KeptCopies {
 
     pub fn oldest_lacking(&self, cx: &Context, scrub: &KeptScrub) -> Option<Step> {
         Some(cx.job.commit.kept.with_id(self.lacking(cx, scrub).first()?.snapshot)?.step)
+    }
+
+    /// The kept steps of which a job that is leaving its store has got some part on no disk.
+    pub fn uncopied(&self, cx: &Context) -> Vec<Step> {
+        let is_uncopied = |kept: &Manifest| parts(kept).any(|(part, _)| !self.placed.contains_key(&part));
+        older(&cx.job.commit).filter(|kept| self.is_leaving_store && is_uncopied(kept)).map(|kept| kept.step).collect()
     }
 
     /// Whether some part has yet to be copied or recorded.

@@ -189,6 +189,22 @@ impl PendingChange {
         (has_everything && is_settled).then(|| CommitUpdate { store, ..CommitUpdate::default() })
     }
 
+    /// Once a job has left its store for none, nothing could bring back the kept steps that are `uncopied`. So the `closing`
+    /// record gives them up if the operator has accepted a loss, and otherwise the change is refused.
+    pub fn leave_behind(&self, cx: &mut Context, closing: CommitUpdate, uncopied: Vec<Step>) -> Option<CommitUpdate> {
+        let is_accepted = cx.decisions.current().filter(|it| it.id == self.decision)?.accept_data_loss;
+        if uncopied.is_empty() || is_accepted {
+            return Some(CommitUpdate { missed_steps: uncopied, ..closing });
+        }
+        let steps = Vec::from_iter(uncopied.iter().map(ToString::to_string)).join(", ");
+        let why = format!(
+            "neither the store nor a running host has all of the kept step {steps}, so the job stays in its store\n\
+             hint: start the stopped hosts that may have it. To give it up, add --accept-data-loss"
+        );
+        cx.decisions.conclude(self.decision, Answer::Refused(why));
+        None
+    }
+
     pub fn handle_closing(&mut self) {
         self.stage = Stage::Closing;
     }
