@@ -103,8 +103,16 @@ fn a_step_that_nobody_can_repair_is_reported_and_holds_up_neither_steps_nor_a_mo
             assert!(job.status().warnings[0].contains("kept step 5"));
             job.run_steps(20);
             let target = gets_store.then(|| job.new_store());
-            assert!(matches!(job.decide(DecisionKind::Store(target.map(StoreId::url)), false), Answer::Done(_)));
+            let (command, before) = (DecisionKind::Store(target.map(StoreId::url)), job.ledger().commit.store.clone());
+            let (Answer::Incomplete(why) | Answer::Refused(why)) = job.decide(command.clone(), false) else {
+                panic!("the command has succeeded")
+            };
+            assert!(why.contains("kept step 5"), "{why}");
             job.run_steps(5);
+            assert_eq!(job.ledger().commit.store != before, gets_store);
+            assert!(matches!(job.decide(command, true), Answer::Done(_)));
+            job.run_steps(5);
+            assert!(job.ledger().commit.store != before && !lists(job, &kept));
         });
     }
 }
@@ -190,7 +198,7 @@ fn a_move_names_the_kept_step_that_no_host_can_supply() {
         (0..3).for_each(|host| job.damage_disk(host, |disk| disk.pieces.retain(|key, _| key.origin != kept.id)));
         let url = job.new_store().url();
         let answer = job.decide(DecisionKind::Store(Some(url)), false);
-        assert!(matches!(&answer, Answer::Done(report) if report.contains("kept step 5.")), "{answer:?}");
+        assert!(matches!(&answer, Answer::Incomplete(report) if report.contains("kept step 5 was")), "{answer:?}");
     });
 }
 
