@@ -6,7 +6,7 @@ use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
 use instep_protocol::saved::Manifest;
-use instep_sim::script::{Script, Setup, StoreId, ms, secs};
+use instep_sim::script::{Request, Script, Setup, StoreId, ms, secs};
 
 fn setup(store: bool) -> Setup {
     Setup { store, keep: Some(KeepPolicy { every: 5, last: 100 }), finish: Finish::Advance, ..Setup::default() }
@@ -215,5 +215,33 @@ fn a_finished_job_takes_its_kept_steps_to_its_first_store() {
         let after = &job.ledger().commit.kept;
         assert!(before.kept.iter().all(|kept| after.of_step(kept.step).is_some_and(|it| is_in_store(job, it))));
         job.run_until("they have left again", have_left);
+    });
+}
+
+#[test]
+fn a_move_fails_until_the_stopped_host_with_a_kept_step_has_put_it_in_the_store() {
+    Setup { copies: 1, ..setup(false) }.play(|job| {
+        let kept = first_kept(job);
+        let holder = (0..3).find(|host| job.disk_id(*host) == kept.replicas[0][0].disk).unwrap();
+        job.kill_host(holder);
+        let command = DecisionKind::Store(Some(job.new_store().url()));
+        assert!(matches!(job.decide(command.clone(), false), Answer::Incomplete(_)));
+        job.start_host(holder);
+        job.run_until_members(3);
+        assert!(matches!(job.decide(command, false), Answer::Done(_)));
+        assert!(is_in_store(job, &kept));
+    });
+}
+
+#[test]
+fn a_job_that_leaves_its_store_takes_a_slice_that_only_the_disks_have() {
+    setup(true).play(|job| {
+        let kept = first_kept(job);
+        let object = kept.locations().next().unwrap().object;
+        job.hold(move |request| matches!(request, Request::Put { name, .. } if name == object));
+        job.damage_store(|store| drop(store.objects.remove(&object)));
+        job.expect_within(secs(5), "status tells of it", |job| !lists(job, &kept));
+        assert!(matches!(job.decide(DecisionKind::Store(None), false), Answer::Done(_)));
+        assert!((0..3).all(|host| is_on_disk(job, host, &kept)) && lists(job, &kept));
     });
 }
