@@ -1,12 +1,14 @@
 """A worker that hangs for good in a running job is killed and started again, unless it has the only state."""
 
+import subprocess
+import sys
 import threading
 import time
 
 import pytest
 
 import instep
-from harness import first_to, local_rank, log
+from harness import first_to, local_rank, log, wait_until
 
 
 def train(seconds=None, until=None):
@@ -78,6 +80,33 @@ def test_a_hung_worker_does_not_keep_its_host_beyond_25_seconds_of_a_notice(clus
     assert host.wait() == 0 and time.monotonic() - noticed < 25
     assert f"killing the worker with pid {hung.pid}" in host.output()
     assert cluster.status()["committed"] == 8
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_hung_member_does_not_keep_its_host_beyond_25_seconds_of_a_notice(cluster, hosts):
+    cluster.coordinator(store=cluster.store(), min_workers=hosts)
+    host, *_ = [cluster.host(hang_in_step_9) for _ in range(hosts)]
+    cluster.wait_events("hangs", hosts)
+    host.terminate()
+    wait_until(lambda: not host.running, "the host to leave", timeout=25)
+    assert host.wait() == 0 and cluster.status()["committed"] == 8
+
+
+def wait_for_a_child_in_step_9():
+    with instep.join({}, id, batch=1) as job:
+        for step in job.steps():
+            if step.number == 9:
+                log("works")
+                subprocess.run([sys.executable, "-c", "import time; [time.sleep(0.01) for _ in range(2800)]"])
+            step.advance()
+
+
+def test_a_notice_spares_a_lone_member_that_is_blocked_while_its_child_works(cluster):
+    cluster.coordinator(store=cluster.store())
+    host = cluster.host(wait_for_a_child_in_step_9)
+    cluster.wait_events("works")
+    host.terminate()
+    assert host.wait() == 0 and cluster.status()["committed"] == 9
 
 
 def work_long_in(number):

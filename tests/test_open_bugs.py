@@ -54,16 +54,6 @@ def test_a_host_that_replays_stays_within_the_least_memory_that_is_accepted(clus
     assert max(used) <= least_mb * 10**6
 
 
-@pytest.mark.xfail(reason="see journal/bugs/hung-member-outstays-a-notice.md", raises=AssertionError)
-def test_a_hung_member_does_not_keep_its_host_beyond_25_seconds_of_a_notice(cluster):
-    cluster.coordinator(store=cluster.store())
-    host = cluster.host(hang_in_step_9)
-    cluster.wait_events("hangs")
-    host.terminate()
-    wait_until(lambda: not host.running, "the host to leave", timeout=25)
-    assert host.wait() == 0 and cluster.status()["committed"] == 8
-
-
 @pytest.mark.xfail(reason="see journal/bugs/json-stream-is-read-again.md", raises=AssertionError)
 def test_a_resumed_stream_of_json_files_reads_no_used_item_again(tmp_path):
     from datasets.io.json import JsonDatasetReader

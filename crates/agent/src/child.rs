@@ -278,19 +278,8 @@ impl Child {
     }
 }
 
-/// Workers share the host's process group, so their descendants are found by their parents.
 pub fn kill_with_descendants(root: Pid) {
-    let with_parent = |entry: std::fs::DirEntry| {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let stat = std::fs::read_to_string(entry.path().join("stat")).ok()?;
-        let parent = Pid::from_raw(stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?)?;
-        Some((pid, parent))
-    };
-    let mut others: Vec<_> =
-        std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(with_parent).collect();
-    let mut doomed = vec![root];
-    while let Some(pid) = doomed.pop() {
+    for pid in crate::process_tree::with_descendants(root) {
         rustix::process::kill_process(pid, Signal::KILL).ok();
-        doomed.extend(others.extract_if(.., |(_, parent)| *parent == pid).map(|(child, _)| child));
     }
 }

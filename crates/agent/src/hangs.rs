@@ -13,11 +13,13 @@ use tokio::sync::mpsc::UnboundedSender;
 use crate::child::kill_with_descendants;
 use crate::launcher::Tiding;
 use crate::locals::Local;
+use crate::process_tree::SignsOfWork;
 
 #[derive(Default)]
 struct Watched {
     activity: u64,
     watch: HangWatch,
+    signs: SignsOfWork,
 }
 
 #[derive(Default)]
@@ -42,8 +44,11 @@ impl Hangs {
         for (&serial, Local { status, pid, .. }) in locals {
             let (watched, activity) = (self.workers.entry(serial).or_default(), status.activity());
             if activity != watched.activity || status.phase() == LoopPhase::Elsewhere {
-                *watched = Watched { activity, watch: HangWatch::default() };
-            } else if let Some(idle) = watched.watch.look(host, serial, status.timeout()) {
+                *watched = Watched { activity, ..Watched::default() };
+                continue;
+            }
+            let is_blocked = || pid.is_some_and(|pid| watched.signs.is_blocked(pid));
+            if let Some(idle) = watched.watch.look(host, serial, status.timeout(), is_blocked) {
                 let why = if host.time_since_notice().is_some() {
                     tidings.send(Tiding::KilledAfterNotice(serial)).ok();
                     "this host has had a notice. Put long work in `with job.aside():`"

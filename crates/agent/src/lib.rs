@@ -25,6 +25,7 @@ mod memory;
 mod message;
 mod notices;
 mod priority;
+mod process_tree;
 mod restarts;
 mod result_buffers;
 mod saver;

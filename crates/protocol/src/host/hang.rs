@@ -7,8 +7,10 @@
 //! | any | its `timeout`, and [`SHORTEST_HANG`] at least | [`CONFIRMATION`] |
 //! | had a notice [`AFTER_NOTICE`] ago | three steps' time, and [`SHORTEST_HANG_AFTER_NOTICE`] at least | [`CONFIRMATION_AFTER_NOTICE`] |
 //!
-//! The second row is only for a worker that the job has removed, and only once the job's pace is known. A member may be in
-//! long work that nobody waits for, and a notice must not abort its step.
+//! A notice must not abort a long step, and time alone can't tell one from a hang. So the second row is only for these workers:
+//!
+//! - one that the job has removed, once the job's pace is known;
+//! - with a store, one whose processes have been blocked for [`SHORTEST_HANG_AFTER_NOTICE`], with no sign of work.
 //!
 //! The first row that applies decides whether it is replaceable.
 //!
@@ -50,36 +52,49 @@ const CONFIRMATION_AFTER_NOTICE: Duration = ms(5_000);
 struct Situation {
     hears_leader: bool,
     since_notice: Option<Duration>,
+    is_blocked: bool,
 }
 
 /// One worker's stay in one step.
 #[derive(Clone, Debug, Default)]
 pub struct HangWatch {
     idle: Duration,
+    /// Counted only after a notice.
+    blocked: Duration,
     replaceable: Duration,
     members_at_start: Option<Arc<Membership>>,
 }
 
 impl HangWatch {
     /// To be called every [`LOOK_EVERY`] while the worker has not moved. Returns how long that is, once it is to be killed.
-    pub fn look(&mut self, host: &Host, serial: Serial, timeout: Duration) -> Option<Duration> {
+    /// `is_blocked` says that its processes have shown no sign of work since it was last asked.
+    pub fn look(
+        &mut self,
+        host: &Host,
+        serial: Serial,
+        timeout: Duration,
+        is_blocked: impl FnOnce() -> bool,
+    ) -> Option<Duration> {
         let worker = WorkerId { host: host.cx.id(), serial };
-        let situation = Situation { hears_leader: host.has_live_leader(), since_notice: host.time_since_notice() };
+        let (hears_leader, since_notice) = (host.has_live_leader(), host.time_since_notice());
+        let situation = Situation { hears_leader, since_notice, is_blocked: since_notice.is_some() && is_blocked() };
         self.look_at(&host.cx.job, situation, worker, timeout)
     }
 
     fn look_at(&mut self, job: &JobState, host: Situation, worker: WorkerId, timeout: Duration) -> Option<Duration> {
         let members_at_start = self.members_at_start.get_or_insert_with(|| job.membership.clone());
         self.idle += LOOK_EVERY;
+        self.blocked = if host.is_blocked { self.blocked + LOOK_EVERY } else { Duration::ZERO };
         if host.hears_leader && is_replaceable(job, host, worker, members_at_start) {
             self.replaceable += LOOK_EVERY;
         } else {
             self.replaceable = Duration::ZERO;
         }
         let has_timed_out = self.idle >= timeout.max(SHORTEST_HANG) && self.replaceable >= CONFIRMATION;
+        let is_removed = !job.membership.contains(worker) && job.typical_ms > 0;
+        let is_stuck = self.blocked >= SHORTEST_HANG_AFTER_NOTICE && job.commit.store.is_some();
         let outstays_notice = host.since_notice >= Some(AFTER_NOTICE)
-            && !job.membership.contains(worker)
-            && job.typical_ms > 0
+            && (is_removed || is_stuck)
             && self.idle >= notice::patience(job).max(SHORTEST_HANG_AFTER_NOTICE)
             && self.replaceable >= CONFIRMATION_AFTER_NOTICE;
         (has_timed_out || outstays_notice).then(|| std::mem::take(self).idle)
@@ -111,7 +126,7 @@ mod tests {
     fn killed_at(before: &str, rank: usize, after: &JobState, hears_leader: bool, timeout: u64) -> Option<u64> {
         let (mut watch, before, timeout) = (HangWatch::default(), record(before), Duration::from_secs(timeout));
         let worker = before.membership.workers().nth(rank).expect("it is a member");
-        let host = Situation { hears_leader, since_notice: None };
+        let host = Situation { hears_leader, since_notice: None, is_blocked: false };
         watch.look_at(&before, host, worker, timeout);
         (0..2_000).find_map(|_| watch.look_at(after, host, worker, timeout)).map(|idle| idle.as_secs())
     }
@@ -141,10 +156,15 @@ mod tests {
 
     /// How long after its host's notice the second of two members is killed, if it begins to hang at that moment.
     fn killed_after_notice(job: &JobState, hears_leader: bool) -> Option<u64> {
+        killed_if_blocked(job, hears_leader, |_| false)
+    }
+
+    fn killed_if_blocked(job: &JobState, hears_leader: bool, is_blocked_at: fn(u64) -> bool) -> Option<u64> {
         let (mut watch, worker) =
             (HangWatch::default(), record("AA").membership.workers().nth(1).expect("it is a member"));
         (1..500).find(|second| {
-            let host = Situation { hears_leader, since_notice: Some(Duration::from_secs(*second)) };
+            let since_notice = Some(Duration::from_secs(*second));
+            let host = Situation { hears_leader, since_notice, is_blocked: is_blocked_at(*second) };
             watch.look_at(job, host, worker, Duration::from_secs(600)).is_some()
         })
     }
@@ -167,5 +187,17 @@ mod tests {
         assert_eq!(killed_after_notice(&with_store(""), false), None);
         assert_eq!(killed_after_notice(&JobState { pending: [Arc::default()].into(), ..with_store("") }, true), None);
         assert_eq!(killed_after_notice(&JobState { dispute: Dispute::Open, ..with_store("") }, true), None);
+    }
+
+    #[test]
+    fn a_notice_ends_a_members_step_only_if_it_is_blocked_and_the_store_has_every_step() {
+        let mut job = record("AA");
+        assert_eq!(killed_if_blocked(&job, true, |_| true), None);
+        Arc::make_mut(&mut job.commit).store = Some("s3://bucket".into());
+        assert_eq!(killed_if_blocked(&job, true, |_| true), Some(20));
+        assert_eq!(killed_if_blocked(&job, true, |second| second > 30), Some(40));
+        assert_eq!(killed_if_blocked(&job, true, |second| second % 10 != 0), None);
+        assert_eq!(killed_if_blocked(&JobState { typical_ms: 30_000, ..job.clone() }, true, |_| true), Some(90));
+        assert_eq!(killed_if_blocked(&JobState { pending: [Arc::default()].into(), ..job }, true, |_| true), None);
     }
 }
