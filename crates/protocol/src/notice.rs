@@ -13,6 +13,9 @@ use std::time::Duration;
 use crate::clock::ms;
 use crate::job_state::JobState;
 
+/// In the first row, while the step waits for a kept step that is being written. The host can still be out within 25 s.
+pub const PATIENCE_FOR_KEPT_STEP: Duration = ms(12_000);
+
 /// A few seconds, or three steps' time if that is longer.
 pub fn patience(job: &JobState) -> Duration {
     ms(3_000).max(ms(job.typical_ms.into()) * 3)

@@ -192,7 +192,7 @@ impl Agent {
             // Only slices have their sizes compared with a listing.
             let len = |(_, source): &(PieceKey, Source)| match source {
                 Source::Slice { len, .. } => PIECE_HEADER_BYTES.saturating_add(*len),
-                Source::Shard { .. } | Source::Fetched => PIECE_HEADER_BYTES,
+                Source::Shard { .. } | Source::Kept(_) | Source::Fetched => PIECE_HEADER_BYTES,
             };
             store.objects.insert(object, (keys, write.pieces.iter().map(len).fold(0, u64::saturating_add)));
             self.machine.handle_written(write.id, Sink::Store, Ok(()));

@@ -91,10 +91,11 @@ impl Leader {
             self.early_leavers.decide(cx, self.census, &mut self.snapshots, is_hash_known)
         });
         let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.retry_policy.is_broken());
+        let is_keeping = self.snapshots.awaited_for_keeping(cx).is_some() && !self.snapshots.is_failing(cx);
         let is_data_lost = !cx.job.can_step() && self.failed_downloads.shows_loss(cx);
         let mut proposal = || {
             let proposal = self.admission.between_commits(cx, &self.detector, is_data_lost);
-            proposal.or_else(|| self.admission.release(cx, saving))
+            proposal.or_else(|| self.admission.release(cx, saving, is_keeping))
         };
         body.or_else(|| proposal().map(Body::Propose)).or_else(|| self.snapshots.due_entry(cx))
     }

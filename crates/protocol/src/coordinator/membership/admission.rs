@@ -228,7 +228,8 @@ impl Admission {
     }
 
     /// Members with notice leave at a boundary, and with every disk full or the store away none is coming.
-    pub fn release(&mut self, cx: &Context, saving: bool) -> Option<Proposal> {
+    /// `is_keeping` says that it waits only for the snapshot of a kept step, which is getting on.
+    pub fn release(&mut self, cx: &Context, saving: bool, is_keeping: bool) -> Option<Proposal> {
         let job = &cx.job;
         let going = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.roster.as_ref()?)));
         let going = going.flat_map(|(host, roster)| roster.going.iter().map(move |&serial| WorkerId { host, serial }));
@@ -238,7 +239,8 @@ impl Admission {
         }
         self.detained.take_if(|(step, _)| *step != job.agreed);
         let (_, since) = *self.detained.get_or_insert((job.agreed, cx.now));
-        (cx.since(since) >= crate::notice::patience(job)).then(|| {
+        let is_excused = is_keeping && cx.since(since) < crate::notice::PATIENCE_FOR_KEPT_STEP;
+        (cx.since(since) >= crate::notice::patience(job) && !is_excused).then(|| {
             let reason = format!("{} had notice, and left a step that can't be saved", leave.len());
             let mut proposal = Proposal { changes: job.epoch(), reason, ..Proposal::default() };
             proposal.remove_all(leave, RemovalCause::Left);
