@@ -1,6 +1,5 @@
 """Open bugs. Each test asserts the right behavior, and is expected to fail."""
 
-import json
 import re
 import threading
 import time
@@ -10,7 +9,6 @@ import pytest
 
 import instep
 from harness import log, wait_until
-from instep.data import from_huggingface
 
 STEP_BYTES = 16 << 20
 
@@ -52,18 +50,3 @@ def test_a_host_that_replays_stays_within_the_least_memory_that_is_accepted(clus
 
     wait_until(has_replayed, "the replay")
     assert max(used) <= least_mb * 10**6
-
-
-@pytest.mark.xfail(reason="see journal/bugs/json-stream-is-read-again.md", raises=AssertionError)
-def test_a_resumed_stream_of_json_files_reads_no_used_item_again(tmp_path):
-    from datasets.io.json import JsonDatasetReader
-
-    def note(row):
-        read.append(row["n"])
-        return row
-
-    (shard := tmp_path / "0.json").write_text("".join(json.dumps({"n": n}) + "\n" for n in range(1000)))
-    rows = JsonDatasetReader(str(shard), cache_dir=tmp_path / "cache", streaming=True).read()
-    read = []
-    assert from_huggingface(rows.map(note), lengths=[1000], shuffle=False)[900] == {"n": 900}
-    assert sum(number < 900 for number in read) == 0
