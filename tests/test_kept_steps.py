@@ -1,0 +1,48 @@
+"""Kept steps that later steps have overtaken, and kept steps that a move can't take along."""
+
+import shutil
+
+from chronicle import kill, restart
+from harness import wait_until
+from harness.store_proxy import StoreProxy
+from test_fork import BATCH, exported, train, weights_after
+
+
+def test_steps_go_on_while_a_kept_step_is_unsaved_and_it_outlasts_its_leader_and_a_host(cluster):
+    url = cluster.s3()
+    with StoreProxy(cluster) as proxy:
+        # Only the slices of a snapshot are so large.
+        def is_slice_of_step_50(path):
+            return "-s50-" in path and dict(proxy.puts).get(path, 0) > 100_000
+
+        proxy.fault = lambda method, path: (503, "SlowDown") if method == "PUT" and is_slice_of_step_50(path) else None
+        coordinator = cluster.coordinator(store=url, keep_every=50, patience=30, min_workers=3)
+        hosts = [cluster.host(train, args={"compute_s": 0.02, "ballast": 4 << 20}) for _ in range(4)]
+        status = cluster.wait_status(lambda status: status["agreed"] > 55, "steps after the kept one")
+        assert status["committed"] <= 50 and status["kept"] == []
+        kill(coordinator, hosts[0])
+        proxy.fault = lambda *_: None
+        restart(coordinator)
+        status = cluster.wait_committed(101)
+        assert status["kept"][:2] == [50, 100] and status["missed"] == []
+        assert exported(cluster, "--store", url, "--step", 50)[2] == weights_after(range(50 * BATCH))
+
+
+def test_a_move_fails_while_only_a_stopped_host_has_a_kept_step(cluster):
+    cluster.coordinator(keep_every=50, copies=1, patience=30)
+    first = cluster.host(train, args={"compute_s": 0.02})
+    cluster.wait_committed(101)
+    cluster.host(train, args={"compute_s": 0.1})
+    joined = cluster.wait_members(2)["agreed"]
+    cluster.wait_committed(joined + 3)
+    kill(first)
+    result = cluster.attempt("store", url := cluster.store())
+    assert (
+        result.returncode == 1 and "the kept step 50, 100" in result.stderr and "Keep the hosts' disks" in result.stderr
+    )
+
+    restart(first)
+    wait_until(lambda: cluster.attempt("store", url).returncode == 0, "the command to succeed")
+    kill(*cluster.hosts)
+    shutil.rmtree(first.dir)
+    assert exported(cluster, "--store", url, "--step", 50)[2] == weights_after(range(50 * BATCH))
