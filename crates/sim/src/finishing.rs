@@ -36,6 +36,15 @@ pub struct Finishing {
 }
 
 impl Finishing {
+    /// Some workers at least call `advance`, and a snapshot takes longer than most steps.
+    pub fn let_steps_overtake(&mut self) {
+        if matches!(self.advancing, Advancing::None | Advancing::SomeWorkers) {
+            self.advancing = Advancing::All;
+        }
+        self.store_delay = ms(pick(&mut self.rng, &[60, 200]));
+        self.disk_delay = self.disk_delay.max(ms(60));
+    }
+
     pub fn draw(seed: u64) -> Self {
         let mut rng = Rng::with_seed(!seed);
         let mixed = pick(&mut rng, &[Advancing::SomeWorkers, Advancing::SomeSteps(2), Advancing::SomeSteps(12)]);

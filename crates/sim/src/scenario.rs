@@ -35,6 +35,8 @@ pub enum Rarity {
     Snapshots,
     /// Coordinators with `--keep-every`. Otherwise no run.
     Kept,
+    /// The same with a slow store or one machine's slow disk, so that later steps overtake a kept one. Otherwise no run.
+    Overtaking,
     /// Four to nine machines, which reach the leader through delegates. Otherwise 1 run in 6.
     Delegates,
     /// Twelve to sixteen machines of one worker, so that a job with a store defers its audit. Otherwise no run.
@@ -68,7 +70,7 @@ impl Mix {
     }
 
     /// Whether every run has this rarity.
-    fn always_has(&self, rarity: Rarity) -> bool {
+    pub(crate) fn always_has(&self, rarity: Rarity) -> bool {
         matches!(self, Self::Always(rarities, mix) if rarities.contains(&rarity) || mix.always_has(rarity))
     }
 
@@ -180,16 +182,18 @@ impl Scenario {
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
         let share = pick(rng, &[2, 3, 5, 8, 12]);
         let by_snapshots = mix.always_has(Rarity::Snapshots);
+        let overtakes = mix.always_has(Rarity::Overtaking);
+        let intervals: &[u64] = if overtakes { &[3, 5, 10, 20] } else { &[1, 2, 3, 5, 10] };
         let shared_ledger = shared && !embedded;
         Self {
             coordinators: if shared_ledger { pick(rng, &[1, 2, 2, 3]) } else { 1 },
             crews,
             shared_ledger,
             embedded,
-            store: store || (by_snapshots && !embedded),
+            store: store || ((by_snapshots || overtakes) && !embedded),
             save: if by_snapshots { SaveMode::Snapshots } else { SaveMode::Auto },
-            keep: mix.always_has(Rarity::Kept).then(|| KeepPolicy {
-                every: pick(rng, if marathon { &[200, 1_000] } else { &[1, 2, 3, 5, 10] }),
+            keep: (overtakes || mix.always_has(Rarity::Kept)).then(|| KeepPolicy {
+                every: pick(rng, if marathon { &[200, 1_000] } else { intervals }),
                 last: pick(rng, &[1, 2, 5, 100]),
             }),
             has_keep_flags: true,

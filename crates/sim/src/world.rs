@@ -164,7 +164,11 @@ impl World {
         let mut rng = Rng::with_seed(seed);
         let mut scenario = Scenario::draw(&mut rng, mix);
         mix.apply(&mut scenario);
-        Self::with(scenario, Finishing::draw(seed), Dice::new(rng, false), verbosity)
+        let mut finishing = Finishing::draw(seed);
+        if mix.always_has(crate::Rarity::Overtaking) {
+            finishing.let_steps_overtake();
+        }
+        Self::with(scenario, finishing, Dice::new(rng, false), verbosity)
     }
 
     pub fn with(scenario: Scenario, finishing: Finishing, mut rng: Dice, verbosity: Verbosity) -> Self {

@@ -81,6 +81,8 @@ impl Agent {
         if matches!(source, Source::Slice { .. }) && world.scenario.keep.is_some_and(|policy| policy.wants(key.step)) {
             world.oracle.slice_holders.add(key, self.id);
         }
+        let is_of_earlier_try = matches!(source, Source::Kept(held) if held.origin != !key.origin);
+        world.tally.add("slices of kept steps that outlasted their snapshot", is_of_earlier_try.into());
         let piece = self.read_source(world, key, source);
         self.slices.extend(piece.map(|piece| (key, piece)));
     }
