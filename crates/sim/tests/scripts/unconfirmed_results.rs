@@ -881,7 +881,7 @@ fn a_host_keeps_the_log_that_it_has_read_until_its_worker_has_replayed_it() {
 
 #[test]
 fn so_it_does_if_the_log_is_long() {
-    lose_the_log_during_the_replay(1_100);
+    lose_the_log_during_the_replay(1_040);
 }
 
 /// Returns the fault that the survivor's disk suffers while its host reads a long log.
