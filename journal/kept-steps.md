@@ -14,19 +14,30 @@ A snapshot becomes a kept one in `CommitRecord::updated`, if its step is a multi
 
 The cost is about 12 KB of each record for a kept step of 15.8 GB, by arithmetic. That is why `--keep-last` is 100 by default and 500 at most.
 
-## How it is exact
+## When the next step is agreed
 Only the workers have the state after step N, and only until they apply the next. The snapshot is ordered with step N, in place of any older one that is under way, and step N+1 is computed meanwhile.
 
-| step N+1 is agreed once | a takeover, a blackout or a failed proof meanwhile | the cost |
-| --- | --- | --- |
-| the slices are copied into memory | loses the step, since the state has moved on | none |
-| the same, and no later step is committed before the snapshot | a blackout is safe. A takeover would have to adopt the snapshot from the hosts' memory, and a failed proof would have to give up applied steps | none while the window has room |
-| **a commit record names the snapshot** | finds the job still at step N, and the snapshot is taken again | the snapshot's time less one step, once in N steps |
+The first design agreed step N+1 only once a commit record named the snapshot. Commit b5858eb8 has it. It is one rule, and can miss no step. But the job waits for the snapshot's time less one step:
+`benchmarks/saving/slow_store.py`, keeping every 20th step, lost 0.5% on a fast store and **48% on a slow one**. The aim is that a kept step costs no more than any snapshot.
 
-The last row was built, and the others were not. It is one rule, and has no case in which a step is missed.
-**So it misses the aim that keeping a step costs no more than any other snapshot,** wherever a snapshot takes longer than a step.
-At 15.8 GB and three steps a second, that is 3 to 6 s for each kept step: 1 to 2% with `--keep-every 1000`, by arithmetic.
-If snapshots keep failing, the job waits, and `status` names `--keep-every 0`.
+| design | a takeover, an outage or a failed proof | every holder of a slice is lost, and other members go on | built |
+| --- | --- | --- | --- |
+| Wait for the commit record. | safe | safe | at first |
+| Wait for nothing. | loses the step, and so does a blackout | loses the step | no |
+| Commit nothing after N, and give up the later steps if the snapshot fails. | every worker reloads, which the promises forbid for the loss of a leader | every worker reloads | no |
+| Have a worker replay the old snapshot and the log up to N. | one worker reloads, and its host needs memory for a second whole state | the same | no |
+| **Wait until the slices are copied and proved. The hosts hold them, and nothing after N is committed until they are saved.** | safe | **the step is missed, and the record says so** | yes |
+
+No design has all three of no wait, no missed step and no reload, unless every host copies the whole state, which costs more than any snapshot.
+A missed step loses no training: the way back is one interval longer. So that is what gives. The replay could close the gap later, since the old snapshot and the log are still there when a step is missed.
+
+- **The wait that is left** is for the copy and its hashes, which `apply` and the next step's audit wait for anyway. Each part must be on two hosts that have no notice, if the job has two.
+- **A new leader** learns from the rosters who holds which slices, checks that their hashes add up to the one in step N+1, and orders a new snapshot from them. Adopting the old leader's objects would have needed new rules for deletion. A snapshot that is given up takes the same path.
+- **A blackout,** or the loss of every host, gives up the steps after N, since they are not committed. So receipts are late by the snapshot's time, and the window is meanwhile that of commits by snapshot.
+- **A step is missed** if, for 5 s, some slice has no holder that is heard, while the later steps do. With `--copies 3` that takes three hosts at once, within the seconds of the write. The commit record lists it until it would have been deleted, and `status`, the log, `export` and `fork` say so. It displaces no older step.
+- **Still waiting:** a step that ends with `commit`, the next kept step and the job's last step, since each needs a commit or a snapshot at once. So does a fleet without a store.
+
+**What failed.** With a notice to every host, the last step waited for the kept one, and was aborted after 3 s as a step that can't be saved. The first design had the same rule. It now gets 12 s while the snapshot is not failing.
 
 ## Repair
 The newest snapshot is repaired by taking another. A kept one can't be, so it has rules of its own, and no step waits for them.

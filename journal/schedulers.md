@@ -39,7 +39,7 @@ by themselves, since a joiner is then admitted only at a step boundary.
 Such a worker was killed only at its `timeout`, 600 s by default, so its host outstayed the 25 s. Now it is killed 20 s after the notice, if it has not moved for 10 s and three steps' time. That is no failure, so the exit code is the preemption's.
 With a store that has every agreed step, even the last member is killed, since its machine is about to go. Without one, only a worker that the job has gone on without is.
 A plain deadline for all was rejected: it would abort a healthy step of a minute under a notice of two. The price is that long work inside a step is now cut short by a notice, unless it is in `job.aside()`.
-That price was too high, and members are no longer killed for a notice: [the correction](bugs/notice-kills-a-healthy-worker.md).
+That price was [too high](bugs/notice-kills-a-healthy-worker.md). A member is now killed for a notice only if it [shows no sign of work](bugs/hung-member-outstays-a-notice.md).
 
 ## A sample that crashes its reader
 Each crash uses up one of `--restarts`, and that stays. No sample may be skipped in silence, so the job can't get past this one, and the run must end with its name. Restarts that didn't count would only repeat the crash for ever.

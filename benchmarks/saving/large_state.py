@@ -118,6 +118,7 @@ def main(folder: str, gigabytes: str = "15.8", s3_server: str | None = None) -> 
         worker = [sys.executable, __file__, folder, gigabytes]
         subprocess.run([INSTEP, "run", "--workers", "1", "--dir", bench.job, "--", *worker], check=True)
         return print("made the job; run this again to time it")
+    shutil.rmtree(bench.out, ignore_errors=True)
     bench.out.mkdir()
     try:
         bench.on_disk()

@@ -18,7 +18,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
 - [At the least `--memory`, a host can exceed it](real-size-exceeds-its-memory.md)
-- [A hung member keeps its host beyond 25 s of a notice](hung-member-outstays-a-notice.md)
 
 ## What is left is a limit of the promises, or of the checks on a program
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
@@ -30,6 +29,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A survivor's drift becomes the job's state if the others die before they apply that step](drift-that-nobody-else-has-hashed.md)
 - [A step that a worker was told is given up gets a receipt](given-up-before-the-fence-is-synced.md)
 - [A healthy survivor reloads if the other members are lost before they have hashed a step's result](healthy-lone-survivor-reloads.md)
+- [A hung member kept its host beyond 25 s of a notice](hung-member-outstays-a-notice.md)
 - [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md)
 - [K23: Steps that a minority committed are committed again after the ledger is restored](k23-minority-and-a-restored-ledger.md)
 - [L11: A step that an absent host has refused is committed](l11-refused-step-and-a-lost-fence.md)

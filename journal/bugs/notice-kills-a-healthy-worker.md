@@ -9,7 +9,7 @@ In all six runs 759261fb committed the step, and the host left after 38 s. In al
 
 **Fix.** The deadline of 20 s holds only for a worker that the job has already removed, and only once the pace is known. Killing such a worker aborts nothing.
 
-**Price.** A hung worker that stays a member, or hangs in the job's first three steps, is killed at its `timeout`, as in 759261fb. Its host then outstays 25 s.
+**Price.** A hung worker that stays a member, or hangs in the job's first three steps, is killed at its `timeout`, as in 759261fb. Its host then outstays 25 s. [A later rule](hung-member-outstays-a-notice.md) mends that for one that is blocked.
 One difference from 759261fb remains. A worker that does long work outside `job.aside()`, and is removed since others wait for it, looks like a hung one and is killed.
 
 **Tests.** `test_a_notice_does_not_cut_a_long_step_short`, and the last test of `host/hang.rs`.

@@ -94,7 +94,7 @@ fn the_promises_hold_while_steps_are_committed_by_snapshot() {
 fn the_promises_hold_while_steps_are_kept() {
     const FIRST: u64 = 3_000_000;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    for rarities in [vec![Rarity::Kept], vec![Rarity::Kept, Rarity::Snapshots]] {
+    for rarities in [vec![Rarity::Kept], vec![Rarity::Kept, Rarity::Snapshots], vec![Rarity::Overtaking]] {
         let summary = sweep(FIRST..FIRST + 400, &Mix::Always(rarities, Box::new(Mix::Full)), cores);
         let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
         assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
