@@ -23,8 +23,8 @@ import instep
 
 INSTEP = Path(sys.executable).with_name("instep")
 TENSORS = 100
-CURL = "curl --fail --silent --parallel --parallel-immediate --parallel-max 8 --aws-sigv4 aws:amz:us-east-1:s3".split()
-CURL += ["--user", "id:secret", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+CURL = "curl --fail --no-progress-meter --parallel --parallel-immediate --parallel-max 8 --user id:secret".split()
+CURL += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
 
 
 def tensor(index: int, gigabytes: float) -> np.ndarray:

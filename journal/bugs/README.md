@@ -322,6 +322,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A notice killed a healthy worker in a long step](notice-kills-a-healthy-worker.md)
 - [Without a log, a joiner asked too late for a lost shard](joiner-behind-short-steps.md)
 - [`instep store` succeeded before a first store had the kept steps](first-store-lacks-kept-steps.md)
+- [`instep store` succeeded although a kept step had stayed behind](move-leaves-a-kept-step-behind.md)
 - [The open seeds of the long sweeps](open-seeds-of-the-long-sweeps.md)
 - [`instep recover` gave up the only history of which anything was left](recover-drops-the-only-history.md)
 - [An only copy stayed on a host that had had its notice](only-copy-on-a-host-with-a-notice.md)
