@@ -175,15 +175,15 @@ impl Scenario {
         let max_workers = if rng.u32(..6) == 0 { rng.u32(min_workers..=workers) } else { u32::MAX };
         let computes: &[u64] = if long_faults || huge { &[300] } else { &[15, 40, 40, 100, 100, 300] };
         let compute = if marathon { ms(1) } else { ms(pick(rng, computes)) };
-        let storm = ms(if marathon { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
+        let overtakes = mix.always_has(Rarity::Overtaking);
+        let storm = ms(if marathon || overtakes { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
         let steps = rng.u64(1..=(storm.as_millis() / (compute.as_millis() + 10)) as u64);
         let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
         let ending = if mix.always_has(Rarity::Ending) { 1 } else { rng.u32(..8) };
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
         let share = pick(rng, &[2, 3, 5, 8, 12]);
         let by_snapshots = mix.always_has(Rarity::Snapshots);
-        let overtakes = mix.always_has(Rarity::Overtaking);
-        let intervals: &[u64] = if overtakes { &[3, 5, 10, 20] } else { &[1, 2, 3, 5, 10] };
+        let intervals: &[u64] = if overtakes { &[3, 4, 6, 10] } else { &[1, 2, 3, 5, 10] };
         let shared_ledger = shared && !embedded;
         Self {
             coordinators: if shared_ledger { pick(rng, &[1, 2, 2, 3]) } else { 1 },
@@ -235,7 +235,8 @@ impl Scenario {
                 8
             },
             faults: Fault::ALL.into_iter().filter(|_| rng.u32(..share) == 0).collect(),
-            fault_gap: ms(pick(rng, &[100, 300, 600, 1_000, 2_000])),
+            // A job that is struck all the time seldom gets as far as overtaking a step.
+            fault_gap: ms(pick(rng, if overtakes { &[1_000, 2_000, 4_000] } else { &[100, 300, 600, 1_000, 2_000] })),
             ambushes: rng.bool() && !marathon,
             longest_fault: if long_faults { MINUTES } else { ms(pick(rng, &[300, 1_000, 1_000, 3_000, 12_000])) },
             storm,
