@@ -400,7 +400,7 @@ impl Durability {
         failed_copies::handle_tick(cx, PieceKind::Slice, elapsed, |host| of_snapshot.contains(&host));
         lone_disk::handle_tick(cx, snapshots.saved().is_some());
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
-        self.kept_copies.advance(cx, &self.scrub.kept, change.as_ref().is_some_and(|it| it.url.is_none()));
+        self.kept_copies.advance(cx, &self.scrub.kept, change.as_ref());
         self.store_change = change.and_then(|it| it.advance(cx, self.kept_copies.oldest_lacking(cx, &self.scrub.kept)));
         checks::start_due(cx, self.scrub.fence().id);
         self.scrub.restoring.advance(cx, snapshots.is_taking());

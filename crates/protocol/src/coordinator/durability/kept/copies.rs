@@ -13,6 +13,7 @@ use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::durability::replication::copies;
+use crate::coordinator::durability::store::change::PendingChange;
 use crate::kept::KeptPart;
 use crate::message::{CopyError, CopyId};
 use crate::piece::{Location, Replicas, is_on_disk};
@@ -85,7 +86,9 @@ impl KeptCopies {
         lacking
     }
 
-    pub fn advance(&mut self, cx: &mut Context, scrub: &KeptScrub, is_leaving_store: bool) {
+    pub fn advance(&mut self, cx: &mut Context, scrub: &KeptScrub, change: Option<&PendingChange>) {
+        let is_leaving_store = change.is_some_and(|change| change.url.is_none());
+        let is_urgent = is_leaving_store && change.is_some_and(PendingChange::pauses_steps);
         if self.is_leaving_store != is_leaving_store {
             *self = Self { is_leaving_store, ..Self::default() };
         }
@@ -97,7 +100,8 @@ impl KeptCopies {
         self.failed.retain(|_, at| cx.since(*at) < RETRY_AFTER);
         self.placed.retain(|part, hosts| recorded(cx, *part).is_some_and(|it| is_leaving_store || it != hosts));
         for part in self.lacking(cx, scrub) {
-            if self.orders.has_room() && !self.orders.is_open(part) && !self.failed.contains_key(&part) {
+            let has_room = if is_urgent { self.orders.has_room_for_urgent() } else { self.orders.has_room() };
+            if has_room && !self.orders.is_open(part) && !self.failed.contains_key(&part) {
                 self.order(cx, part);
             }
         }

@@ -9,6 +9,8 @@ use crate::message::{CopiedPiece, CopyId, CopyOrder, ToHost};
 use crate::piece::{Location, ObjectName, PieceKind};
 
 const MOST_ORDERS: usize = 4;
+/// While the steps wait for the copies.
+const MOST_URGENT_ORDERS: usize = 32;
 
 /// A slice or a part of a kept snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +31,10 @@ pub struct Orders {
 impl Orders {
     pub fn has_room(&self) -> bool {
         self.open.len() < MOST_ORDERS
+    }
+
+    pub fn has_room_for_urgent(&self) -> bool {
+        self.open.len() < MOST_URGENT_ORDERS
     }
 
     pub fn is_open(&self, portion: Portion) -> bool {

@@ -100,6 +100,9 @@ impl PendingChange {
                 "the new store, to be tested again".into()
             }
             Stage::CopyingToStore { copier, .. } => copier.describe(cx),
+            Stage::CopyingToDisks(copier) if copier.is_complete(cx) => {
+                "the last steps, to be saved on the disks".into()
+            }
             Stage::CopyingToDisks(copier) => copier.describe(cx),
             Stage::NothingToCopy | Stage::Closing => "the closing record, to change the store".into(),
         }
