@@ -3,7 +3,7 @@
 .venv/bin/python benchmarks/saving/large_state.py FOLDER [GB [S3_SERVER]]
 
 The job is made once, and stays in FOLDER. It needs three times the state on that disk, and in memory.
-S3_SERVER is what `cargo build --release -p instep-storage --example s3_server` builds. Its objects are on the same disk.
+S3_SERVER is what `cargo build --release -p instep-storage --example s3_server` builds. It uses the same disk.
 Every source is dropped from the page cache before it is read.
 """
 
