@@ -11,7 +11,7 @@ use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind};
 use instep_protocol::piece::{ExportHold, ObjectName, PieceKind};
 use instep_protocol::status::WorkerState;
-use instep_sim::script::{Awaited, LedgerBackup, Request, Script, Setup, StoreContents, ms, secs};
+use instep_sim::script::{Awaited, LedgerBackup, Request, Route, Script, Setup, StoreContents, ms, secs};
 
 const REFUSED: &str = "writes that a full store refused";
 
@@ -144,6 +144,35 @@ fn snapshots_that_no_learner_reads_are_deleted_and_do_not_end_a_hold() {
     );
 }
 
+/// See journal/bugs/710-slow-download-starts-again.md.
+#[test]
+fn a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_meanwhile() {
+    const STATE: u64 = 100 << 20;
+    let setup = Setup { hosts: 1, late_hosts: 1, store: true, state_bytes: STATE, ..Setup::default() };
+    for does_leader_change in [false, true] {
+        Setup { compute: ms(10), finish: Finish::Advance, steady: true, timings: 1, ..setup.clone() }.play(|job| {
+            job.run_steps(5);
+            let (loads, first) = (job.count("snapshots loaded"), job.committed());
+            let line = job.make_line_thin(Route::Hosts, STATE / 100, Duration::ZERO);
+            job.start_host(1);
+            job.expect_within(secs(95), "the record has released its log", |job| {
+                job.ledger().commit.keep_from.0 > first
+            });
+            assert_eq!(job.count("snapshots loaded"), loads);
+            if does_leader_change {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+                job.run_for(secs(20));
+                job.end(line);
+            }
+            job.expect_within(secs(90), "the learner is admitted", |job| job.ledger().membership.len() == 2);
+            assert_eq!(job.count("snapshots loaded"), loads + 1);
+            let admitted = job.committed();
+            job.run_until("nothing is held", |job| job.store().objects.keys().all(|name| name.step.0 >= admitted));
+        });
+    }
+}
+
 #[test]
 fn a_store_that_a_hold_has_filled_lets_it_go_and_the_job_goes_on() {
     for finish in [Finish::Commit, Finish::Advance] {
@@ -196,16 +225,18 @@ fn a_starting_leader_makes_room_for_its_fence() {
 fn steps_leave_room_for_a_snapshot_where_the_free_space_is_known() {
     const STATE: u64 = 2 << 20;
     for finish in [Finish::Commit, Finish::Advance] {
-        Setup { store: true, state_bytes: STATE, compute: ms(20), finish, ..Setup::default() }.play(|job| {
-            // Two snapshots, the reserve for records, and the log of a few seconds. A snapshot is due once a minute.
-            job.limit_store(3 * STATE + 20_000, true);
-            job.kill_coordinator(0);
-            job.start_coordinator(0);
-            let most = most(job, secs(30), stored);
-            assert!(job.snapshot() > Some(300) && most < 2 * STATE + 30_000, "{:?} {most}", job.snapshot());
-            assert_eq!(job.count(REFUSED), 0);
-            job.settle();
-        });
+        Setup { store: true, state_bytes: STATE, compute: ms(20), finish, fixed_pace: true, ..Setup::default() }.play(
+            |job| {
+                // Two snapshots, the reserve for records, and the log of a few seconds. A snapshot is due once a minute.
+                job.limit_store(3 * STATE + 20_000, true);
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+                let most = most(job, secs(30), stored);
+                assert!(job.snapshot() > Some(300) && most < 2 * STATE + 30_000, "{:?} {most}", job.snapshot());
+                assert_eq!(job.count(REFUSED), 0);
+                job.settle();
+            },
+        );
     }
 }
 
