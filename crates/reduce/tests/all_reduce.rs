@@ -325,6 +325,28 @@ fn at_most_twice_the_gradients_leave_a_zone_and_a_small_zone_overloads_no_host()
     }
 }
 
+/// No exact sum can do with less. See journal/grid.md.
+#[test]
+fn for_each_element_one_partial_and_one_result_cross_for_every_zone_but_one() {
+    let kinds =
+        [(DType::F32, Op::Mean, 4), (DType::Bf16, Op::Mean, 4), (DType::I32, Op::Sum, 8), (DType::I64, Op::Mean, 16)];
+    for ((dtype, op, partial_bytes), zones) in kinds.into_iter().flat_map(|kind| [2, 3, 4].map(|zones| (kind, zones))) {
+        let elements = 7 * 12 * 64;
+        let mut job = Job::new(&vec![2; 7 * zones], vec![signature(dtype, op, elements)], &mut Rng::with_seed(1));
+        let bytes = job.tensors[0].bytes();
+        job.inputs.iter_mut().flatten().for_each(|input| *input = vec![1; bytes as usize].into());
+        job.zones = (0..zones).map(|zone| (7 * zone..7 * zone + 7).collect()).collect();
+        let mut fleet = Fleet::new(&job, Tuning { intake: 256, ..Tuning::default() }, 1, bytes);
+        fleet.run(&mut Rng::with_seed(1));
+        let exported: usize = fleet.hosts.iter().map(|host| host.exported_bytes).sum();
+        assert_eq!(
+            exported,
+            (zones - 1) * elements as usize * (partial_bytes + dtype.size()),
+            "{dtype:?} in {zones} zones"
+        );
+    }
+}
+
 #[test]
 fn small_shards_have_one_owner_each_and_hosts_take_turns() {
     let job = plain_job(8, 8 * 4);
