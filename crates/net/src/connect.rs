@@ -103,6 +103,9 @@ async fn resolve(addr: &str, security: &Security) -> Result<Vec<SocketAddr>, Err
 
 fn tune(tcp: &TcpStream) -> io::Result<()> {
     tcp.set_nodelay(true)?;
+    if let Ok(name) = std::env::var("X_CC") {
+        sockopt::set_tcp_congestion(tcp, &name)?;
+    }
     sockopt::set_socket_keepalive(tcp, true)?;
     sockopt::set_tcp_keepidle(tcp, KEEPALIVE)?;
     Ok(sockopt::set_tcp_keepintvl(tcp, KEEPALIVE)?)

@@ -31,7 +31,7 @@ pub struct Shape {
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { direct_up_to: 48, radix: 6 }
+        Self { direct_up_to: 48, radix: crate::knob!("X_RADIX", 6) as usize }
     }
 }
 
@@ -79,7 +79,8 @@ struct Level {
 
 impl Level {
     fn new(index: usize, hosts: usize, radix: usize) -> Self {
-        if index >= SCATTER_LEVELS {
+        if index >= crate::knob!("X_SCATTER", SCATTER_LEVELS as u64) as usize {
+            let radix = crate::knob!("X_TOP", 6) as usize;
             return Self { hosts, circles: hosts.div_ceil(radix), hubs: 1, radix };
         }
         let circles = (hosts / radix).max(1);
@@ -161,7 +162,8 @@ impl Grid {
 
     /// The host at `position` among those of the zone that have had these seats in the levels so far.
     fn host(&self, zone: &Zone, seats: &[usize], position: usize) -> usize {
-        zone.by_slot[seats.iter().rfold(position, |circle, seat| circle * self.radix + seat)]
+        zone.by_slot
+            [seats.iter().zip(&zone.levels).rfold(position, |circle, (seat, level)| circle * level.radix + seat)]
     }
 
     /// The host's circles in this rotation, up to the first in which it owns nothing.

@@ -66,3 +66,4 @@ pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postc
         _ => Err(postcard::Error::DeserializeBadEncoding),
     }
 }
+pub mod probe;

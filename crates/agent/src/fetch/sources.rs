@@ -161,6 +161,20 @@ impl Fetcher {
 
 impl Request<'_> {
     async fn send(&self) -> Reply {
+        let source = match self.source {
+            Source::Disk(_) => "disk".into(),
+            Source::Relay(host) => format!("relay:{}", host.name),
+            Source::Host(host) => format!("host:{}", host.name),
+            Source::Store(_) => "store".to_string(),
+        };
+        let key = self.location.key;
+        tracing::debug!("ask {source} {}.{}", key.step, key.index);
+        let reply = self.send_untraced().await;
+        tracing::debug!("{} {source} {}.{}", if matches!(reply, Reply::Found(_)) { "got" } else { "miss" }, key.step, key.index);
+        reply
+    }
+
+    async fn send_untraced(&self) -> Reply {
         match self.source {
             Source::Disk(disk) => {
                 let read = async {

@@ -214,7 +214,7 @@ impl Uplink {
     /// To be called with each tick of the host.
     pub fn handle_tick(&mut self, now: Time) {
         self.last_tick = now;
-        if now >= self.last_batches + BETWEEN_BATCHES {
+        if now >= self.last_batches + BETWEEN_BATCHES.min(ms(crate::knob!("X_BATCH", 35))) {
             self.last_batches = now;
             for (link, session) in &mut self.sessions {
                 self.out.extend(session.collected.as_mut().and_then(|collected| collected.take(*link)));

@@ -53,7 +53,11 @@ impl Overdue {
     }
 
     pub fn next_alarm(&self) -> Option<Time> {
-        self.waiting.map(|(_, _, last)| last + 2 * self.usual() * (1 << self.alarms.saturating_sub(1).min(DOUBLINGS)))
+        self.waiting.map(|(_, _, last)| {
+            last + instep_protocol::knob!("X_OVERDUE", 2) as u32
+                * self.usual()
+                * (1 << self.alarms.saturating_sub(1).min(DOUBLINGS))
+        })
     }
 
     /// Returns how many alarms there were for this shard before.

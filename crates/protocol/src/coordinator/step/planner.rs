@@ -115,6 +115,7 @@ impl Planner {
 fn cut(tensors: &[Tensor], spacing: Duration) -> Vec<PlannedRound> {
     let payload = |tensors: &[Tensor]| tensors.iter().map(|tensor| tensor.payload).fold(0, u64::saturating_add);
     let total = payload(tensors);
+    let tail = TAIL.max(ms(crate::knob!("X_TAIL", 0)));
     let mut rounds = Vec::new();
     let (mut first, mut bytes, mut left, mut last_lead) = (0, 0u64, total, Duration::MAX);
     for (index, pair) in tensors.windows(2).enumerate() {
@@ -122,8 +123,8 @@ fn cut(tensors: &[Tensor], spacing: Duration) -> Vec<PlannedRound> {
         bytes = bytes.saturating_add(tensor.payload);
         let is_worth =
             bytes >= (left / 2).min(total / EARLY_ROUNDS) && last_lead.saturating_sub(tensor.lead) >= spacing;
-        let is_due = is_worth || bytes >= SHARD_BYTES || next.lead <= TAIL;
-        if is_due && tensor.lead > TAIL.max(next.lead) && bytes >= SMALLEST_ROUND && bytes < left {
+        let is_due = is_worth || bytes >= SHARD_BYTES || next.lead <= tail;
+        if is_due && tensor.lead > tail.max(next.lead) && bytes >= SMALLEST_ROUND && bytes < left {
             rounds.push(round(&tensors[first..=index]));
             (first, left, last_lead) = (index + 1, left - bytes, tensor.lead);
             bytes = 0;

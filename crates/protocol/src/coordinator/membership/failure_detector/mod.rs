@@ -154,7 +154,7 @@ impl FailureDetector {
         let wave = (any_dead || census.resting > 0)
             && (spread || self.last_loss.is_some_and(|at| cx.since(at) < LONGEST_GATHERING));
         let lull = cx.since(*last) >= if wave { LULL_IN_WAVE } else { LULL };
-        if cx.since(*first) < LONGEST_GATHERING && (!lull || is_any_suspected) {
+        if cx.since(*first) < LONGEST_GATHERING && (!lull || (is_any_suspected && crate::knob!("X_SUSPECT", 1) == 1)) {
             return None;
         }
         self.last_loss = Some(cx.now);

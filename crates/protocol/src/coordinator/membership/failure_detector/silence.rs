@@ -35,7 +35,17 @@ impl Silences {
         // The rest may have been spent in this leader's queue, which is emptied before each look.
         let seen = cx.job.membership.host(host).map(|_| silence.saturating_sub(cx.since(self.last_look)));
         self.patience.handle_heard(cx.now, whole(host), silence, seen.unwrap_or_default());
+        if let Some(seen) = seen.filter(|it| *it >= LONG_SILENCE) {
+            let had = reputations.get(whole(host)).map_or(0, |it| it.patience.as_millis());
+            crate::probe::note(format_args!("H {} {} {} {had}", host.disk, seen.as_millis(), cx.fleet.slack().as_millis()));
+        }
+        let heartbeat = crate::message::Cadence::of(cx.job.membership.hosts.len()).heartbeat;
         let earned = match seen {
+            _ if crate::knob!("X_EARN", 0) == 2 => None,
+            Some(seen) if crate::knob!("X_EARN", 0) == 1 && silence < HICCUP => {
+                let own = seen.saturating_sub(heartbeat - ms(50) + cx.fleet.slack() / 2);
+                (own >= LONG_SILENCE).then_some(3 * own)
+            }
             _ if silence >= HICCUP => None,
             Some(seen) if seen >= LONG_SILENCE => Some(3 * seen),
             _ => (silence >= PATIENCE && reputations.get(whole(host)).is_some()).then_some(2 * silence),
@@ -112,7 +122,7 @@ impl Silences {
             let silence = cx.since(peer.heard);
             if judges_hosts && silence > patience {
                 proposal.remove_all(crew.workers(), RemovalCause::Silent);
-                proposal.because(format!("{} was silent for {} ms", crew.host.name, silence.as_millis()));
+                proposal.because(format!("{} was silent for {} ms (usual {usual:.0?} earned {earned:.0?} slack {:.0?})", crew.host.name, silence.as_millis(), cx.fleet.slack()));
                 blamed.push(whole(crew.host.id));
                 continue;
             }
