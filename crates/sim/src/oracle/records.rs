@@ -197,7 +197,8 @@ impl Records {
                 && !has_hash
                 && !has_snapshot
                 && veterans < 2
-                && now >= agreed_at + SECOND_WORKER_AWAITED
+                // No other worker is asked for its hash once two have differed.
+                && (now >= agreed_at + SECOND_WORKER_AWAITED || state.dispute == Dispute::Open)
             {
                 let epoch = state.step(state.agreed).map(|step| step.epoch);
                 let is_forgotten = state.history.iter().all(|note| Some(note.epoch) != epoch);

@@ -102,6 +102,10 @@ fn a_worker_that_has_left_its_loop_is_released_although_it_is_asked_to_check_a_l
         job.run_steps(30);
         let earlier_segment = job.hold(is_log);
         job.run_for(ms(300));
+        // A worker that has ended its step when the notice comes would flush, and stay a member meanwhile.
+        let agreed = job.ledger().agreed;
+        job.run_until("a step has begun", |job| job.applied_on(0)[0] > agreed);
+        job.run_for(ms(20));
         job.give_worker_notice(0, 0);
         job.run_until("it is no member", |job| job.ledger().membership.len() == 5);
         let last_sent = job.ledger().agreed.0 + 6;

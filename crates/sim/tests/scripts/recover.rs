@@ -356,8 +356,9 @@ fn steps_before_the_one_that_could_not_be_replayed_are_kept() {
         job.run_until("a worker has started", |job| !job.applied_on(0).is_empty());
         job.keep_replays_right_before(0, 0, 4);
         (0..3).for_each(|_| job.spoil_next_replay(0, 0));
-        job.run_until_it_awaits(Awaited::Replay);
+        job.run_until("the ledger says how far replays get", |job| job.ledger().replay_limit.is_some());
         job.kill_host(0);
+        job.run_until_it_awaits(Awaited::Replay);
         assert!(recover(job, true).unwrap().contains("goes on after step 3."));
         job.settle();
     });

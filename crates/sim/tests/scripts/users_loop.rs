@@ -274,7 +274,7 @@ fn a_worker_that_comes_back_does_not_outvote_a_lone_host_that_a_new_host_agrees_
 
 #[test]
 fn a_member_that_has_exited_keeps_its_seniority_in_a_mismatch() {
-    Setup { hosts: 2, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, steady: true, ..Setup::default() }.play(|job| {
         job.run_steps(3);
         let stale = leave_the_job_to_host_1(job, false);
         let question = job.intercept("the leader's question", |request| {
