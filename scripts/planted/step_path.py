@@ -5,7 +5,7 @@ from .edits import Edit, scripted
 STEP_PATH = [
     scripted(
         "released-step-never-undecided",
-        [Edit("protocol/src/coordinator/recovery/released.rs", "known.may_release_early()", "false")],
+        [Edit("protocol/src/coordinator/recovery/released.rs", "known.may_release_early().then", "false.then")],
         "it_keeps_the_step_if_it_has_the_only_state",
     ),
     scripted(
