@@ -127,6 +127,7 @@ impl Deleter {
         let unheld = Holds::follow_log(cx, before);
         let mut snapshots = cx.holds.handle_replaced(before.snapshot.clone(), &committed, &read);
         snapshots.extend_from_slice(cx.holds.replaced());
+        snapshots.extend(before.kept.iter().filter(|kept| committed.kept.with_id(kept.id).is_none()).cloned());
         // Disks are trimmed by step, which would keep these for as long as the hold lasts.
         let skipped =
             Vec::from_iter(cx.holds.skipped().into_iter().filter(|id| !self.wanted(cx, &[]).is_on_disks(*id)));
