@@ -31,14 +31,14 @@ def private_memory(pid: int) -> int:
     return 0
 
 
-def shared_memory(pids: Iterable[int]) -> int:
-    """Counts each file that these processes have open once."""
+def shared_memory(pids: Iterable[int], kind: str = "") -> int:
+    """Counts each file that these processes have open once, if `kind` is part of its name."""
     shared = {}
     for pid in pids:
         with suppress(OSError):
             for descriptor in Path(f"/proc/{pid}/fd").iterdir():
                 with suppress(OSError):
-                    if "memfd:" in os.readlink(descriptor):
+                    if "memfd:" in (name := os.readlink(descriptor)) and kind in name:
                         file = descriptor.stat()
                         shared[file.st_ino] = file.st_blocks * 512
     return sum(shared.values())
