@@ -24,6 +24,21 @@ def test_one_machine_resumes_at_or_after_its_last_receipt(cluster, has_store):
     assert newest_receipt(cluster) == until
 
 
+def test_a_fleet_without_a_store_resumes_after_its_last_receipt_although_a_disk_is_lost(cluster):
+    cluster.coordinator(save="snapshots", min_workers=3)
+    hosts = [cluster.host(advance_always) for _ in range(3)]
+    cluster.wait_events("receipt", 100)
+    assert cluster.status()["saving"]["by"] == "snapshots"
+    kill(*hosts)
+    receipt, digests = newest_receipt(cluster), {event.step: event.digest for event in cluster.events("applied")}
+    old, args = {event.host for event in cluster.events("offered")}, {"until": max(digests) + 30}
+    restarted = [cluster.host(advance_always, args=args, dir=host.dir) for host in hosts[:2]]
+    cluster.finish(*restarted, cluster.host(advance_always, args=args))
+    resumed = min((event for event in cluster.events("offered") if event.host not in old), key=lambda it: it.step)
+    assert resumed.step > receipt and resumed.digest == digests[resumed.step - 1]
+    assert newest_receipt(cluster) == args["until"]
+
+
 def test_status_says_how_steps_are_committed(cluster):
     cluster.coordinator(store=cluster.store(), save="snapshots")
     cluster.host(advance_always)

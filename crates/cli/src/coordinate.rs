@@ -131,10 +131,6 @@ impl JobArgs {
             Save::Log => SaveMode::Log,
             Save::Snapshots => SaveMode::Snapshots,
         };
-        ensure!(
-            save != SaveMode::Snapshots || self.store.is_some() || purpose.is_some(),
-            "a fleet can commit steps by snapshot only in a store\nhint: give --store URL, or leave out --save"
-        );
         let config = Config {
             address: address.clone(),
             limits: (purpose != Some(Purpose::Recover)).then_some(limits),
@@ -142,7 +138,6 @@ impl JobArgs {
             save,
             keep_every: self.keep_every,
             keep_last: self.keep_last,
-            allows_snapshots_on_disks: false,
             patience: self.patience,
             store: self.store.clone(),
             takeover_wait: self.takeover_wait,

@@ -63,15 +63,7 @@ impl Control {
     pub fn new(process: Process, copies: u32, by_snapshots: bool) -> Self {
         let (address, seed) = (format!("control-{}", process % PAIR), process as u64);
         let save = if by_snapshots { SaveMode::Snapshots } else { SaveMode::Log };
-        let config = Config {
-            address,
-            copies,
-            save,
-            allows_snapshots_on_disks: by_snapshots,
-            shared_ledger: true,
-            seed,
-            ..Config::default()
-        };
+        let config = Config { address, copies, save, shared_ledger: true, seed, ..Config::default() };
         Self {
             machine: Coordinator::new(config),
             now: Time::ZERO,

@@ -86,7 +86,6 @@ impl Control {
             save: scenario.save,
             keep_every: keep.map(|policy| policy.every),
             keep_last: keep.map(|policy| policy.last),
-            allows_snapshots_on_disks: false,
             takeover_wait: scenario.takeover_wait,
             shared_ledger: world.is_shared(ledger),
             embedded: scenario.embedded || is_stray,

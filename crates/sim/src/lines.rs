@@ -25,6 +25,8 @@ pub enum Route {
     Store,
     /// Reads from other hosts.
     Hosts,
+    /// Writes of pieces. Each disk has the whole rate, and takes them in turn.
+    Disks,
 }
 
 /// A line while it is thin.
@@ -46,7 +48,7 @@ pub struct Use {
 
 #[derive(Default)]
 pub struct Lines {
-    pub lines: [Line; 2],
+    pub lines: [Line; 3],
     /// What each agent moved at its last tick, and when that was.
     users: BTreeMap<Pid, (Time, Vec<Use>)>,
     /// Since when the leader has spoken of a loss while an agent that it hears has moved bytes.

@@ -33,6 +33,8 @@ pub enum Rarity {
     FrozenStates,
     /// A store or one machine, and coordinators with `--save snapshots`. Otherwise no run.
     Snapshots,
+    /// The same in a fleet without a store. Otherwise no run.
+    DiskSnapshots,
     /// Coordinators with `--keep-every`. Otherwise no run.
     Kept,
     /// Four to nine machines, which reach the leader through delegates. Otherwise 1 run in 6.
@@ -157,7 +159,8 @@ impl Scenario {
         let (renames, ballast, reckless, sliced) = (one_in(3), one_in(80), one_in(4), one_in(2));
         let reckless = reckless || mix.always_has(Rarity::Reckless);
         let (is_wide, has_delegates) = (mix.always_has(Rarity::Wide), mix.always_has(Rarity::Delegates));
-        let embedded = embedded && !is_wide && !has_delegates;
+        let on_disks = mix.always_has(Rarity::DiskSnapshots);
+        let embedded = embedded && !is_wide && !has_delegates && !on_disks;
         let machines = if is_wide {
             pick(rng, &[12, 14, 16])
         } else if has_delegates {
@@ -186,8 +189,8 @@ impl Scenario {
             crews,
             shared_ledger,
             embedded,
-            store: store || (by_snapshots && !embedded),
-            save: if by_snapshots { SaveMode::Snapshots } else { SaveMode::Auto },
+            store: (store && !on_disks) || (by_snapshots && !embedded),
+            save: if by_snapshots || on_disks { SaveMode::Snapshots } else { SaveMode::Auto },
             keep: mix.always_has(Rarity::Kept).then(|| KeepPolicy {
                 every: pick(rng, if marathon { &[200, 1_000] } else { &[1, 2, 3, 5, 10] }),
                 last: pick(rng, &[1, 2, 5, 100]),

@@ -91,6 +91,16 @@ fn the_promises_hold_while_steps_are_committed_by_snapshot() {
 }
 
 #[test]
+fn the_promises_hold_while_a_fleet_without_a_store_commits_by_snapshot() {
+    const FIRST: u64 = 2_000_000;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = sweep(FIRST..FIRST + 400, &Mix::Always(vec![Rarity::DiskSnapshots], Box::new(Mix::Full)), cores);
+    let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+    assert!(summary.tally.of("records whose steps are in no log") > 1_000);
+}
+
+#[test]
 fn the_promises_hold_while_steps_are_kept() {
     const FIRST: u64 = 3_000_000;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -169,11 +169,22 @@ impl Agent {
             self.unsynced.insert(self.writes, write);
             return self.begin_transfer(world, Cargo::Put(self.writes), store, bytes);
         }
+        let queued = self.queue_for_disk(world, &write);
         self.unsynced.insert(self.writes, write);
         let delay = world.dice.disks[self.machine].about(world.scenario.latency * if is_remote { 4 } else { 2 });
         let delay =
             delay + if is_remote { world.finishing.store_write_time() } else { world.finishing.disk_write_time() };
-        world.after(delay, Event::Agent(self.pid, Input::Written(self.writes)));
+        world.after(queued + delay, Event::Agent(self.pid, Input::Written(self.writes)));
+    }
+
+    /// Returns how long a slow disk takes for this write and those before it.
+    fn queue_for_disk(&mut self, world: &World, write: &Unsynced) -> Duration {
+        let (Unsynced::Pieces(_, pieces), Some(disk)) = (write, world.lines.thin(Route::Disks, world.now)) else {
+            return Duration::ZERO;
+        };
+        let own_time = Duration::from_secs_f64(bytes_of(pieces) as f64 / disk.bytes_per_second);
+        self.disk_busy_until = self.disk_busy_until.max(world.now) + own_time;
+        self.disk_busy_until - world.now
     }
 
     /// The write with this number, if it is still under way.

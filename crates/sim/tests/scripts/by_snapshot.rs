@@ -31,9 +31,10 @@ fn is_by(job: &Script, way: SavedBy) -> bool {
     job.status().saving.is_some_and(|saving| saving.by == way)
 }
 
-/// Makes the store slow, and runs until the job has switched and has several steps that are in no log.
+/// Makes the store slow, or else the disks, and runs until the job has switched and has several steps that are in no log.
 fn slow_down(job: &mut Script) -> Ongoing {
-    let line = job.make_line_thin(Route::Store, THIRD_OF_THE_LOG, Duration::ZERO);
+    let route = if job.ledger().commit.store.is_some() { Route::Store } else { Route::Disks };
+    let line = job.make_line_thin(route, THIRD_OF_THE_LOG, Duration::ZERO);
     job.expect_within(secs(20), "a snapshot commits steps", |job| job.ledger().commit.is_unlogged);
     job.run_for(SNAPSHOT_TIME * 3 / 2);
     assert!(is_by(job, SavedBy::Snapshots) && job.ledger().pending.len() > 6);
@@ -205,5 +206,56 @@ fn steps_that_end_in_commit_get_their_log_on_top_of_a_snapshot() {
                 && commit.keep_from.next() == commit.step
                 && commit.logged(commit.step).is_some_and(|it| it.finishes.commit)
         });
+    });
+}
+
+fn without_a_store() -> Setup {
+    Setup { store: false, ..setup() }
+}
+
+#[test]
+fn disks_with_a_third_of_the_logs_rate_do_not_slow_the_steps() {
+    without_a_store().play(|job| {
+        let (unhindered, _) = measure(job, secs(30));
+        assert!(is_by(job, SavedBy::Log));
+        slow_down(job);
+        let (steps, lag) = measure(job, secs(30));
+        println!("{steps} steps in place of {unhindered}, and receipts within {lag:?}");
+        assert!(steps * 100 >= unhindered * 95);
+        assert!(lag > SNAPSHOT_TIME && lag <= 2 * SNAPSHOT_TIME + ms(600));
+    });
+}
+
+#[test]
+fn the_log_returns_once_the_disks_are_fast_and_a_blackout_with_a_lost_disk_costs_no_commit() {
+    without_a_store().play(|job| {
+        let line = slow_down(job);
+        job.end(line);
+        job.expect_within(secs(25), "a segment is committed", |job| !job.ledger().commit.is_unlogged);
+        let line = slow_down(job);
+        let committed = job.status().committed.0;
+        job.black_out();
+        job.end(line);
+        job.lose_disk(0);
+        job.start_all();
+        job.run_until_committed(committed + 3);
+    });
+}
+
+#[test]
+fn on_slow_disks_every_host_is_replaced_in_turn_and_no_step_is_given_up() {
+    Setup { late_hosts: 3, ..without_a_store() }.play(|job| {
+        slow_down(job);
+        let term = job.ledger().term;
+        for host in 0..3 {
+            job.kill_host(host);
+            job.lose_disk(host);
+            job.run_for(secs(2));
+            job.start_host(3 + host);
+            job.expect_within(secs(30), "the new host is a member", |job| job.ledger().membership.len() == 3);
+            let agreed = job.ledger().agreed;
+            job.expect_within(secs(30), "its steps are committed", |job| job.ledger().commit.step > agreed);
+        }
+        assert_eq!(job.ledger().term, term);
     });
 }

@@ -33,9 +33,6 @@ pub struct Config {
     /// `--keep-every` and `--keep-last`. Without a flag, the job's saved policy stays.
     pub keep_every: Option<u64>,
     pub keep_last: Option<u32>,
-    /// Lets a fleet without a store commit by snapshot. It is off because the rules for copies between disks need a log.
-    /// Only the model checker sets it, since its world has no store. See journal/commits-by-snapshot.md.
-    pub allows_snapshots_on_disks: bool,
     /// The least time to wait for a silent or late member.
     pub patience: Option<Duration>,
     /// The URL of the store, with its options.

@@ -251,7 +251,6 @@ impl BySnapshot {
     pub fn status(&self, cx: &Context) -> Saving {
         let reason = match (cx.config.save, self.last_sample) {
             (SaveMode::Log, _) => "--save is `log`".into(),
-            _ if cx.config.store.is_none() && !cx.config.embedded => "the job has no store".into(),
             _ if !is_possible(cx) => "the job has yet to save a snapshot".into(),
             _ if self.is_chosen(cx) && !self.is_on(cx) => "a worker needs it to catch up".into(),
             (SaveMode::Snapshots, _) => "--save is `snapshots`".into(),
@@ -267,10 +266,9 @@ impl BySnapshot {
     }
 }
 
-/// A fleet without a store has rules of its own for the copies of each step. Format 4 can't describe such a commit.
+/// Format 4 can't describe such a commit.
 fn is_possible(cx: &Context) -> bool {
-    let has_place = cx.config.store.is_some() || cx.config.embedded || cx.config.allows_snapshots_on_disks;
-    has_place && cx.job.format > Format::V4 && cx.job.commit.snapshot.is_some()
+    cx.job.format > Format::V4 && cx.job.commit.snapshot.is_some()
 }
 
 /// Whether some host is catching up from a state before the committed one.
