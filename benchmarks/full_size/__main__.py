@@ -20,8 +20,8 @@ from . import fleet, model, one_host
 from .machine import GB, Stopped, data_folder
 from .run import Run
 
-#: The least --memory for this model is so many steps, and one more for each worker.
-BUDGET_STEPS = 7
+#: The least --memory for this model is so many steps, and so many more for each worker.
+BUDGET_STEPS, STEPS_PER_WORKER = 10, 3
 #: For the tensors' names and shapes.
 BUDGET_SLACK_GB = 0.01
 
@@ -43,7 +43,7 @@ def main() -> int:
     options = parser.parse_args()
     step_bytes = 4 * sum(model.sizes(options.scale).values())
     if options.host_memory_gb is None:
-        options.host_memory_gb = (BUDGET_STEPS + options.workers) * step_bytes / GB + BUDGET_SLACK_GB
+        options.host_memory_gb = (BUDGET_STEPS + STEPS_PER_WORKER * options.workers) * step_bytes / GB + BUDGET_SLACK_GB
     options.out = options.out.resolve()
     options.data = (options.data or options.out / "data").resolve()
     options.out.mkdir(parents=True)
@@ -68,6 +68,7 @@ def main() -> int:
             checks = [(check["step"], check["wrong"]) for check in run.events("checked")]
             run.say(f"the step and the wrong elements of each worker's check: {checks}")
             run.say("hosts' buffers, GB: " + ", ".join(f"{used / GB:.2f}" for used in guard.peak_buffers.values()))
+            run.say(f"at the peak, {guard.at_the_peak}")
             run.say(f"at most {guard.peak_memory / GB:.1f} GB of memory and {guard.peak_disk / GB:.1f} GB of disk")
             run.say(f"the machine's load: {statistics.mean(guard.loads or [0]):.0f} on {os.cpu_count()} cores")
 

@@ -71,6 +71,14 @@ class Guard:
         self.peak_folders: Counter[str] = Counter()
         #: An agent's private memory, which --memory doesn't cover.
         self.peak_of_an_agent = 0
+        self.at_the_peak = ""
+
+    def describe_hosts(self) -> str:
+        def parts(pid: int) -> str:
+            sizes = shared_memory([pid], "results"), shared_memory([pid], "arena"), private_memory(pid)
+            return " + ".join(f"{size / GB:.2f}" for size in sizes)
+
+        return "GB of results + arenas + private: " + "; ".join(map(parts, self.hosts.values()))
 
     def look(self) -> None:
         pids = list(descendants(os.getpid()))
@@ -79,6 +87,8 @@ class Guard:
         self.peak_of_an_agent = max([self.peak_of_an_agent, *map(private_memory, self.hosts.values())])
         self.peak_buffers |= Counter(self.buffers)
         self.peak_folders |= Counter({name: disk_used(self.data / name) for name in self.hosts})
+        if self.memory > self.peak_memory:
+            self.at_the_peak = self.describe_hosts()
         self.peak_memory, self.peak_disk = max(self.peak_memory, self.memory), max(self.peak_disk, self.disk)
         self.loads.append(os.getloadavg()[0])
         if self.memory > self.most_memory:

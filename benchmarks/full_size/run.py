@@ -98,7 +98,7 @@ class Run:
         with (self.out / "status.log").open("a") as log:
             usage = f"{self.guard.memory / GB:.1f} GB of memory, {self.guard.disk / GB:.1f} GB of disk"
             print(f"\n{self.last_status - self.began:.1f} s, {usage}", file=log, flush=True)
-            print({name: round(used / GB, 2) for name, used in self.guard.buffers.items()}, file=log, flush=True)
+            print(self.guard.describe_hosts(), file=log, flush=True)
             with suppress(subprocess.TimeoutExpired):
                 command = list(map(str, [INSTEP, "status", *self.job]))
                 subprocess.run(command, stdout=log, stderr=log, env=self.environment, timeout=1)

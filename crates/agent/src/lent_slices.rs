@@ -1,7 +1,7 @@
 //! The slices that a worker has lent from its arena, and what becomes of their memory once every sink is done with them.
 //!
-//! New pages cost ten times the copy itself, so a snapshot's stay for the next one. `--memory` has room for the state once.
-//! So they are freed if that snapshot needs other room, or if the host downloads a state. See journal/snapshot-copy.md.
+//! New pages cost ten times the copy itself, so a snapshot's stay for the next one. `--memory` has room for them.
+//! They are freed if that snapshot needs other room, or if the host downloads a state. See journal/snapshot-copy.md.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;

@@ -120,7 +120,11 @@ impl ResultBuffers {
         if let Some(parts) = buffers.get(&buffer) {
             return Some(parts.clone()).filter(|parts| (parts.payload, parts.table) == (payload, table));
         }
-        let (region, blanks) = self.heap.allocate(payload.checked_add(table)?, cuts)?;
+        let len = payload.checked_add(table)?;
+        let (region, blanks) = match buffer {
+            Buffer::Round { .. } => self.heap.allocate(len, cuts)?,
+            Buffer::Snapshot(_) => self.heap.allocate_image(len, cuts)?,
+        };
         let slots = blanks.into_iter().map(|blank| Mutex::new(Slot::Blank(blank))).collect();
         Some(buffers.entry(buffer).or_insert(Arc::new(Parts { region, payload, table, slots })).clone())
     }

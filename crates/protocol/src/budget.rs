@@ -2,10 +2,11 @@
 //!
 //! | memory | for |
 //! | --- | --- |
-//! | the state, once | the slices of a snapshot, or the image that a learner loads |
-//! | a step for each worker | its gradients |
+//! | the state, twice | the slices of a snapshot, and the image that a learner loads meanwhile |
+//! | three steps for each worker | its gradients, the step that it applies, and the next one of a replay |
 //! | one more step | the results of the open attempt |
-//! | the rest | the results of the steps that are not committed, or that a learner has yet to apply; and slices for joiners |
+//! | the window, of three steps at least | the results that are not committed, or that a learner has yet to apply; and slices for joiners |
+//! | three [extras](Budget::extra), if there is room | reading further ahead in a replay; steps for a herd's followers; writes to a disk that is a cache |
 //!
 //! The budget is of the runtime's own buffers. It doesn't cover the workers' models.
 
@@ -13,6 +14,10 @@ use serde::{Deserialize, Serialize};
 
 /// With fewer steps in the window, the time that saving takes is added to each step.
 const FEWEST_WINDOW_STEPS: u64 = 3;
+const STEPS_PER_WORKER: u64 = 3;
+const EXTRAS: u64 = 3;
+/// No extra has a use for more.
+const LARGEST_EXTRA: u64 = 2 << 30;
 /// Without a store, a disk holds two snapshots and a log of this many steps. See `retention/disk_room.rs`.
 const FEWEST_LOGGED_STEPS: u64 = 8;
 /// Commit records, the hash archive, and the unused ends of files.
@@ -32,6 +37,8 @@ pub struct Budget {
     /// `--disk`.
     pub disk: Option<u64>,
     pub machine: Option<MachineMemory>,
+    /// The most workers that it has had at once. One that is being started again will need its room back.
+    pub most_workers: u64,
 }
 
 /// The memory of a host's machine, or of its container if that has less.
@@ -52,6 +59,15 @@ pub struct Sizes {
     pub is_initial: bool,
 }
 
+/// How the job saves its steps.
+#[derive(Clone, Copy, Debug)]
+pub struct Saving {
+    /// A disk is then only a cache, and may be of any size.
+    pub has_store: bool,
+    /// `--save snapshots`. Joiners then depend on slices from the members' memory.
+    pub has_no_log: bool,
+}
+
 /// So many bytes, and the results of so many steps.
 struct Need {
     bytes: u64,
@@ -67,7 +83,13 @@ impl Sizes {
     }
 
     fn memory(self, window_steps: u64) -> Need {
-        Need { bytes: self.state, steps: self.workers.saturating_add(1 + window_steps) }
+        let steps = self.workers.saturating_mul(STEPS_PER_WORKER).saturating_add(1 + window_steps);
+        Need { bytes: self.state.saturating_mul(2), steps }
+    }
+
+    /// What a job takes even if no worker ever catches up, and every step waits for the commit of the last.
+    fn bare_memory(self) -> Need {
+        Need { bytes: self.state, steps: self.workers.saturating_add(2) }
     }
 
     fn disk(self) -> Need {
@@ -99,8 +121,8 @@ impl Budget {
     ///
     /// Without `--memory` that is half of what would otherwise be free, so hosts that share a machine leave each other room.
     pub fn room_for_results(&self, sizes: Sizes, held: u64) -> Option<u64> {
-        match self.memory {
-            Some(memory) => Some(memory.saturating_sub(sizes.total(&sizes.memory(0)))),
+        match self.unreserved(sizes) {
+            Some(bytes) => Some(bytes - EXTRAS * self.extra(sizes)?),
             None => {
                 let free = self.machine?.available.saturating_add(held).saturating_sub(sizes.state);
                 Some(ALWAYS_FREE.max(free / 2))
@@ -108,25 +130,43 @@ impl Budget {
         }
     }
 
-    /// Why the host can't run this job, with a hint. With a store, a disk is only a cache, and may be of any size.
-    pub fn shortfall(&self, sizes: Sizes, has_store: bool) -> Option<String> {
+    /// What `--memory` leaves for the window and the extras.
+    fn unreserved(&self, sizes: Sizes) -> Option<u64> {
+        let sizes = Sizes { workers: sizes.workers.max(self.most_workers), ..sizes };
+        Some(self.memory?.saturating_sub(sizes.total(&sizes.memory(0))))
+    }
+
+    /// The bytes for each of the things that only save time. `None` without `--memory`.
+    ///
+    /// They share half of what is left once the window has room for a joiner's copy of the state.
+    pub fn extra(&self, sizes: Sizes) -> Option<u64> {
+        let window = sizes.total(&Need { bytes: sizes.state, steps: FEWEST_WINDOW_STEPS });
+        Some(LARGEST_EXTRA.min(self.unreserved(sizes)?.saturating_sub(window) / 2 / EXTRAS))
+    }
+
+    /// Why the host can't run this job, with a hint.
+    pub fn shortfall(&self, sizes: Sizes, saving: Saving) -> Option<String> {
         let total = self.machine.filter(|_| self.memory.is_none()).map(|machine| machine.total);
         let check = |name: &str, limit: Option<u64>, sizes: Sizes, need: Need, hint: &str| {
             let needed = sizes.excess(&need, limit?)?;
             Some(format!("{name} is {} MB, and it needs {needed}\nhint: {hint}", limit? / 1_000_000))
         };
-        let (grown, disk) = (sizes.grown(), self.disk.filter(|_| !has_store));
-        check(
-            "--memory",
-            self.memory,
-            grown,
-            grown.memory(FEWEST_WINDOW_STEPS),
-            "raise --memory, or run fewer workers here",
-        )
-        .or_else(|| {
-            check("its memory", total, sizes, sizes.memory(1), "use a larger machine, or run fewer workers here")
-        })
-        .or_else(|| check("--disk", disk, grown, grown.disk(), "raise --disk, or give the job a store"))
+        let (grown, disk) = (sizes.grown(), self.disk.filter(|_| !saving.has_store));
+        let mut need = grown.memory(FEWEST_WINDOW_STEPS);
+        if saving.has_no_log {
+            need.bytes = need.bytes.saturating_add(grown.state);
+        }
+        check("--memory", self.memory, grown, need, "raise --memory, or run fewer workers here")
+            .or_else(|| {
+                check(
+                    "its memory",
+                    total,
+                    sizes,
+                    sizes.bare_memory(),
+                    "use a larger machine, or run fewer workers here",
+                )
+            })
+            .or_else(|| check("--disk", disk, grown, grown.disk(), "raise --disk, or give the job a store"))
     }
 }
 
@@ -136,24 +176,43 @@ mod tests {
 
     const GB: u64 = 1_000_000_000;
     const SIZES: Sizes = Sizes { state: 15 * GB, step: Some(5 * GB), workers: 2, is_initial: false };
+    const STORE: Saving = Saving { has_store: true, has_no_log: false };
 
     #[test]
     fn the_amount_that_an_error_names_is_enough_for_three_steps() {
         let budget = |memory| Budget { memory: Some(memory), ..Budget::default() };
-        assert!(budget(45 * GB - 1).shortfall(SIZES, true).unwrap().contains("it needs 45000 MB"));
-        assert_eq!(budget(45 * GB).shortfall(SIZES, true), None);
-        assert_eq!(budget(45 * GB).room_for_results(SIZES, 0), Some(15 * GB));
+        assert!(budget(80 * GB - 1).shortfall(SIZES, STORE).unwrap().contains("it needs 80000 MB"));
+        assert_eq!(budget(80 * GB).shortfall(SIZES, STORE), None);
+        assert_eq!(budget(80 * GB).room_for_results(SIZES, 0), Some(15 * GB));
         let fresh = Sizes { state: 5 * GB, is_initial: true, ..SIZES };
-        assert!(budget(44 * GB).shortfall(fresh, true).unwrap().contains("it needs 45002 MB"));
-        let early = budget(GB).shortfall(Sizes { step: None, ..SIZES }, true).unwrap();
-        assert!(early.contains("15000 MB") && early.contains("6 times"), "{early}");
+        assert!(budget(79 * GB).shortfall(fresh, STORE).unwrap().contains("it needs 80004 MB"));
+        let early = budget(GB).shortfall(Sizes { step: None, ..SIZES }, STORE).unwrap();
+        assert!(early.contains("30000 MB") && early.contains("10 times"), "{early}");
+        let without_log = budget(80 * GB).shortfall(SIZES, Saving { has_no_log: true, ..STORE });
+        assert!(without_log.unwrap().contains("it needs 95000 MB"));
+    }
+
+    #[test]
+    fn the_window_and_the_extras_share_what_is_not_reserved_even_while_a_worker_is_away() {
+        for (memory, window, extra) in [(80, 15, 0), (95, 30, 0), (101, 33, 1)] {
+            let budget = Budget { memory: Some(memory * GB), most_workers: 2, ..Budget::default() };
+            for sizes in [SIZES, Sizes { workers: 1, ..SIZES }] {
+                assert_eq!(budget.room_for_results(sizes, 0), Some(window * GB));
+                assert_eq!(budget.extra(sizes), Some(extra * GB));
+            }
+        }
     }
 
     #[test]
     fn a_small_disk_is_an_error_only_without_a_store() {
         let budget = Budget { disk: Some(50 * GB), ..Budget::default() };
-        assert!(budget.shortfall(SIZES, false).unwrap().contains("--disk is 50000 MB, and it needs 70017 MB"));
-        assert_eq!(budget.shortfall(SIZES, true), None);
+        assert!(
+            budget
+                .shortfall(SIZES, Saving { has_store: false, ..STORE })
+                .unwrap()
+                .contains("--disk is 50000 MB, and it needs 70017 MB")
+        );
+        assert_eq!(budget.shortfall(SIZES, STORE), None);
     }
 
     #[test]
@@ -164,7 +223,7 @@ mod tests {
             assert_eq!(budget(128 * GB, 95 * GB - held).room_for_results(SIZES, held), Some(40 * GB));
         }
         assert_eq!(budget(128 * GB, 0).room_for_results(SIZES, 0), Some(ALWAYS_FREE));
-        assert_eq!(budget(35 * GB, 0).shortfall(SIZES, true), None);
-        assert!(budget(34 * GB, 0).shortfall(SIZES, true).unwrap().contains("it needs 35000 MB"));
+        assert_eq!(budget(35 * GB, 0).shortfall(SIZES, STORE), None);
+        assert!(budget(34 * GB, 0).shortfall(SIZES, STORE).unwrap().contains("it needs 35000 MB"));
     }
 }

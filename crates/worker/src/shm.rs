@@ -22,7 +22,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::process::Resource;
 
 const LARGEST_PAGE: usize = 64 << 10;
-const HUGE_PAGE: u64 = 2 << 20;
+pub(crate) const HUGE_PAGE: u64 = 2 << 20;
 /// Smaller steps stay in the caches, and gain nothing from huge pages.
 pub const LARGE_STEP_BYTES: u64 = 8 << 20;
 /// From Linux 6.1 on. The C library's headers may be older.

@@ -10,7 +10,7 @@ use super::integrity::archive::UncomparedReserve;
 use super::persist::disk::DiskHealth;
 use super::persist::disk_snapshots::DiskSnapshots;
 use super::persist::kept_slices::KeptSnapshot;
-use crate::budget::Budget;
+use crate::budget::{Budget, Sizes};
 use crate::commit::CommitRecord;
 use crate::job_state::JobState;
 use crate::local::ToWorker;
@@ -66,6 +66,25 @@ impl Context {
         let uncommitted = (self.committed.step.0..self.job.agreed.0).rev();
         let mut steps = uncommitted.map_while(|before| self.job.step(Step(before + 1)));
         steps.find(|step| step.finishes.advance).map_or(self.committed.step, |step| step.step)
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        let state = self.job.commit.snapshot.as_ref().map_or(0, |it| it.bytes);
+        Sizes { state, step: self.job.step_bytes(), workers: self.budget.most_workers.max(1), is_initial: false }
+    }
+
+    /// See [`Budget::extra`]. It is unlimited without `--memory`.
+    pub fn extra_memory(&self) -> u64 {
+        self.budget.memory.and_then(|_| self.budget.extra(self.sizes())).unwrap_or(u64::MAX)
+    }
+
+    /// Whether writes to a disk that is only a cache may keep so many more bytes in memory. Beside their extra, they get
+    /// the two steps that a member would need only in a replay.
+    pub fn has_memory_to_cache(&self, bytes: u64) -> bool {
+        self.budget.memory.is_none() || {
+            let room = self.job.step_bytes().unwrap_or(0).saturating_mul(2).saturating_add(self.extra_memory());
+            self.disk.pinned_bytes().saturating_add(bytes) <= room
+        }
     }
 
     /// The snapshots of the ledger's reserve and of this host's own.

@@ -47,7 +47,7 @@ use self::persist::own_reserve::OwnReserve;
 use self::persist::saving::Saving;
 use self::persist::witness::Witness;
 use self::workers::Worker;
-use crate::budget::{Budget, Sizes};
+use crate::budget::Budget;
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
 use crate::hash_archive::HashArchive;
@@ -251,15 +251,13 @@ impl Host {
 
     /// What the host may use, to be given before its first message and whenever the machine's memory has been measured.
     pub fn handle_budget(&mut self, budget: Budget) {
-        self.cx.budget = budget;
+        self.cx.budget = Budget { most_workers: self.cx.budget.most_workers, ..budget };
     }
 
     /// What `--memory` leaves for the results of all steps, the open attempt's included.
     pub fn most_result_bytes(&self) -> Option<u64> {
-        let (job, budget) = (&self.cx.job, self.cx.budget);
-        let (state, step) = (job.commit.snapshot.as_ref().map_or(0, |it| it.bytes), job.step_bytes());
-        let sizes = Sizes { state, step, workers: self.workers.len().max(1) as u64, is_initial: false };
-        let room = budget.memory.and(budget.room_for_results(sizes, 0))?;
+        let (budget, step) = (self.cx.budget, self.cx.job.step_bytes());
+        let room = budget.memory.and_then(|_| budget.room_for_results(self.cx.sizes(), 0))?;
         // Only whole steps are of use, and the rest covers the unused ends of pages.
         Some(step.filter(|it| *it > 0).map_or(room, |step| (room / step).saturating_add(1).saturating_mul(step)))
     }

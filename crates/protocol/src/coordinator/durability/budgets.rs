@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use crate::HostId;
-use crate::budget::Sizes;
+use crate::budget::{Saving, Sizes};
 use crate::coordinator::Context;
+use crate::coordinator::shared::action::SaveMode;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::room::Demand;
 use crate::message::ToHost;
@@ -16,7 +17,7 @@ pub struct Budgets {
     step_bytes: Option<u64>,
     /// The least that any member's host has for uncommitted results.
     room_for_results: Option<u64>,
-    /// The same among those with `--memory`. The others leave half of their machines free.
+    /// The same among all hosts with `--memory`, since listeners hold those results too. The others leave half of their machines free.
     strict_room: Option<u64>,
     /// What each member's host holds for joiners, or is about to.
     frozen_bytes: u64,
@@ -35,13 +36,18 @@ impl Budgets {
         self.room_for_results.into_iter().chain(beside_frozen).min()
     }
 
-    /// Shrinks the window by so many bytes. Returns whether they are free. The window always takes one step.
+    /// Shrinks the window by so many bytes. Returns whether they are free.
+    ///
+    /// The window always takes one step, so it doesn't shrink for bytes that would never fit beside that.
     pub fn reserve(&mut self, cx: &Context, frozen_bytes: u64) -> bool {
-        self.frozen_bytes = frozen_bytes;
-        self.strict_room.is_none_or(|room| {
-            let Demand { pending, next_step, snapshot } = Demand::of(cx);
-            pending.saturating_add(frozen_bytes) <= room || (pending <= next_step && frozen_bytes <= snapshot)
-        })
+        let Some(room) = self.strict_room else {
+            self.frozen_bytes = frozen_bytes;
+            return true;
+        };
+        let Demand { pending, next_step, .. } = Demand::of(cx);
+        let fits_beside = |results: u64| results.saturating_add(frozen_bytes) <= room;
+        self.frozen_bytes = if fits_beside(next_step) { frozen_bytes } else { self.frozen_bytes.min(frozen_bytes) };
+        fits_beside(pending)
     }
 
     /// Whether a member's host has too little, so that no step may be agreed with it.
@@ -66,11 +72,11 @@ impl Budgets {
         };
         let members = cx.job.membership.hosts.iter().filter_map(|members| cx.fleet.get(members.host.id));
         let room = |peer: &Peer| peer.beat.budget.room_for_results(sizes(peer)?, demand.pending);
-        self.room_for_results = members.clone().filter_map(room).min();
-        self.strict_room = members.filter(|peer| peer.beat.budget.memory.is_some()).filter_map(room).min();
+        self.room_for_results = members.filter_map(room).min();
+        self.strict_room = cx.fleet.iter().filter(|peer| peer.beat.budget.memory.is_some()).filter_map(room).min();
 
-        let shortfall =
-            |peer: &Peer| Some((peer.info().id, peer.beat.budget.shortfall(sizes(peer)?, cx.config.store.is_some())?));
+        let saving = Saving { has_store: cx.config.store.is_some(), has_no_log: cx.config.save == SaveMode::Snapshots };
+        let shortfall = |peer: &Peer| Some((peer.info().id, peer.beat.budget.shortfall(sizes(peer)?, saving)?));
         let before = std::mem::take(&mut self.refused);
         for (host, why) in Vec::from_iter(cx.fleet.heard(cx.now).filter_map(shortfall)) {
             if !before.contains(&host) && !cx.config.embedded {

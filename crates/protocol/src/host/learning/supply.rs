@@ -11,6 +11,7 @@ use std::time::Duration;
 use self::from_members::FromMembers;
 use self::relaying::Relaying;
 use super::live::{LiveSteps, PASSING};
+use crate::budget::Sizes;
 use crate::clock::ms;
 use crate::host::{Action, Context, Keep, Wanted};
 use crate::job_state::JobState;
@@ -38,8 +39,15 @@ const MISSES_EVERYWHERE: u32 = 8 * MISSES_AT_MEMBERS;
 const ASK_EVERYONE_AFTER: u32 = 2;
 
 /// How many steps are fetched, and handed to a worker, ahead of what it has applied. Large steps cost memory.
-pub fn depth(job: &JobState) -> u64 {
+pub fn usual_depth(job: &JobState) -> u64 {
     if job.step_bytes().is_some_and(|bytes| bytes > 64 << 20) { 1 } else { 6 }
+}
+
+/// The same, within `--memory`. A worker may hold that many steps while as many more are fetched for it.
+pub fn depth(cx: &Context) -> u64 {
+    let Sizes { step, workers, .. } = cx.sizes();
+    let affordable = cx.extra_memory() / 2 / workers / step.unwrap_or(0).max(1);
+    usual_depth(&cx.job).min(1 + affordable)
 }
 
 /// What a worker should be given next.
@@ -201,7 +209,7 @@ impl Supply {
 
     fn need_steps_after(&mut self, cx: &mut Context, from: Step) {
         let released = cx.released();
-        for step in (1..=depth(&cx.job)).map(|ahead| Step(from.0.saturating_add(ahead))) {
+        for step in (1..=depth(cx)).map(|ahead| Step(from.0.saturating_add(ahead))) {
             let known = if step <= cx.committed.step { cx.committed.logged(step) } else { cx.job.step(step) };
             let Some(known) = known.or(self.live.get(step)).filter(|_| step <= released).cloned() else { break };
             self.need_step(cx, known);
@@ -354,12 +362,9 @@ impl Supply {
         cx.out.push_back(Action::Fetch { what, pieces, peers, relays: self.relaying.list.clone() });
     }
 
-    /// Steps that are fetched from the log count too, while a snapshot takes the room that the budget has for the state.
+    /// Bounds the results that come as they are made.
     pub fn limit_results_to(&mut self, bytes: Option<u64>) {
-        let fetched =
-            self.steps.values().filter(|(step, _)| self.image.is_some() && self.live.get(step.step).is_none());
-        self.live.most_bytes =
-            bytes.map(|bytes| fetched.map(|(step, _)| step.bytes()).fold(bytes, u64::saturating_sub));
+        self.live.most_bytes = bytes;
     }
 
     /// Replaces what was pinned before.
@@ -419,7 +424,7 @@ impl Supply {
         asked.append(&mut self.blocked);
         let image = self.image.as_ref().map(|(manifest, _)| &**manifest);
         asked.extend(image.filter(|_| is_for_workers).map(|manifest| manifest.step));
-        let reach = 2 * depth(&cx.job);
+        let reach = if cx.budget.memory.is_some() { depth(cx) } else { 2 * depth(cx) };
         let pinned = self.pinned;
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         let is_wanted = |step: &Step| {

@@ -1,5 +1,6 @@
 //! The health of the host's disk. A disk that hangs gives no error, so writes are also timed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::Time;
@@ -29,6 +30,8 @@ pub struct DiskHealth {
     has_failed: bool,
     /// Oldest first.
     writes: Vec<Unfinished>,
+    /// The bytes of each segment that has such a write. One part keeps all of its segment's results in memory.
+    segments: BTreeMap<u64, u64>,
     /// When any write last moved or ended, and when one of a snapshot did.
     last_moved: Time,
     snapshot_last_moved: Time,
@@ -87,6 +90,23 @@ impl DiskHealth {
         self.writes.iter().map(|write| write.bytes).fold(0, u64::saturating_add)
     }
 
+    /// The memory that the unfinished writes keep in use.
+    pub fn pinned_bytes(&self) -> u64 {
+        let slices = self.writes.iter().filter(|write| !write.id.is_log()).map(|write| write.bytes);
+        slices.chain(self.segments.values().copied()).fold(0, u64::saturating_add)
+    }
+
+    /// The writes of a segment of this size have been started, if it has any here.
+    pub fn segment_started(&mut self, segment: u64, bytes: u64) {
+        if self.is_writing_segment(segment) {
+            self.segments.insert(segment, bytes);
+        }
+    }
+
+    fn is_writing_segment(&self, id: u64) -> bool {
+        self.writes.iter().any(|write| matches!(write.id, WriteId::Part { segment, .. } if segment == id))
+    }
+
     pub fn write_started(&mut self, now: Time, id: WriteId, bytes: u64) {
         self.writes.push(Unfinished { id, since: now, bytes });
     }
@@ -98,6 +118,11 @@ impl DiskHealth {
         }
         if let Some(index) = self.writes.iter().position(|write| write.id == id) {
             self.writes.remove(index);
+        }
+        if let WriteId::Part { segment, .. } = id
+            && !self.is_writing_segment(segment)
+        {
+            self.segments.remove(&segment);
         }
         self.has_failed |= !saved;
     }
@@ -139,6 +164,20 @@ mod tests {
         [1_000, 400].into_iter().for_each(|room| disk.handle_room(Some(room)));
         disk.write_started(Time::ZERO, WriteId::Part { segment: 1, part: 0 }, 100);
         assert!(disk.can_cache(Time::ZERO, 200) && !disk.can_cache(Time::ZERO, 201));
+    }
+
+    #[test]
+    fn a_whole_segment_counts_as_pinned_until_its_last_part_is_written() {
+        let (mut disk, part) = (DiskHealth::default(), |part| WriteId::Part { segment: 1, part });
+        for id in [part(0), part(1), WriteId::Slice { snapshot: 2, index: 0 }] {
+            disk.write_started(Time::ZERO, id, 10);
+        }
+        [1, 3].into_iter().for_each(|segment| disk.segment_started(segment, 500));
+        let pinned = [0, 1].map(|number| {
+            disk.write_ended(Time::ZERO, part(number), true);
+            disk.pinned_bytes()
+        });
+        assert_eq!(pinned, [510, 10]);
     }
 
     #[test]

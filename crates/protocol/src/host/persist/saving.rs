@@ -170,7 +170,7 @@ impl Saving {
                 self.writing.insert(slice.index);
             }
             // With a store, the disk is only a cache.
-            if self.order.required == Sink::Disk || cx.disk.can_cache(cx.now, len) {
+            if self.order.required == Sink::Disk || (cx.disk.can_cache(cx.now, len) && cx.has_memory_to_cache(len)) {
                 self.write(cx, slice.index, Sink::Disk);
             }
         }

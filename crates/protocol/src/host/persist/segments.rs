@@ -44,10 +44,12 @@ pub fn save(cx: &mut Context, order: &SaveOrder) {
             *bytes = bytes.saturating_add(placed.shard.len);
         }
     }
+    let has_memory = cx.has_memory_to_cache(segment.bytes());
     for (mut write, bytes) in parts.into_values() {
-        write.to_disk &= cx.job.commit.store.is_none() || cx.disk.can_cache(cx.now, bytes);
+        write.to_disk &= cx.job.commit.store.is_none() || (has_memory && cx.disk.can_cache(cx.now, bytes));
         cx.write(write, bytes);
     }
+    cx.disk.segment_started(segment.id, segment.bytes());
 }
 
 pub fn handle_written(cx: &mut Context, segment: u64, part: u32, sink: Sink, error: Option<Failure>) {

@@ -144,8 +144,7 @@ impl Host {
         // After a finish the other hosts are about to go, so the last snapshot is fetched even for one that is away.
         let released = cx.released();
         while worker.sent < Some(released) {
-            let has_room =
-                worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.job));
+            let has_room = worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(cx));
             let may_skip = worker.catch_up.is_losing_ground(cx, worker.reached);
             // A worker in a flush, or still in the step that it was removed from, applies nothing. If a step that it was
             // sent is given up, it must reload all the same.

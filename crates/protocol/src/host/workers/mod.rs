@@ -534,6 +534,7 @@ impl Host {
         self.workers = workers;
         self.result_hashes.report_end(&mut self.cx, &self.workers);
         self.trial_read.advance(&mut self.cx, &mut self.supply);
+        self.cx.budget.most_workers = self.cx.budget.most_workers.max(self.workers.len() as u64);
         self.supply.limit_results_to(self.most_result_bytes());
         self.supply.end_pass(&mut self.cx, self.starting > 0);
         self.saving.iter_mut().for_each(|saving| saving.check(&mut self.cx, &self.workers, &self.crew.0));

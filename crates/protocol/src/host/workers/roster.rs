@@ -104,7 +104,7 @@ impl Host {
             candidates.clear();
         }
         let is_near = |worker: &Worker| {
-            let reach = worker.reached.0.saturating_add(2 * supply::depth(&cx.job));
+            let reach = worker.reached.0.saturating_add(2 * supply::usual_depth(&cx.job));
             (worker.sent.is_some() && reach >= cx.committed.step.0) || self.supply.catches_up_soon(cx)
         };
         let founder = learners().find(|(_, worker)| cx.job.commit.snapshot.is_none() && self.may_found(worker));

@@ -12,7 +12,7 @@ use crate::host::learning::log_copy::LEAST_STEP_BYTES;
 use crate::host::{Context, Wanted};
 use crate::message::{RelayList, Ticket};
 use crate::piece::{PieceKey, PieceKind};
-use crate::saved::Manifest;
+use crate::saved::{AgreedStep, Manifest};
 use crate::transfer::{FetchFailure, MOST_LINGERING_BYTES, time_to_linger};
 use crate::{Step, Time};
 
@@ -78,10 +78,17 @@ impl Relaying {
         lingers || self.is_asked_for(image.id)
     }
 
+    /// The steps that are asked for get half of the followers' memory, and those that linger the other half.
+    fn has_room_for(&self, cx: &Context, step: &AgreedStep) -> bool {
+        let steps = self.asked_steps.len() as u64 + u64::from(!self.asked_steps.contains_key(&step.step));
+        steps.saturating_mul(step.bytes()) <= cx.extra_memory() / 2
+    }
+
     /// Whether a step is kept for followers. `image` is the saved snapshot that the host holds.
     pub fn keeps_step(&self, cx: &Context, image: Option<&Manifest>, step: Step) -> bool {
         let follows = |image: &Manifest| {
-            let most = MOST_LINGERING_BYTES / cx.job.step_bytes().unwrap_or(0).max(LEAST_STEP_BYTES);
+            let most = MOST_LINGERING_BYTES.min(cx.extra_memory() / 2)
+                / cx.job.step_bytes().unwrap_or(0).max(LEAST_STEP_BYTES);
             image.step < step && step <= self.last_needed.1 && step.0 - image.step.0 <= most
         };
         self.asked_steps.contains_key(&step) || image.is_some_and(|it| self.keeps_image(cx, it) && follows(it))
@@ -131,6 +138,9 @@ impl Supply {
         }
         let step = cx.committed.logged(key.step).filter(|step| step.attempt.hash == key.origin);
         let Some(step) = step.filter(|_| is_ahead && !self.gaps.contains(&key.step)).cloned() else { return false };
+        if !self.relaying.has_room_for(cx, &step) {
+            return self.steps.contains_key(&key.step);
+        }
         self.relaying.asked_steps.insert(key.step, cx.now);
         self.need_step(cx, step);
         true

@@ -38,17 +38,17 @@ fn workers_far_apart_in_the_log_each_fetch_their_steps_once() {
         supply.end_pass(&mut cx, false);
     }
     let fetches = cx.out.iter().filter(|action| matches!(action, Action::Fetch { .. })).count();
-    assert_eq!(fetches as u64, 2 * depth(&cx.job));
+    assert_eq!(fetches as u64, 2 * depth(&cx));
 }
 
 #[test]
-fn a_step_that_is_fetched_beside_a_snapshot_leaves_less_room_for_live_steps() {
-    let (mut supply, rounds) = (Supply::default(), vec![Extent::new(100, 0)]);
-    supply.steps.insert(Step(1), (AgreedStep { step: Step(1), rounds, ..AgreedStep::default() }.into(), false));
-    for (image, room) in [(None, 400), (Some((Arc::default(), false)), 300)] {
-        supply.image = image;
-        supply.limit_results_to(Some(400));
-        assert_eq!(supply.live.most_bytes, Some(room));
+fn a_replay_reads_only_as_far_ahead_as_the_budget_has_room_for() {
+    for (memory, expected) in [(700, 1), (1_900, 2), (100_000, 6)] {
+        let (mut cx, rounds) = (context(&Arc::default(), 1..101, 100), vec![Extent::new(100, 0)]);
+        let step = AgreedStep { step: Step(100), rounds, ..AgreedStep::default() };
+        (cx.job.agreed, cx.job.pending, cx.budget.memory) = (step.step, [Arc::new(step)].into(), Some(memory));
+        Supply::default().next(&mut cx, Some(Step(1)));
+        assert_eq!(cx.out.len(), expected, "{memory}");
     }
 }
 
