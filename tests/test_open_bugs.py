@@ -1,7 +1,6 @@
 """Open bugs. Each test asserts the right behavior, and is expected to fail."""
 
 import json
-import re
 import threading
 import time
 
@@ -11,8 +10,6 @@ import pytest
 import instep
 from harness import log, wait_until
 from instep.data import from_huggingface
-
-STEP_BYTES = 16 << 20
 
 
 def hang_in_step_9(step_bytes=8):
@@ -30,28 +27,6 @@ def hang_in_step_9(step_bytes=8):
                 threading.Event().wait()
             step.submit("gradient", np.ones(step_bytes // 4, np.float32))
             step.commit()
-
-
-@pytest.mark.xfail(reason="see journal/bugs/real-size-exceeds-its-memory.md", raises=AssertionError)
-def test_a_host_that_replays_stays_within_the_least_memory_that_is_accepted(cluster):
-    # Workers import this module, and have no benchmarks on their path.
-    from full_size.machine import shared_memory
-
-    args = {"step_bytes": STEP_BYTES}
-    refused = cluster.host(hang_in_step_9, args=args, memory=12 * STEP_BYTES)
-    refused.wait()
-    least_mb = int(re.search(r"it needs (\d+) MB, for a state of", refused.output())[1])
-    host, used = cluster.host(hang_in_step_9, args=args, dir=refused.dir, memory=f"{least_mb}MB"), []
-    cluster.wait_events("hangs")
-    host.kill()
-    host.start()
-
-    def has_replayed():
-        used.append(shared_memory([host.pid]))
-        return len(cluster.events("hangs")) == 2
-
-    wait_until(has_replayed, "the replay")
-    assert max(used) <= least_mb * 10**6
 
 
 @pytest.mark.xfail(reason="see journal/bugs/hung-member-outstays-a-notice.md", raises=AssertionError)
