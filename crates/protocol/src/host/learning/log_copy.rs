@@ -53,7 +53,7 @@ impl LogCopy {
     }
 
     pub fn is_busy(&self, cx: &Context) -> bool {
-        self.is_writing(cx) && self.unwritten.values().sum::<u64>() >= MOST_UNWRITTEN_BYTES
+        self.is_writing(cx) && self.unwritten.values().sum::<u64>() >= MOST_UNWRITTEN_BYTES.min(cx.extra_memory())
     }
 
     /// Writes the shards of a step that has just been read, as far as the disk lacks them.

@@ -138,5 +138,6 @@ fn is_superseded(cx: &Context, step: Step) -> bool {
 /// Whether the committed steps after `state` fit in memory.
 fn is_worth_keeping(cx: &Context, state: Step) -> bool {
     let steps = (state.0..cx.committed.step.0).filter_map(|before| cx.committed.logged(Step(before + 1)));
-    steps.map(|step| step.bytes().max(LEAST_STEP_BYTES)).fold(0, u64::saturating_add) <= MOST_KEPT_BYTES
+    steps.map(|step| step.bytes().max(LEAST_STEP_BYTES)).fold(0, u64::saturating_add)
+        <= MOST_KEPT_BYTES.min(cx.extra_memory())
 }
