@@ -209,7 +209,7 @@ impl BySnapshot {
         if next == Next::OrderSnapshot {
             snapshots.order_from_members(cx);
         }
-        let is_paused = next == Next::AwaitSnapshot || (next == Next::OrderSnapshot && snapshots.is_taking());
+        let is_paused = next == Next::AwaitSnapshot || (next == Next::OrderSnapshot && snapshots.is_taking_soon(cx));
         let one_second = self.last_sample.map_or(0, |sample| sample.rate() as u64);
         if is_paused {
             Intake::Paused

@@ -126,6 +126,11 @@ impl Snapshots {
         self.taking.is_some() || self.recopying.is_some()
     }
 
+    /// The same, or one could be ordered as soon as the hosts have checked the store, as they do after a takeover.
+    pub fn is_taking_soon(&self, cx: &Context) -> bool {
+        self.is_taking() || is_checking_stores(cx)
+    }
+
     /// The id in the names of the objects that are being written.
     pub fn taking_id(&self) -> Option<u64> {
         self.taking.as_ref().map(|taking| taking.manifest.id)
