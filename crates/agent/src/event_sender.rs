@@ -50,6 +50,7 @@ pub enum Event {
     Echoed(Option<instep_protocol::message::LineRate>),
     Written(WriteId, Sink, Result<(), Failure>),
     WriteDropped(WriteId),
+    PutDropped,
     RecordSaved(RecordId, bool),
     PromiseSaved(Ballot, bool),
     ReserveKept,

@@ -1,5 +1,6 @@
 //! Pieces on their way to being saved, and putting them in the store. A put is answered once, and given up only if it stalls.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -12,7 +13,7 @@ use instep_protocol::saved::part_hash;
 use instep_protocol::transfer::{Failure, Flow};
 use instep_storage::Store;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use crate::event_sender::{Event, EventSender};
 use crate::lock;
@@ -43,6 +44,8 @@ pub struct Uploader {
     url: Option<String>,
     /// The error says why there is none.
     store: Result<Arc<Destination>, String>,
+    /// One for each snapshot with puts. Dropping it ends those that still wait for their turn.
+    snapshots: HashMap<u64, watch::Sender<()>>,
     data: Handle,
     event_sender: EventSender,
     traffic: Traffic,
@@ -65,7 +68,7 @@ const NO_STORE: &str = "the host was told of no store";
 
 impl Uploader {
     pub fn new(data: Handle, event_sender: EventSender, traffic: Traffic) -> Self {
-        Self { url: None, store: Err(NO_STORE.into()), data, event_sender, traffic }
+        Self { url: None, store: Err(NO_STORE.into()), snapshots: HashMap::new(), data, event_sender, traffic }
     }
 
     pub fn store(&self) -> Option<Store> {
@@ -86,13 +89,35 @@ impl Uploader {
         self.url = url;
     }
 
-    pub fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) {
+    pub fn put(&mut self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) {
         let (store, event_sender, traffic) = (self.store.clone(), self.event_sender.clone(), self.traffic.clone());
         let queued = Instant::now();
+        let mut wanted = match id {
+            WriteId::Slice { snapshot, .. } => Some(self.snapshots.entry(snapshot).or_default().subscribe()),
+            WriteId::Part { .. } | WriteId::Copy(_) => None,
+        };
         self.data.spawn(async move {
-            let outcome = async { store?.put(id, object, pieces, traffic, queued).await }.await;
+            let destination = match store {
+                Ok(destination) => destination,
+                Err(why) => return event_sender.post(Event::Written(id, Sink::Store, Err(why.into()))),
+            };
+            let permit = tokio::select! {
+                biased;
+                Some(_) = async { wanted.as_mut()?.changed().await.err() } => {
+                    // Freeing a slice's memory takes milliseconds.
+                    tokio::task::spawn_blocking(move || drop(pieces));
+                    return event_sender.post(Event::PutDropped);
+                }
+                permit = destination.permit_for(id) => permit,
+            };
+            let outcome = destination.put(id, object, pieces, traffic, queued, permit).await;
             event_sender.post(Event::Written(id, Sink::Store, outcome));
         });
+    }
+
+    /// Nobody waits for this snapshot any more. Its puts would hold up the next one's, and keep its slices in memory.
+    pub fn drop_queued_slices(&mut self, snapshot: u64) {
+        self.snapshots.remove(&snapshot);
     }
 
     pub fn check(&self, fence: RecordId, probe: ObjectName) {
@@ -119,6 +144,11 @@ impl Destination {
         }
     }
 
+    async fn permit_for(&self, id: WriteId) -> Option<SemaphorePermit<'_>> {
+        let permits = if id.is_log() { &self.part_permits } else { &self.slice_permits };
+        permits.acquire().await.ok()
+    }
+
     async fn put(
         &self,
         id: WriteId,
@@ -126,9 +156,8 @@ impl Destination {
         pieces: Vec<Piece>,
         traffic: Traffic,
         queued: Instant,
+        permit: Option<SemaphorePermit<'_>>,
     ) -> Result<(), Failure> {
-        let permits = if id.is_log() { &self.part_permits } else { &self.slice_permits };
-        let permit = permits.acquire().await;
         // A failure also fails the puts that waited behind it, or an outage would make the queue grow without bound.
         if let Some(failure) = lock(&self.last_failure).as_ref().filter(|failure| failure.at > queued) {
             return Err(failure.error.clone());
@@ -171,6 +200,24 @@ mod tests {
             outcomes.push(outcome.map_err(|failure| failure.message));
         }
         outcomes
+    }
+
+    #[tokio::test]
+    async fn the_queued_puts_of_a_released_snapshot_are_dropped_and_no_others() {
+        let dir = tempfile::tempdir().unwrap();
+        let url = format!("file://{}", dir.path().display());
+        Store::open(&url).unwrap().answer(StoreRequest::Prepare).await;
+        let (event_sender, mut events) = EventSender::new();
+        let mut uploader = Uploader::new(Handle::current(), event_sender, Traffic::default());
+        uploader.use_store(Some(url));
+        for snapshot in [1, 2] {
+            let object = ObjectName { id: snapshot, ..ObjectName::default() };
+            let piece = Piece { key: object.probe_key(), bytes: "bytes".into(), hash: None };
+            uploader.put(WriteId::Slice { snapshot, index: 0 }, object, vec![piece]);
+        }
+        uploader.drop_queued_slices(1);
+        assert!(matches!(events.recv().await, Some(Event::PutDropped)));
+        assert!(matches!(events.recv().await, Some(Event::Written(WriteId::Slice { snapshot: 2, .. }, _, Ok(())))));
     }
 
     #[tokio::test]

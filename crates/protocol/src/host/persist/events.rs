@@ -44,6 +44,11 @@ impl Host {
         }
     }
 
+    /// A put of a slice was not begun, since its snapshot's slices have been released.
+    pub fn handle_put_dropped(&mut self) {
+        self.cx.backlog(Sink::Store).handle_ended();
+    }
+
     /// The shell's counters of the bytes that it has moved, to be given before every tick.
     pub fn handle_moved(&mut self, moved: Moved) {
         self.cx.activity.observe(self.cx.now, moved);
