@@ -244,6 +244,18 @@ def test_a_store_that_is_slower_than_the_log_gets_snapshots_until_the_job_slows_
     assert True in by_snapshots and False in by_snapshots[by_snapshots.index(True) :]
 
 
+def test_so_do_slow_disks_without_a_store(tmp_path, monkeypatch):
+    source = Path(__file__).parents[1] / "benchmarks" / "saving" / "slow_disk.c"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", tmp_path / "slow.so"], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "slow.so"))
+    monkeypatch.setenv("SLOW_MB", "1.5")
+    faults = [fault("vanish", "host", 9, 1), fault("slow", "host", 14, factor=15, share=1.0)]
+    drill = Drill(tmp_path, 35, faults, hosts=3, workers_per_host=1, store=False)
+    drill.passes("--set", "model.bytes=600000", "--set", "model.state_ratio=3")
+    by_snapshots = [status["by_snapshots"] for status in drill.events("status")]
+    assert True in by_snapshots and False in by_snapshots[by_snapshots.index(True) :]
+
+
 def test_damage_to_the_store_is_repaired_before_the_final_resume(tmp_path):
     faults = [fault("damage", "store", 1, count=3), fault("damage", "store", 3, share=1.0)]
     drill = Drill(tmp_path, 5, faults, hosts=3, workers_per_host=2, store=True).passes()
