@@ -2,9 +2,9 @@
 
 PYTHONPATH=benchmarks .venv/bin/python benchmarks/saving/trace_drill.py OUT workloads/heavy.toml [FLAGS]
 
-The columns are the second at which the step was agreed, its number, the steps that were not committed then, the members,
-L or S for commits by the log or by snapshot, the last snapshot, the disk's writes in MB/s, the share of the time that it
-was busy, and the agents' GiB of results, of arenas and of private memory.
+The columns are the second at which the step was agreed, its number, the steps that were not committed then, the
+members, L or S for commits by the log or by snapshot, the last snapshot, the disk's writes in MB/s, the share of the
+time that it was busy, and the agents' GiB of results, of arenas and of private memory.
 """
 
 import json
@@ -69,7 +69,7 @@ def main(out: str, *flags: str) -> int:
                 f"{now - began:.1f} {job['agreed']} {job['agreed'] - job['committed']} {len(job['members'])}",
                 f"{job['saving']['by'][0].upper()}{job['snapshot']} {rate / 1e6:.0f} {busy:.0%}",
                 *(f"{used / 2**30:.1f}" for used in memory),
-                *(wait for wait, count in waits.items() if wait and count * LOOK_EVERY_S >= 1),
+                *(wait for wait, count in waits.items() if "compute" not in wait and count * LOOK_EVERY_S >= 1),
                 flush=True,
             )
             step, then, before, waits = job["agreed"], now, counters, Counter()

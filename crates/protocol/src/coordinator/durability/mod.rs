@@ -403,6 +403,10 @@ impl Durability {
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
         self.snapshot_copies.advance(cx, snapshots);
+        if self.snapshot_copies.awaited().iter().filter_map(|host| cx.fleet.get(*host)).any(|peer| is_copying(cx, peer))
+        {
+            snapshots.handle_copy_progress(cx.now);
+        }
         // A host copies one snapshot at a time, and a member with the state can save one that the job goes on from.
         let is_copying_another = !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some();
         self.reserve_copies.advance(cx, is_copying_another || members::has_state(cx));

@@ -151,6 +151,11 @@ impl Snapshots {
         self.taking.as_ref().is_some_and(|taking| taking.idle_for(cx) < time)
     }
 
+    /// A host is getting on with a further copy of the snapshot, which counts as writing it.
+    pub fn handle_copy_progress(&mut self, now: Time) {
+        self.taking.iter_mut().for_each(|taking| taking.handle_copy_progress(now));
+    }
+
     /// Whether no snapshot of the members is to be expected soon.
     pub fn is_failing(&self, cx: &Context) -> bool {
         let failure = self.taking.as_ref().and_then(|taking| taking.write_failure.as_ref());

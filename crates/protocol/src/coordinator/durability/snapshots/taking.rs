@@ -174,6 +174,10 @@ impl Taking {
         cx.since(self.last_writing)
     }
 
+    pub fn handle_copy_progress(&mut self, now: Time) {
+        self.last_writing = now;
+    }
+
     pub fn involves(&self, host: HostId) -> bool {
         self.saved.is_none() && self.orders.contains_key(&host)
     }
