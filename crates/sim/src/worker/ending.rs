@@ -37,6 +37,7 @@ impl Worker {
     pub(super) fn judge_outcome(&self, world: &mut World, rest: Rest) -> Result<(), Violation> {
         let (who, applied, until) = (name(&self.id), self.applied(), self.in_loop.until(&world.scenario));
         let has_reached = |step: Step| until.is_some_and(|until| step >= until);
+        world.oracle.notices.ends_loop(world.now, self.id);
         match self.machine.ended() {
             Some(Ending::Finished) => {
                 world.count("loops finished");

@@ -5,7 +5,7 @@ use instep_protocol::coordinator::SaveMode;
 use instep_protocol::job_state::{Body, Item};
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToHost;
-use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 fn advancing() -> Setup {
     let setup = Setup { store: true, late_hosts: 1, finish: Finish::Advance, state_bytes: 1 << 30, ..Setup::default() };
@@ -33,6 +33,13 @@ fn release_to(job: &mut Script, hosts: &'static [usize]) -> [Hold; 2] {
     });
     job.run_for(ms(20));
     [append, others]
+}
+
+/// Only host 1's memory is left.
+fn destroy_saved_data(job: &mut Script) {
+    [0, 2].into_iter().for_each(|host| job.lose_disk(host));
+    job.damage_store(|store| store.objects.clear());
+    job.damage_disk(1, |disk| disk.pieces.clear());
 }
 
 fn lose_the_leader(job: &mut Script, holds: [Hold; 2]) {
@@ -91,6 +98,21 @@ fn a_new_leader_adopts_the_step_if_any_host_has_it_and_nobody_reloads() {
     }
 }
 
+/// The leader's machine vanishes, so a host notices that only when its link times out. The others' links are reset.
+#[test]
+fn a_healthy_host_that_alone_has_the_step_keeps_it_however_late_it_notices_the_leaders_loss() {
+    advancing().play(|job| {
+        let holds = release_to(job, &[1]);
+        let silence = job.cut(&[Node::Coordinator(0)], &[Node::Host(1)]);
+        lose_the_leader(job, holds);
+        job.run_for(secs(3));
+        job.end(silence);
+        job.run_until_committed(9);
+        job.run_until_members(3);
+        assert_eq!(reloads(job), 0);
+    });
+}
+
 #[test]
 fn a_host_that_alone_has_the_step_and_misses_the_takeover_reloads() {
     advancing().play(|job| {
@@ -110,9 +132,7 @@ fn it_keeps_the_step_if_it_has_the_only_state() {
         advancing().play(|job| {
             let holds = release_to(job, &[1]);
             let pause = job.pause_host(1);
-            [0, 2].into_iter().for_each(|host| job.lose_disk(host));
-            job.damage_store(|store| store.objects.clear());
-            job.damage_disk(1, |disk| disk.pieces.clear());
+            destroy_saved_data(job);
             lose_the_leader(job, holds);
             job.start_host(3);
             job.run_until("a term has begun without it", |job| job.ledger().undecided_attempt.is_some());
@@ -137,9 +157,7 @@ fn it_also_keeps_it_if_the_ledger_comes_back_old_or_empty() {
             let backup = if is_empty { LedgerBackup::EMPTY } else { job.back_up_ledger() };
             let holds = release_to(job, &[1]);
             let pause = job.pause_host(1);
-            [0, 2].into_iter().for_each(|host| job.lose_disk(host));
-            job.damage_store(|store| store.objects.clear());
-            job.damage_disk(1, |disk| disk.pieces.clear());
+            destroy_saved_data(job);
             job.kill_coordinator(0);
             holds.into_iter().for_each(|hold| job.discard(hold));
             job.restore_ledger(backup);
