@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import signal
+import threading
 import time
 
 import numpy as np
@@ -12,7 +13,6 @@ import pytest
 import instep
 from chronicle import check, train
 from harness import log, wait_until
-from test_open_bugs import hang_in_step_9
 
 # Steps have 4 MB, and the state 8 MB.
 ARGS = {"until": 60, "size": 500_000, "compute_s": 0}
@@ -66,6 +66,23 @@ def peak_memory_until(host, is_done, what):
     used = []
     wait_until(lambda: used.append(shared_memory([host.pid])) or is_done(), what)
     return max(used)
+
+
+def hang_in_step_9(step_bytes):
+    """The state is as large as ten steps, so that all steps stay in the log. A replay is slower than the disk."""
+    state = {"ballast": np.ones(10 * step_bytes, np.uint8)}
+
+    def apply(update):
+        if update.replayed:
+            time.sleep(0.5)
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps():
+            if step.number == 9:
+                log("hangs")
+                threading.Event().wait()
+            step.submit("gradient", np.ones(step_bytes // 4, np.float32))
+            step.commit()
 
 
 def test_a_host_that_replays_stays_within_the_least_memory_that_is_accepted(cluster):

@@ -37,6 +37,8 @@ pub enum Rarity {
     DiskSnapshots,
     /// Coordinators with `--keep-every`. Otherwise no run.
     Kept,
+    /// The same with a slow store or one machine's slow disk, so that later steps overtake a kept one. Otherwise no run.
+    Overtaking,
     /// Four to nine machines, which reach the leader through delegates. Otherwise 1 run in 6.
     Delegates,
     /// Twelve to sixteen machines of one worker, so that a job with a store defers its audit. Otherwise no run.
@@ -70,7 +72,7 @@ impl Mix {
     }
 
     /// Whether every run has this rarity.
-    fn always_has(&self, rarity: Rarity) -> bool {
+    pub(crate) fn always_has(&self, rarity: Rarity) -> bool {
         matches!(self, Self::Always(rarities, mix) if rarities.contains(&rarity) || mix.always_has(rarity))
     }
 
@@ -176,23 +178,25 @@ impl Scenario {
         let max_workers = if rng.u32(..6) == 0 { rng.u32(min_workers..=workers) } else { u32::MAX };
         let computes: &[u64] = if long_faults || huge { &[300] } else { &[15, 40, 40, 100, 100, 300] };
         let compute = if marathon { ms(1) } else { ms(pick(rng, computes)) };
-        let storm = ms(if marathon { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
+        let overtakes = mix.always_has(Rarity::Overtaking);
+        let storm = ms(if marathon || overtakes { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
         let steps = rng.u64(1..=(storm.as_millis() / (compute.as_millis() + 10)) as u64);
         let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
         let ending = if mix.always_has(Rarity::Ending) { 1 } else { rng.u32(..8) };
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
         let share = pick(rng, &[2, 3, 5, 8, 12]);
         let by_snapshots = mix.always_has(Rarity::Snapshots);
+        let intervals: &[u64] = if overtakes { &[3, 4, 6, 10] } else { &[1, 2, 3, 5, 10] };
         let shared_ledger = shared && !embedded;
         Self {
             coordinators: if shared_ledger { pick(rng, &[1, 2, 2, 3]) } else { 1 },
             crews,
             shared_ledger,
             embedded,
-            store: (store && !on_disks) || (by_snapshots && !embedded),
+            store: !on_disks && (store || ((by_snapshots || overtakes) && !embedded)),
             save: if by_snapshots || on_disks { SaveMode::Snapshots } else { SaveMode::Auto },
-            keep: mix.always_has(Rarity::Kept).then(|| KeepPolicy {
-                every: pick(rng, if marathon { &[200, 1_000] } else { &[1, 2, 3, 5, 10] }),
+            keep: (overtakes || mix.always_has(Rarity::Kept)).then(|| KeepPolicy {
+                every: pick(rng, if marathon { &[200, 1_000] } else { intervals }),
                 last: pick(rng, &[1, 2, 5, 100]),
             }),
             has_keep_flags: true,
@@ -234,7 +238,8 @@ impl Scenario {
                 8
             },
             faults: Fault::ALL.into_iter().filter(|_| rng.u32(..share) == 0).collect(),
-            fault_gap: ms(pick(rng, &[100, 300, 600, 1_000, 2_000])),
+            // A job that is struck all the time seldom gets as far as overtaking a step.
+            fault_gap: ms(pick(rng, if overtakes { &[1_000, 2_000, 4_000] } else { &[100, 300, 600, 1_000, 2_000] })),
             ambushes: rng.bool() && !marathon,
             longest_fault: if long_faults { MINUTES } else { ms(pick(rng, &[300, 1_000, 1_000, 3_000, 12_000])) },
             storm,

@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use self::choice::{Choice, Sample};
 use self::log_rate::LogRate;
-use super::Snapshots;
 use super::log::segments::{Intake, SegmentWriter, Written};
 use super::log::window::Bounds;
+use super::{Snapshots, kept};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
@@ -124,7 +124,8 @@ impl BySnapshot {
     }
 
     pub fn bounds(&self, cx: &Context, room: Option<u64>, step: &AgreedStep) -> Bounds {
-        if self.is_chosen(cx) { Bounds::of_snapshots(room) } else { Bounds::of_log(room, step.bytes()) }
+        let awaits_snapshot = self.is_chosen(cx) || kept::overtaken(cx).is_some();
+        if awaits_snapshot { Bounds::of_snapshots(room) } else { Bounds::of_log(room, step.bytes()) }
     }
 
     /// Every member's host has the results of this step.
@@ -267,7 +268,7 @@ impl BySnapshot {
 }
 
 /// Format 4 can't describe such a commit.
-fn is_possible(cx: &Context) -> bool {
+pub fn is_possible(cx: &Context) -> bool {
     cx.job.format > Format::V4 && cx.job.commit.snapshot.is_some()
 }
 
