@@ -18,7 +18,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
-- [At the least `--memory`, a host can exceed it](real-size-exceeds-its-memory.md)
 
 ## What is left is a limit of the promises, or of the checks on a program
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
@@ -42,6 +41,8 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md)
 
 ## Fixed
+- [At the least `--memory`, a host could exceed it](real-size-exceeds-its-memory.md)
+- [A takeover delayed commits by snapshot by two further snapshots' time](takeover-delays-commits-by-snapshot.md)
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
 - [103: A forgotten run wrote into the next run's directory](103-old-run-writes-into-a-new-directory.md)
 - [104, 105, 311, 708: Snapshots that nobody needed filled the disk for good](104-105-311-708-snapshots-fill-the-disk.md)

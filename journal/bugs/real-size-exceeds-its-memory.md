@@ -1,16 +1,16 @@
-# At the least `--memory`, a host can exceed it
+# At the least `--memory`, a host could exceed it
 
-**Status:** open. One cause is fixed.
+**Status:** fixed. [budgets.md](../budgets.md) lists every allocation, and the few that no budget can bound.
 
-**How it showed.** In a rehearsal of [the real size](../real-size.md) at 4%, a joiner used 1.894 GB of its 1.693, which is nine steps in place of eight.
-At full size, with the fix below, two member hosts and their workers reached 121.5 GB around the last step, where 117 were expected. Each host's own peak was not printed, so the excess may also be private memory of the agents.
+**How it showed.** With steps of 17 MB, a restarted host used 302 MB of its 252. In a rehearsal of [the real size](../real-size.md) at 4%, a joiner used nine steps in place of eight.
+At full size, two hosts and their workers reached 121.5 GB around the last step, where 117 were expected.
 
-**Cause.** A learner's limit on the results that it is passed left out the steps that it fetches from the log. They now count while it holds a snapshot. We found that by reading, and did not repeat the rehearsal.
+**Cause.** The budget described a calm member, or a learner, and not all that a host can hold at once. The 302 MB were a replay that read six steps ahead whatever the budget.
+The 121.5 GB fit the last snapshot replacing one that was still being put, whose queued puts kept its slices in memory. That is inferred, since that run printed no host's peak.
 
-The second cause is not known. It may be a fifth step in the heap, which a worker still holds or which is being freed. Since [a snapshot's pages stay](../snapshot-copy.md), nothing is spare between snapshots to cover that.
+**Fix.** The least `--memory` now counts a download beside a snapshot, and two steps of a replay for each worker. All else that only saves time gets what is left, and a snapshot that is given up drops its queued puts.
 
-With `--scale 0.005 --compute-s 0.1`, the two hosts that replay used 0.32 to 0.37 GB of their 0.22, and 0.25 to 0.32 under 9261a096. A learner fetches six steps ahead if they have at most 64 MiB, whatever its budget, which is the likely cause.
+**Cost.** The least `--memory` is 2 S + (3 w + 4) G, where it was S + (w + 4) G, for a state S, steps G and w workers. A host uses no more than before.
 
-**What to do.** Leave the machine a step more than `--memory`, and at least 1 GB.
-
-**Test.** `test_a_host_that_replays_stays_within_the_least_memory_that_is_accepted` is expected to fail: with steps of 17 MB, a restarted host used 302 MB of its 252. The excess at full size has no test.
+**Tests.** `test_a_host_that_replays_stays_within_the_least_memory_that_is_accepted`, which still holds the host to the old amount, and the test after it in tests/test_budgets.py.
+At full size the hosts then took 42.1, 36.8 and 36.8 GB.
