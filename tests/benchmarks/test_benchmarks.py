@@ -13,7 +13,7 @@ COMMANDS = {
     "python benchmarks/adapter/ddp.py tiny --turns 1": r"ratios \d",
     "python benchmarks/trainers/step_time.py --workers 2 --frameworks accelerate --sizes small": r"ratio \d",
     "python benchmarks/trainers/thin_links.py run curve.json --steps 100 --local-steps 50": r"goodput \d",
-    "python -m full_size out --hosts 2 --workers 1 --scale 0.001 --compute-s 0.1 --host-memory-gb 1": "passed",
+    "python -m full_size out --hosts 2 --workers 1 --scale 0.001 --compute-s 0.1": "passed",
     "python -m peers --runtimes instep --workloads flat-out --sizes 16 --repeats 1 --duration 2 --out out": "instep",
 }
 

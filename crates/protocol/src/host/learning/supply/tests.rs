@@ -45,7 +45,7 @@ fn workers_far_apart_in_the_log_each_fetch_their_steps_once() {
 fn a_replay_reads_only_as_far_ahead_as_the_budget_has_room_for() {
     for (memory, expected) in [(700, 1), (1_900, 2), (100_000, 6)] {
         let (mut cx, rounds) = (context(&Arc::default(), 1..101, 100), vec![Extent::new(100, 0)]);
-        let step = AgreedStep { step: Step(100), rounds, ..AgreedStep::default() };
+        let step = AgreedStep { step: Step(1), rounds, ..AgreedStep::default() };
         (cx.job.agreed, cx.job.pending, cx.budget.memory) = (step.step, [Arc::new(step)].into(), Some(memory));
         Supply::default().next(&mut cx, Some(Step(1)));
         assert_eq!(cx.out.len(), expected, "{memory}");
