@@ -38,6 +38,31 @@ Radix 4 is no better in the model, and has a level more. The rest of this sectio
 - **Zones of different sizes.** All zones must cut a shard alike, so the smallest decides into how many parts. With one host in some zone, every other zone would be a single tree, whose root moves 20 times the gradients.
   So the larger zones let their columns take turns, from shard to shard. Making such a host a guest of another zone was set aside, since that zone would export a result for each guest.
 
+## Narrow types between zones
+The aim was that at most 2.2 times the gradients leave a zone. If a partial sum is w times as wide as its type, (w + 1)(Z - 1) / Z times leave each of Z zones. `tests/all_reduce.rs` counts that to the byte.
+
+| types | w | 2 zones | 3 | 4 | many |
+| --- | --- | --- | --- | --- | --- |
+| f32 and f64; any `min` or `max` | 1 | 1 | 1.33 | 1.5 | 2 |
+| 16-bit floats; sums and means of integers | 2 | 1.5 | 2 | **2.25** | **3** |
+| `sample_mean` of i32 | 4 | **2.5** | **3.33** | **3.75** | **5** |
+
+**The promised results rule the bound out,** for any scheme in which one zone finishes an element from what the others send, directly or along a chain, and then sends them the result:
+1. 16-bit floats are summed in f32 and rounded once. Take two different finite partials x and y that a zone might send. If the rest adds up to -x, the results are 0 and the rounded y - x, which for bf16 differ unless that underflows.
+   The zone can't know the rest, so it must send different bits for x and y. Three bf16 terms can make any normal f32 but the tiniest, so that takes 32 bits, less a fraction of one.
+2. Every zone but the finishing one must send such a partial, and must be sent a result, which can be any of almost 2^16.
+3. So 48 (Z - 1) bits cross for 16 of gradient, and some zone sends at least 3 (Z - 1) / Z times its gradients. That is over 2.2 from four zones on, and it is what the grid sends.
+
+A partial of f16 has a narrower range, and needs about 29 bits, so there the bound fails from five zones on. An integer sum must be exact or report an overflow, so by the same argument a zone of n workers must send log2(n) bits more than the type has,
+and for a `sample_mean` n is the zone's weight. For i32 that passes 2.2 in four zones once n reaches 2^30, and in many zones once it reaches 85.
+**So for integers exactness rules out the bound in general, but not in a usual job,** where partials could be packed tighter. Integer tensors are counters of a few bytes, so that was not built. The argument does not cover schemes in which zones ask each other back.
+
+| option | what it gives | verdict |
+| --- | --- | --- |
+| Round a zone's partial to 16 bits | 2 (Z - 1) / Z | It changes results, and a sum that cancels between zones loses all of its digits. |
+| Code partials without loss | Sums of 8 to 256 random bf16 terms with token counts for weights needed 26 to 27 bits, with an ideal code for the exponent and the trailing zeros. That gives 2.0 in four zones and 2.2 in six. With equal weights it was 17 to 24 bits. | Not built: no bound, and an entropy coder in the hottest loop. |
+| Send the high bits, and the rest on request | No bound either | Not built: a further round trip between zones in each round. |
+
 ## What failed
 **Stable slots got a healthy host removed.** In the simulator's starved fleet, only the host that filled a hole fell behind with its handshakes. Before, all had, and that had earned the fleet its slack.
 A longer failure timeout for that host did not help: it was then removed as late. Its silence now adds 300 ms of slack for each of its new links, until the next step (`coordinator/shared/new_links.rs`).

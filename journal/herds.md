@@ -43,3 +43,14 @@ waves.toml, one run on a quiet machine with 32 cores, before that change:
 | the whole pool is back after | up to 19 s | 4.8 s | 4 s |
 
 A run on a machine whose load was 190 ended with the drill's report of a hang: no commit for 24 s, after steps of 3 to 9 s, while etcd missed its heartbeats. We take that for starvation, and have not shown it.
+
+## A trace of the whole pool's return
+waves.toml's last group took up to 4.7 s on real processes, and 2.2 s in the simulator. The leader's logs of six runs on a quiet machine with 32 cores, and a log of every fetch (b449f488), gave the parts:
+
+| part | time | what was done |
+| --- | --- | --- |
+| One machine starts 96 agents and 172 workers, until the last has connected | 0.8 to 1.8 s | Nothing. |
+| The job waits for further hosts after the last has connected | 2 s, and it was the last wait in five of the six runs | It is 0.2 s once just as many workers are ready as the job has lately had at most (725bc274). |
+| Meanwhile the root downloads. It asked each piece's three lost replica hosts before the store | 0.35 to 0.45 s for each piece, eight at a time. In the two full runs the first learner was ready 3.6 and 3.7 s after the first host had connected | The leader tells a root which hosts it doesn't hear, and those are asked last (e7270ec4). |
+
+The simulator had shown neither: its lost replica hosts fail at once, and its script has 32 hosts. [runs/figures-width.md](runs/figures-width.md) has the result of both changes together. They were not timed apart.

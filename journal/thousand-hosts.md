@@ -199,3 +199,47 @@ The questions, none of which one machine can answer, since it has neither a core
 3. What does the leader of 1,000 hosts spend its processor time on?
 
 The smallest cluster for 1,000 hosts is again 64 machines with 8 cores, and four for the coordinators and the store.
+The commit b449f488 has the probes and the variables. These machines were the worst so far: in every run one lost 35 to 64% of its processor time, and bare TCP among 1,000 took 199 ms for 128 KiB.
+
+**1. The fall from 0.55 to 0.47 was not the code.** These are median steps of calm runs of 12 s with 1,000 hosts, in turns, in ms:
+
+| code | | | | | | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| today's | 777 | 778 | 795 | 744 | 727 | |
+| f3fe8c6f, which had 471 to 510 on the second cluster | 765 | 725 | 654 | | | It is about 200 ms slower here than there. It beat today's code by 12 to 141 ms, but had less stolen time in each pair: 41 to 49% against 53 to 64%. |
+| **today's, with the reverted plans** | 623 | 669 | 664 | 568 | 542 | It won all five pairs, by 109 to 185 ms. So the revert was wrong, and aa06c510 restores them. |
+| today's, with one circle above the second level | 536 | 759 | 528 | | | It saves two hops, and won too. Not taken: its 36 roots would send 1.4 times the bytes of other hosts, which a large step would wait for. |
+
+**2. Traces.** Means on the critical path, in ms, from one run of 30 s at each size with a loss every 4 to 5 s. They are without the restored plans.
+
+| hosts | attempts | the entry's way down | compute | **chunks in transit** | in hosts | vote to next entry | all |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 256 | 43 calm | 4 | 298 | **133**, in 6 hops | 3 | 6 | 445 |
+| 512 | 25 calm | 5 | 296 | **282**, in 7.5 | 5 | 29 | 617 |
+| 1,000 | 20 calm | 8 | 294 | **308**, in 7.8 | 11 | 10 | 631 |
+| 1,000 | 5 that admit a host | 6 | 306 | 283 | 4 | 19 | 618 |
+| 1,000 | 4 first ones of a joiner | 13 | 309 | 260 | 23 | 15 | 620 |
+| 1,000 | 6 repeated after a loss | 19 | 5 | 405 | 25 | 10 | 464 |
+
+At 1,000 hosts a chunk between machines took 3.3 ms in the median and 60 at p99, and within a machine 0.2 and 6. Each level waits for its slowest of thousands.
+Two more things were tried against that. Almost no requests for overdue chunks gave median steps of 650, 544 and 639 ms, against 719, 514 and 531. And 512 hosts on the 32 machines that had lost the least time so far
+took 536 ms, against 537 on the other 32 at the same moment: one of the chosen ones then lost 55%.
+
+**A join** makes no step longer that can be seen in a spread of 490 to 980 ms. Its own cost is the new membership's entry, which reaches the last host after 41 ms, where another takes 26.
+The drill's 0.27 to 0.44 s had been the longest of a dozen steps. Its report now has `join_stall_ms`, from the two steps that admit the host.
+
+**A loss** costs its detection, and then the whole exchange again, which is 464 ms here and nearly all transit. Detection took 430 ms, or 870 for a host that had earned the most patience. Most hosts had:
+in 30 s only eight silences passed 175 ms, so they had earned it in the job's first step, when all were late together. Three pairs of runs with five losses each:
+
+| | losses found with earned patience | median time to removal, ms | each run's median stall, ms | healthy hosts removed as silent |
+| --- | --- | --- | --- | --- |
+| before | 12 of 15 | 871 | 1,053, 1,180, 1,105 | 0 |
+| **a silence counts less half the fleet's slack, and less the longer heartbeat** (26473299) | 0 of 15 | 433 | 621, 601, 766 | 0 |
+
+The second row also had the fewer requests for overdue chunks, which don't touch detection. The 430 ms were a limit of 375, the next tick, and one more tick of 40 ms for a lull of 5. That last one is now 5 ms (cc56636d).
+
+**3. The leader's profile** at 1,000 hosts, over 10 s in which it used 0.23 core, is flat. The kernel has 21% and `malloc` and `memmove` 12%. The largest part of its own is the ticks, which look each member up in a B-tree
+several times: about 20% in seven functions, of which none has over 4%. The hosts are now hashed too (59385f2f). The same code used 0.19 to 0.33 core from run to run, with the leader on different machines.
+
+**Also found:** [the first step of 4,096 workers took the leader's whole core](bugs/first-step-of-thousands-takes-the-leaders-core.md). And in three of 28 checked runs, one or two hosts were removed for a thin line:
+they measured 33 to 41 Mbit/s, and most hosts 345. The removal was judged to pay as if all others had the median line. Among more than 48 hosts it is now judged by the next slowest (89f5b3f4). The other lines were not logged, so it is not known whether that would have kept them.

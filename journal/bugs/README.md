@@ -316,6 +316,9 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A wake-up was taken for bytes](wake-up-taken-for-bytes.md)
 - [An optimizer from Accelerate skipped committed steps](wrapped-optimizer-skips-steps.md)
 - [A drill destroyed etcd's quorum](drill-destroys-etcds-quorum.md)
+- [A host was removed when its delegate was lost just after its own link had healed](healed-link-and-a-lost-delegate.md)
+- [The leader changed whenever all hosts were lost, and a second standby deposed the first](leader-changes-when-all-hosts-are-lost.md)
+- [In the first step of 4,096 workers the leader had no time for anything else](first-step-of-thousands-takes-the-leaders-core.md)
 - [A host that replaced its link to the leader was removed as gone](replaced-link-taken-for-an-exit.md)
 - [An agent kept a descriptor for every worker that had ever attached](agent-keeps-attached-workers.md)
 - [An agent's memory grew by 9 MiB an hour](agent-keeps-freed-memory.md)

@@ -8,7 +8,7 @@ The build was `9261a096`, and the machine had 32 cores at a load of 100 to 250. 
 | --- | --- | --- | --- |
 | P1 | **The job waits for ever, and status advises `instep recover`, although a live worker has the state.** That worker has applied a step that is not committed, and is paused through a takeover. The ledger is old or empty, the other disks are lost, and so is the store's data. With the ledger intact the job goes on. It happened once without an early release too. | four | `only_state_and_old_ledger`, `only_state_and_empty_ledger` |
 | P2 | A stopped job stays stopped after all of its coordinators are restarted, and its hosts exit with 0. The old leader's last write reaches etcd after the new ones' first read, and they take it for a live leader. A loaded machine showed it by itself. | one slow write | `late_write_after_a_stop` |
-| P3 | A host's direct link to the leader is idle while it has a delegate, so a cut of it goes unnoticed. If the delegate is lost just after such a cut has healed, the host is removed, probably since TCP is still backing off. It comes back by itself, and no stall reached a second. | two | none |
+| P3 | A host's direct link to the leader is idle while it has a delegate, so a cut of it goes unnoticed. If the delegate is lost just after such a cut has healed, the host is removed, probably since TCP is still backing off. It comes back by itself, and no stall reached a second. [Since fixed](../bugs/healed-link-and-a-lost-delegate.md). | two | none |
 
 ## What held
 | path | tried | result |
