@@ -1,26 +1,31 @@
 # The figures for PyTorch and the trainers
 
-Three runs of commit d3549602 on a quiet machine with 32 cores (AMD EPYC), mostly by `benchmarks/adapter/figures.sh`. The drill ran alone. The comparisons with DDP ran three at a time, on eight cores each and with one disk,
-and DiLoCo ran beside them. So their spread is wide: DDP's own step of the small tensors took 56 to 76 ms. **No earlier commit ran in turns with these,** so the column "before" is from another machine of that kind.
+Three runs of commit c103241e on a quiet machine with 32 cores (AMD EPYC), by `benchmarks/adapter/figures.sh small_trainers distilgpt2` and the issue's `ddp_ratio.py --turns 1`. Each program ran alone, just after the same one under DDP.
+The column "before" is d3549602, when three comparisons ran at a time on eight cores each. **The adapter has had no speed work since,** so the differences come from the way of measuring, from the runtime, or from noise.
 
-| what | aim | before | reached | |
-| --- | --- | --- | --- | --- |
-| lumenfold-s3.toml, 24 hosts of one PyTorch worker; 36 s, seeds 391 to 393 | 0.92 | 0.833, 0.819, 0.828, for 90 s | 0.816, 0.805, 0.807 | **missed** |
-| 400 small tensors over DDP (the issue's `ddp_ratio.py`, one turn a run) | 1.0 | 1.23, 1.19, 1.11 | 1.29, 1.09, 1.52 | **missed** |
-| the same with a fused AdamW | 1.0 | 1.31, 1.59, 1.53 | 1.31, 1.11, 1.91 | **missed** |
-| 12 wide layers over DDP | 1.0 | 1.12, 1.38, 1.34 | 0.71, 0.97, 0.89 | met |
-| distilgpt2 over DDP | 1.0 | 1.44, 1.40, 1.00, under a load of 70 | 1.078, in one later run | **missed** |
-| Trainer over DDP, 0.5 million parameters | 1.05 | 0.88, 1.06 | 1.016, 0.969, 0.969 | met |
-| Lightning | 1.05 | 0.93, 1.00 | **1.081,** 0.963, 1.003 | met by the median, not by the worst |
-| Accelerate | 1.05 | 0.92, 0.93 | 1.045, 0.982, 1.029 | met |
-| the three with 21 million parameters | 1.05 | 0.84 to 1.04, in two runs | | not run again |
-| DiLoCo's goodput at 12 Mbit/s, 400 steps | 0.9 | 0.834, 0.898, 0.923, under load | 0.928, 0.932, 0.926 | met |
+| step over DDP's | aim | before | reached | ms under DDP; on instep | |
+| --- | --- | --- | --- | --- | --- |
+| Trainer, 0.5 million parameters, four workers | 1.05 | 1.016, 0.969, 0.969 | 0.859, 1.047, 0.994 | 64, 45, 54; 55, 47, 54 | met |
+| Lightning | 1.05 | 1.081, 0.963, 1.003 | 0.947, 0.868, 0.794 | 57, 79, 52; 54, 69, 41 | met |
+| Accelerate | 1.05 | 1.045, 0.982, 1.029 | 0.841, 0.989, 0.947 | 51, 64, 40; 43, 63, 38 | met |
+| distilgpt2, two workers | 1.0 | 1.078, in one run of dc849196 | 0.787, 0.747, 0.984 | 1,691, 1,968, 1,542; 1,331, 1,469, 1,518 | met |
+| 400 small tensors (`ddp_ratio.py`) | 1.0 | 1.29, 1.09, 1.52 | 0.809, **1.245, 1.121** | 76, 71, 44; 61, 88, 50 | **missed** |
 
-The three runs of distilgpt2 were cut off by a time limit that we had set too low. Its figure is from dc849196, alone on the Zen 3 of [the final runs](figures-goodput.md#the-final-runs), where there was time for only one.
-With two workers a step took 1,750 ms, and 1,623 under DDP. The 32 processors together waited 16 s for the hypervisor in that round of 202 s.
+**The noise is larger than the trainers' margin.** DDP's own step varied by up to 70% between runs, in CPU time too. The processors together waited 2, 30 and 0.2 s for the hypervisor.
+So the trainers are about level with DDP, and the 0.809 of the small tensors was luck.
 
-DiLoCo took 100 local steps, each padded to 200 ms by sleeping. Plain averaging was not run again; it had 0.18 on those links under load. The drills broke no promise, and removed or reloaded no healthy worker.
-They were too short for the workload's pause. They are 0.02 below the earlier ones, and a regression can't be ruled out, although DDP's steps under the trainers were also about a fifth slower on this machine.
+These did not run again:
+
+| what | aim | reached | commit |
+| --- | --- | --- | --- |
+| lumenfold-s3.toml, 24 hosts of one PyTorch worker; 36 s, seeds 391 to 393 | 0.92 | **0.816, 0.805, 0.807** | d3549602 |
+| the same for 90 s, on another machine of that kind | 0.92 | **0.833, 0.819, 0.828** | c507b974 |
+| 400 small tensors with a fused AdamW | | 1.31, 1.11, 1.91 | d3549602 |
+| 12 wide layers | | 0.71, 0.97, 0.89 | d3549602 |
+| [the three trainers with 21 million parameters](../trainers.md#time), two runs | 1.05 | 0.84 to 1.04 | 2826216c |
+| DiLoCo's goodput at 12 Mbit/s, 400 steps | 0.9 | 0.928, 0.932, 0.926 | d3549602 |
+
+DiLoCo took 100 local steps, each padded to 200 ms by sleeping. Plain averaging had 0.18 on those links, on a loaded machine. The drills broke no promise, and removed or reloaded no healthy worker.
 
 ## Each change by itself
 These are from a machine with a load of 100 to 175, with the variants side by side, once each.
@@ -36,24 +41,34 @@ glibc keeps twice as much freed memory as the largest block under 32 MiB that wa
 DDP has 8,300 faults a step, probably since it frees large buckets once. **A DDP program gains from the same line:** it then has 1,500. So `wide` is under 1.0 against stock DDP, and a tuned one was not timed.
 
 ## What stands in the way
-`benchmarks/adapter/phases/run.sh` times the loop's thread. These are CPU times in ms for one step, **under a load of 130 to 440,** so they are larger than on a quiet machine. No profile was taken there.
-The drill's is the median of three windows on four hosts, before the prefetching. That of distilgpt2 has only three early steps, and leaves out the threads that help with copies and hashes.
+`benchmarks/adapter/phases/run.sh` times the loop's thread. These are ms for one step. `blocks` is the model of the small tensors, in one run on the quiet machine, which took 53.0 ms with these timers and 39.6 under DDP.
+distilgpt2 is the median of the three runs above. **The drill's profile is older, and from a load of 130 to 440.**
 
-| phase | `blocks` | the drill | distilgpt2 |
+| CPU time of | `blocks` | distilgpt2 | the drill |
 | --- | --- | --- | --- |
-| forward pass, clipping, optimizer and `on_apply` | 24.5 | 17.6, which counts as compute | 707 |
-| backward, with the hooks and their copies | 11.3 | 16.7 | 683 |
-| the guard, in three passes | 4.7 | 6.4 | 3 |
-| reading and hashing the state twice, and the protocol | 6.5 | 8.1 | 25 |
-| checking and freeing the worker's gradients | 2.1 | 2.6 | 12 |
-| new tensors for the results | 2.3 | 2.5 | 9 |
-| the checks around `apply` | 2.6 | 2.7 | 30 |
-| the checks after a step, with the search for averages | 2.4 | 2.0 | 4 |
+| forward pass, clipping, optimizer and `on_apply` | 25.5 | 724 | 17.6, which counts as compute |
+| backward, with the hooks and their copies | 11.8 | 616 | 16.7 |
+| the guard, in three passes | 2.8 | 3 | 6.4 |
+| reading and hashing the state twice, and the protocol | 4.7 | 39 | 8.1 |
+| checking and freeing the worker's gradients | 0.9 | 15 | 2.6 |
+| new tensors for the results | 1.5 | 19 | 2.5 |
+| the checks around `apply` | 1.5 | 16 | 2.7 |
+| the checks after a step, with the search for averages | 1.6 | 4 | 2.0 |
+| waiting in `advance`, which is no CPU time | 2.3 | 40 | |
 
-- **Small tensors.** The last six rows take 20.6 ms beside 35.8 of work that DDP has too, and none of them has a third of that. In a native profile no function has 5%. They are [the checks](../torch-hot-path.md#what-stands-in-the-way-of-10)
+- **distilgpt2 hardly waits for the disk,** although that takes 330 MB a step. All of its waiting, for the other worker too, was 11, 41 and 40 ms in `advance`, and none between steps.
+- **Small tensors.** The adapter's six rows take 13.0 ms, which is the whole gap. In a native profile no function of ours has 2%. They are mostly [the checks](../torch-hot-path.md#what-stands-in-the-way-of-10)
   that keep a changed state from being committed. They read Python objects, so no other thread can take them while the loop computes.
-- **The drill.** On the quiet machine a step was 309 ms of compute, 15 to 17 of stragglers, 30 to 32 of commit and 15 to 16 of delivery. For 0.92, all that is beyond 300 ms must fit in 26, and the workload's own jitter takes 6.
-  Compute alone is 9 over, since autograd's engine is charged to the runtime. The adapter's 24 ms above all lie between the last gradient and the next step. With stand-ins in Rust, the same workload has had 0.92.
-- **distilgpt2.** Those rows are 6% of the loop's time. What is unknown is the wait for the disk, which must take 330 MB a step. DDP saves nothing.
+- **The drill.** On the quiet machine a step of d3549602 was 309 ms of compute, 15 to 17 of stragglers, 30 to 32 of commit and 15 to 16 of delivery. For 0.92, all that is beyond 300 ms must fit in 26, and the workload's own jitter takes 6.
+  Compute alone is 9 over, since autograd's engine is charged to the runtime. The adapter's rows all lie between the last gradient and the next step.
 
-Two more changes were considered and not built. To run the guard beside the last round would hide about 2 ms of the drill's 70. To drop its pass after each step would save as much, and a snapshot or a replay could then begin on a changed state before the guard had seen it.
+## What was tried against it
+Each idea's largest possible gain was measured by patching its work out, without the proofs that a real change would need. The variants took turns step by step in one run of `blocks`, 100 steps each, under a load of 200.
+These are the median gains in CPU time on the two workers, whose steps took 49.5 and 53.5 ms.
+
+| variant | gain, ms | why it was not built |
+| --- | --- | --- |
+| No hook before a backward pass, until a step has had a second pass | 0.8, 1.3 | Every loop that accumulates would do its first step twice. |
+| The same tensors for the results in every step | 0.8, 0.9 | An optimizer may keep a gradient, and the proof that none does costs about as much. |
+| Neither of the guard's two checks | 1.5, 2.4 | A snapshot or a replay could begin on a changed state. |
+| All three | 2.7, 3.1 | That is under a quarter of the gap. |
