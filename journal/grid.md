@@ -53,7 +53,7 @@ The aim was that at most 2.2 times the gradients leave a zone. If a partial sum 
 2. Every zone but the finishing one must send such a partial, and must be sent a result, which can be any of almost 2^16.
 3. So 48 (Z - 1) bits cross for 16 of gradient, and some zone sends at least 3 (Z - 1) / Z times its gradients. That is over 2.2 from four zones on, and it is what the grid sends.
 
-A partial of f16 has a narrower range, and needs about 29 bits, so there the bound fails from five zones on. An integer sum must be exact or report an overflow, so by the same argument a zone of n workers must send log2(n) bits more than the type has,
+A partial of f16 has a narrower range, and needs over 28 bits, so there the bound fails from five zones on. An integer sum must be exact or report an overflow, so by the same argument a zone of n workers must send log2(n) bits more than the type has,
 and for a `sample_mean` n is the zone's weight. For i32 that passes 2.2 in four zones once n reaches 2^30, and in many zones once it reaches 85.
 **So for integers exactness rules out the bound in general, but not in a usual job,** where partials could be packed tighter. Integer tensors are counters of a few bytes, so that was not built. The argument does not cover schemes in which zones ask each other back.
 

@@ -243,3 +243,7 @@ several times: about 20% in seven functions, of which none has over 4%. The host
 
 **Also found:** [the first step of 4,096 workers took the leader's whole core](bugs/first-step-of-thousands-takes-the-leaders-core.md). And in three of 28 checked runs, one or two hosts were removed for a thin line:
 they measured 33 to 41 Mbit/s, and most hosts 345. The removal was judged to pay as if all others had the median line. Among more than 48 hosts it is now judged by the next slowest (89f5b3f4). The other lines were not logged, so it is not known whether that would have kept them.
+
+### The sixth cluster
+The question: with those changes, what are the final code's figures in three runs of each size, do 4,096 workers keep their leader through the first step, and do 1,000 hosts get over a real partition and the loss of the whole pool?
+It begins with 64 machines with 8 cores for hosts, and halves them for 512 and again for 256. [runs/figures-width.md](runs/figures-width.md) has the answer.

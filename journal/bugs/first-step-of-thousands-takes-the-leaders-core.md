@@ -2,7 +2,7 @@
 
 **Status:** fixed. No step was lost, and nobody healthy was removed.
 
-**How it showed.** huge.toml with 256 hosts stood still for 13 s in its first step, with the leader at a whole core, until a standby took over. In two of three further starts the same took 1 to 3 s.
+**How it showed.** huge.toml with 256 hosts stood still for 13 s in its first step, with the leader at a whole core, until a standby took over. In two of three further starts the same showed in the leader's profile, and ended by itself within 4 s.
 
 **Cause.** The leader looks for its next entry after every message. With fewer than two veterans, that judges the hashes of all members again, and a first step waits for its snapshot while thousands of messages a second arrive.
 A profile had `Audit::merge` and its maps first. The slower the leader was, the longer the wait, so this fed itself.

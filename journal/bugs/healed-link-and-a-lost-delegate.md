@@ -10,5 +10,6 @@ waited behind it for up to as long again.
 **Fix.** The message is gone. The socket has TCP's own keepalive, every 30 s, which leaves no backoff. Weighed and not built: acknowledging that message, and dialling again without an answer. That adds a rule, and a new link costs the open attempt.
 
 **Test.** The simulator's cuts had no backoff, so scripts now have `run_dropping_packets`. `a_host_outlives_its_delegate_just_after_its_link_to_the_leader_has_healed` fails without the fix.
+On real processes with dropped packets, three cuts of 17 s, each followed by a kill of the delegate, removed the healthy host once without the fix, and never with it.
 
 **Cost.** A proxy that closes idle connections, whatever their keepalive, would close this one. A host whose link is still cut when its delegate is lost has no way to the leader, and is removed.

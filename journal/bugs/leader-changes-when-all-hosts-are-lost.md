@@ -11,7 +11,7 @@ A standby now logs why it takes over. In three runs with the fix, the same coord
 
 **A second cause** showed in huge.toml. Two standbys had both been better placed than the leader for 4 s, so the second deposed the first 0.1 s into its term. That time now begins again with each term.
 
-**Tests.** Three scripts at the end of `handover.rs`.
+**Tests.** Three scripts at the end of `handover.rs`. The one for the second cause also passes without its fix, so `leader_change.rs` has a unit test of that rule.
 
 **What is no change of leader.** If the last hosts are lost with an agreed step that is not saved, the leader gives that step up, which only a new term can do. The drill counts terms, so it reports that as a change.
 

@@ -43,4 +43,4 @@ Each figure is the greatest among the processes of a kind that lived through the
   The agent tells `malloc` to keep up to 32 MiB of freed memory in each arena, and a curve that flattens fits that. No heap profile was taken, so a small leak is not ruled out.
 - The fullest host disk grew ever more slowly, and by 0.2 MiB in the last ten minutes.
 - Both runs stood still for about 20 s at the same moment, when a test of starvation had taken the machine's load to 470, and etcd's syncs took over a second.
-- The leader was paused 15 times in each run, and changed 18 and 23 times. The further changes were not traced.
+- The leader was paused 15 times in each run, and changed 18 and 23 times. Its kills of a standby go on hitting that machine once it leads, which [explained every further change in a later run](../bugs/leader-changes-when-all-hosts-are-lost.md).

@@ -176,3 +176,27 @@ fn are_commits_held(cx: &Context, last_agreed: Time) -> bool {
     let is_own_store = |url: &str| Some(url) == cx.config.store.as_deref();
     is_due && cx.since(last_agreed) > SUSPICIOUS && cx.store_calls.trouble_with(cx.now, is_own_store).is_some()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::membership::HostInfo;
+
+    #[test]
+    fn each_new_leader_has_a_whole_turn_before_a_better_placed_standby_takes_over() {
+        let (mut cx, mut handover, host) = (Context::default(), Handover::default(), HostInfo::default());
+        (cx.job.job, cx.job.format) = (Some(Default::default()), Format::NEWEST);
+        std::sync::Arc::make_mut(&mut cx.job.commit).store = Some("s3://bucket".into());
+        let is_due = [(0, 1), (4_000, 2), (7_900, 2), (8_000, 2)].map(|(now, term)| {
+            (cx.now, cx.job.term) = (ms(now), Term(term));
+            cx.connect(host.clone());
+            cx.fleet.get_mut(host.id).unwrap().take_reachable(Reachable {
+                workers: 1,
+                hears_leader: false,
+                has_followed: true,
+            });
+            handover.poll_better_placed(&cx)
+        });
+        assert_eq!(is_due, [false, false, false, true]);
+    }
+}
