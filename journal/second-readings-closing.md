@@ -12,7 +12,12 @@ An independent review, which wrote none of the runtime and none of these changes
 | `5368ad6f` | Three more waits are known to the simulator's deadline. | Accepted. **Each is looser,** but only in its own case, and none touches a rule for saved data. |
 
 ## Lines that tests lost between 9261a096 and b5858eb8
-Outside the commits that begin with "Replace test:", 25 commits removed 187 lines from tests, golden files and the simulator. **No assertion was weakened.** Four changed a script's set-up, and should have had that prefix:
+Outside the commits that begin with "Replace test:", 25 commits removed 187 lines from tests, golden files and the simulator. **Two weakened something, both in the check of the promises.**
+
+- `bf43a446` let 6.5 times the gradients cross between zones, where the job had allowed 5. The new limit is right, since that job sums int32, whose partial sums are twice as wide.
+- `19673bfe` narrowed D115, the 25 s after a notice, to a hung worker that the job has removed. The list allows no such exception.
+
+Four more changed a script's set-up, and should have had that prefix:
 
 | commit | change |
 | --- | --- |

@@ -135,5 +135,5 @@ Its first draft broke the members' link for a moment, and so **found a real hang
 | Twelve, from the 30th second | It failed, after 139 MB. In a traced run the starved store fell silent, and the learner began again from nothing, twice. In the end that store answered no request in time, and no step was committed for three minutes. |
 | No busy loop, and a line that is silent for 12 s | The learner went on where it was. But at step 3,078, with 95 MB in hand, it began again: the held log had become too long to describe in a commit record. |
 
-So a download that lasts for more than about 3,000 small steps never ended, and the scenario had passed only because its job takes fewer than 34 steps a second.
+So a download that lasts for more than about 3,000 small steps never ended, and the scenario had passed only because its job takes fewer than 34 steps a second. With a download of 170 s it failed, and so did `759261fb`.
 The other four scenarios ran out of time while PyTorch started or while they were set up. They were not traced further.

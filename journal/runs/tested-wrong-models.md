@@ -17,6 +17,7 @@ An independent review, which wrote none of the runtime, varied each fault on rea
 - **`apply` reads the dict in which it stores entries under `update.step`.** That dict needs no `local=`, so this is a false `local=`.
 - **A counter in a `queue.Queue`, a `ContextVar` or a `ctypes` value, or one that is reached through `globals()`.** The first three are state inside an installed package.
 - **Three workers take turns in sending NaN.** The error came after 128 steps, as it should. But the workers were restarted, and the job exited with 0 after 61 of 300 optimizer steps.
+  The adapter's author holds that to be within the rules, since the steps that were taken meanwhile were finite. It is not changed.
 - **One worker's inputs are 1e25.** Its gradients are finite, and BatchNorm's running variance becomes infinite, as it does in plain PyTorch.
 
 ## Streams that resume in the middle of a file
