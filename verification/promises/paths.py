@@ -42,6 +42,7 @@ def taken(judge):
         signs[DELEGATES] += any(other not in (None, own) for own, other in zip(new["name"], new["delegate"]))
         signs[ZONES] += len(set(new["zone"]) - {None}) > 1
     signs[KEPT] += sum("--step" in event["source"] for event in judge.of["export"])
+    signs["a missed step"] += len({step for event in answers for step in event["missed"] or ()})
     sharers = collections.defaultdict(set)
     for event in judge.of["share"]:
         sharers[event["step"]].add(event["by"])

@@ -1,4 +1,4 @@
-"""Jobs for what is saved behind the steps: kept steps that are still being written, and commits by snapshot on disks.
+"""Jobs for what is saved behind the steps: kept steps that are still being written, commits by snapshot on disks, and notices.
 
 As in paths.py, a job counts only if its record has a sign of each path in its `takes`.
 """
@@ -153,6 +153,23 @@ def successors_take_over(job):
     job.end()
 
 
+# Notices
+
+
+def needed_member_hangs(job):
+    """A member that the job can't do without hangs, and its host gets a notice. A new host takes its place."""
+    hung, other, new = job.hosts
+    job.begin([hung, other])
+    if not job.control:
+        job.order(hang=job.worker(hung)["by"])
+    time.sleep(1)
+    (job.folder / f"{hung}.notice").touch()
+    job.note("fault", text=f"the notice of {hung}")
+    job.await_exit("D115", [hung], "its notice", 25, any_code=True)
+    new.start()
+    job.is_whole("D115 D28", "the notice of a hung member", [other, new])
+
+
 def plan():
     snapshots, notices = "--save snapshots", ["--notices file:{0.disk}.notice"]
     on_disks = dict(hosts=5, flags=snapshots, own_flags=notices, takes=[paths.BY_SNAPSHOT])
@@ -163,6 +180,7 @@ def plan():
         switches_on_disks: dict(hosts=4, size=300_000, sent=300_000, compute=0.08, flags=PATIENT)
         | dict(takes=[paths.TO_SNAPSHOTS, paths.TO_THE_LOG, paths.BY_SNAPSHOT]),
         successors_take_over: dict(on_disks, hosts=6, takes=[paths.BY_SNAPSHOT, paths.NOTICE]),
+        needed_member_hangs: dict(hosts=3, store="file", flags="--min-workers 2", own_flags=notices),
     }
     campaigns = {"by_snapshot_without_a_store": (dict(on_disks, each=2, keeps=(100, 5)), 0.4)}
     return {job.__name__: (layout, job) for job, layout in short.items()} | campaigns
