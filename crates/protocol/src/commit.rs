@@ -165,6 +165,9 @@ pub struct CommitUpdate {
     pub keep_policy: Option<KeepPolicy>,
     #[serde(default)]
     pub kept_parts: Vec<KeptPart>,
+    /// Steps that were to be kept, and that the job goes on without.
+    #[serde(default)]
+    pub missed_steps: Vec<Step>,
 }
 
 impl CommitUpdate {
@@ -249,8 +252,7 @@ impl CommitRecord {
 
     /// A step that is still in the log.
     pub fn logged(&self, step: Step) -> Option<&Arc<AgreedStep>> {
-        let steps = &self.segment_of(step)?.steps;
-        steps.get(usize::try_from(step.0.checked_sub(steps.first()?.step.0)?).ok()?)
+        self.segment_of(step)?.step(step)
     }
 
     /// The members' hash of the state after `step`, which `attempt` has agreed, if this record has it.
@@ -416,6 +418,7 @@ impl CommitRecord {
 
     fn update_kept(&mut self, update: &CommitUpdate) {
         self.kept.policy = update.keep_policy.unwrap_or(self.kept.policy);
+        update.missed_steps.iter().for_each(|step| self.kept.miss(*step));
         if let Some(snapshot) = &self.snapshot
             && (update.snapshot.is_some() || self.kept.with_id(snapshot.id).is_none())
         {
