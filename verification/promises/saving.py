@@ -10,7 +10,7 @@ from time import monotonic as now
 
 import paths
 from faults import PATIENCE_S
-from fleet import Relay, change_disks, shell, start, until
+from fleet import change_disks, shell, start, until
 from jobs import PATIENT, unless_control
 
 UNWRITTEN = "steps after a kept step that is not yet written"
@@ -75,8 +75,8 @@ def kept_step_is_unwritten(job):
 
 def kept_steps_on_a_slow_store(job):
     """A campaign in which some kept step is nearly always being written."""
-    Relay(job).put_s = 0.3
-    job.campaign(now() + 120)
+    with job.throttled(job.s3[0], 40):
+        job.campaign(now() + 120)
 
 
 def kept_steps_move(job):
@@ -157,11 +157,11 @@ def successors_take_over(job):
 
 
 def needed_member_hangs(job):
-    """A member that the job can't do without hangs, and its host gets a notice. A new host takes its place."""
+    """A member that the job can't do without is deadlocked, and its host gets a notice. A new host takes its place."""
     hung, other, new = job.hosts
     job.begin([hung, other])
     if not job.control:
-        job.order(hang=job.worker(hung)["by"])
+        job.order(deadlock=job.worker(hung)["by"])
     time.sleep(1)
     (job.folder / f"{hung}.notice").touch()
     job.note("fault", text=f"the notice of {hung}")
@@ -175,7 +175,8 @@ def plan():
     on_disks = dict(hosts=5, flags=snapshots, own_flags=notices, takes=[paths.BY_SNAPSHOT])
     short = {
         kept_step_is_unwritten: dict(hosts=5, store="s3", size=1_000_000, keeps=(30, 500), takes=[UNWRITTEN, paths.KEPT]),
-        kept_steps_on_a_slow_store: dict(hosts=4, store="s3", keeps=(30, 500), takes=[paths.KEPT]),
+        kept_steps_on_a_slow_store: dict(hosts=4, store="s3", size=1_000_000, sent=3_000, flags="--save log")
+        | dict(keeps=(40, 500), takes=[paths.KEPT]),
         kept_steps_move: dict(hosts=4, store="file", size=1_000_000, keeps=(20, 500), takes=[paths.KEPT]),
         switches_on_disks: dict(hosts=4, size=300_000, sent=300_000, compute=0.08, flags=PATIENT)
         | dict(takes=[paths.TO_SNAPSHOTS, paths.TO_THE_LOG, paths.BY_SNAPSHOT]),
