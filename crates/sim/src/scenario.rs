@@ -33,6 +33,8 @@ pub enum Rarity {
     FrozenStates,
     /// A store or one machine, and coordinators with `--save snapshots`. Otherwise no run.
     Snapshots,
+    /// The same in a fleet without a store. Otherwise no run.
+    DiskSnapshots,
     /// Coordinators with `--keep-every`. Otherwise no run.
     Kept,
     /// The same with a slow store or one machine's slow disk, so that later steps overtake a kept one. Otherwise no run.
@@ -159,7 +161,8 @@ impl Scenario {
         let (renames, ballast, reckless, sliced) = (one_in(3), one_in(80), one_in(4), one_in(2));
         let reckless = reckless || mix.always_has(Rarity::Reckless);
         let (is_wide, has_delegates) = (mix.always_has(Rarity::Wide), mix.always_has(Rarity::Delegates));
-        let embedded = embedded && !is_wide && !has_delegates;
+        let on_disks = mix.always_has(Rarity::DiskSnapshots);
+        let embedded = embedded && !is_wide && !has_delegates && !on_disks;
         let machines = if is_wide {
             pick(rng, &[12, 14, 16])
         } else if has_delegates {
@@ -190,8 +193,8 @@ impl Scenario {
             crews,
             shared_ledger,
             embedded,
-            store: store || ((by_snapshots || overtakes) && !embedded),
-            save: if by_snapshots { SaveMode::Snapshots } else { SaveMode::Auto },
+            store: !on_disks && (store || ((by_snapshots || overtakes) && !embedded)),
+            save: if by_snapshots || on_disks { SaveMode::Snapshots } else { SaveMode::Auto },
             keep: (overtakes || mix.always_has(Rarity::Kept)).then(|| KeepPolicy {
                 every: pick(rng, if marathon { &[200, 1_000] } else { intervals }),
                 last: pick(rng, &[1, 2, 5, 100]),

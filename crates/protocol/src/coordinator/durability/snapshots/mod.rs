@@ -127,6 +127,11 @@ impl Snapshots {
         self.taking.is_some() || self.recopying.is_some()
     }
 
+    /// The same, or one could be ordered as soon as the hosts have checked the store, as they do after a takeover.
+    pub fn is_taking_soon(&self, cx: &Context) -> bool {
+        self.is_taking() || is_checking_stores(cx)
+    }
+
     /// The id in the names of the objects that are being written.
     pub fn taking_id(&self) -> Option<u64> {
         self.taking.as_ref().map(|taking| taking.manifest.id)
@@ -145,6 +150,11 @@ impl Snapshots {
     /// Whether a snapshot has been ordered, or has had slices written, within this time.
     pub fn has_moved_within(&self, cx: &Context, time: Duration) -> bool {
         self.taking.as_ref().is_some_and(|taking| taking.idle_for(cx) < time)
+    }
+
+    /// A host is getting on with a further copy of the snapshot, which counts as writing it.
+    pub fn handle_copy_progress(&mut self, now: Time) {
+        self.taking.iter_mut().for_each(|taking| taking.handle_copy_progress(now));
     }
 
     /// Whether no snapshot of the members is to be expected soon.
@@ -266,11 +276,15 @@ impl Snapshots {
         true
     }
 
-    /// Like commits by snapshot, this needs a store or one machine.
+    /// This needs a store or one machine, since the rules for copies between disks know nothing of held slices.
     fn may_be_overtaken(&self, cx: &Context) -> bool {
         let newest = self.taking.as_ref().filter(|taking| taking.manifest.step == cx.job.agreed);
         let is_in_doubt = self.is_withheld || self.is_contested || self.is_unconfirmed();
-        by_snapshot::is_possible(cx) && !is_in_doubt && newest.is_some_and(|taking| taking.can_outlast_its_step(cx))
+        let has_place = cx.config.store.is_some() || cx.config.embedded;
+        has_place
+            && by_snapshot::is_possible(cx)
+            && !is_in_doubt
+            && newest.is_some_and(|taking| taking.can_outlast_its_step(cx))
     }
 
     /// The kept step whose snapshot the next step waits for.
