@@ -13,6 +13,9 @@ An independent review, which wrote none of the runtime and none of these changes
 | `8a6ee42c` | A script's long log has 1,040 steps, and not 1,100. | Accepted. It is still longer than the 1,024 that a host keeps in memory. |
 | `6ca70434` | Ten scripts hold under other timings. | Accepted. **One limit is looser:** 15 s became 13 s for the repair and 5 s for three more steps. And those with `fixed_pace` now get less from `make perturbed`. |
 | `ed76d9a2` | The replay within the least `--memory` is no longer expected to fail. | Accepted. That least amount has grown, but the test still holds the host to the old one. |
+| `0307f140` | The unit tests of the budget follow its new formula, and one went with its rule. | Accepted. It should have had the prefix. |
+| `18015c3d` | Three scripts set their race up, and a lone replay may be repeated at once during a dispute. | Accepted. The last is looser only in time: there is still one repeat. |
+| `aa06c510` | The planner's unit tests return with the plan that they describe. | Accepted. They still compare exact cuts. |
 | `0aa46313` | The oracle accepts a missed kept step, and a window of 60 s. | **It is not as strict.** It follows a deliberate [change of two promises](../verification/promises/PROMISES.md#d108-and-d8-were-weakened), and so does the check of the promises. |
 
 An author of the runtime read the review's own two, and accepted them. `584f2ea1` makes scenario 714 stricter. `43eecbe2` leaves `joins_from_memory` as strict, and widens what the judge excuses by the spare below.

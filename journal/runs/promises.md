@@ -137,3 +137,15 @@ Its first draft broke the members' link for a moment, and so **found a real hang
 
 So a download that lasts for more than about 3,000 small steps never ended, and the scenario had passed only because its job takes fewer than 34 steps a second. With a download of 170 s it failed, and so did `759261fb`.
 The other four scenarios ran out of time while PyTorch started or while they were set up. They were not traced further.
+The hang and the first cause of 710 are fixed since, the latter for jobs with a store, and the download of 170 s now ends. A store that is silent for long still costs a learner its download.
+
+## The paths that were added after b5858eb8
+Each was tried as it was merged, with the seed 20270500 and at a load of 140 to 260. The jobs of [saving.py](../../verification/promises/saving.py) broke nothing.
+
+- **Kept steps.** Of seven faults while one was unwritten, the kill and the pause of four hosts of five each had it missed, as the [weaker promise](../../verification/promises/PROMISES.md#d108-and-d8-were-weakened) allows.
+- **`--memory 85MB`.** Through 13 faults each, the hosts of three jobs peaked at 48 to 64 MB of shared memory.
+- **Notices.** A lone member in a lock, a socket's read, a slow poll or SIGSTOP was killed after 20 s, and the job resumed exactly. One that slept for 30 s was spared. **A healthy one that waited for a sleeping child was killed,** which is the documented price.
+
+The review's own mistakes: one job slowed its store through a relay that its cuts then missed, one restarted a coordinator with the old store, and one let a member hang in a sleep, for which D115 yields.
+
+On `b5858eb8`, all eleven reproductions of lost steps and wrong models passed. Of 500 fresh programs with aliases, 291 resumed exactly and 208 were refused; one ran out of its 10 s on spare processor time. Of 200 that freeze layers, 157 were exact and 43 refused.

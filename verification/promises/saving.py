@@ -1,11 +1,14 @@
-"""Jobs for what is saved behind the steps: kept steps that are still being written, commits by snapshot on disks, and notices.
+"""Jobs for what is saved behind the steps: kept steps that are still being written, commits by snapshot on disks, budgets and notices.
 
 As in paths.py, a job counts only if its record has a sign of each path in its `takes`.
 """
 
 import contextlib
 import shutil
+import signal
+import threading
 import time
+from pathlib import Path
 from time import monotonic as now
 
 import paths
@@ -153,6 +156,41 @@ def successors_take_over(job):
     job.end()
 
 
+# Memory
+
+
+def shared_memory(host):
+    """The bytes in the files in memory that a host has open, which its workers' are among."""
+    files = {}
+    with contextlib.suppress(OSError, AttributeError):
+        for descriptor in Path(f"/proc/{host.process.pid}/fd").iterdir():
+            if "memfd:" in str(descriptor.readlink()):
+                file = descriptor.stat()
+                files[file.st_ino] = file
+    return sum(file.st_blocks * 512 for file in files.values())
+
+
+def tight_memory(job):
+    """Workers, hosts and the leader are killed, and the store stalls, while each host has little more than the least."""
+    used = []
+
+    def measure():
+        while not job.over.wait(0.05):
+            used.extend(map(shared_memory, job.hosts))
+
+    threading.Thread(target=measure, daemon=True).start()
+    job.begin(awkward=True)
+    for host in job.hosts:
+        job.one_fault("D94", lambda host=host: job.worker_hit(host, signal.SIGKILL))
+        job.one_fault("D94", lambda host=host: job.killed([host], "empty"), goes_on=False)
+        job.one_fault("D94", lambda host=host: job.paused(job.s3 or job.others(host)), goes_on=False)
+        job.one_fault("D94", lambda: job.killed(job.chance.choice([job.coordinators, job.nodes])), goes_on=False)
+    with job.paused(job.s3 or job.hosts[:1]):
+        time.sleep(8)
+    job.end()
+    job.expect("D94", 20e6 < max(used) <= 85e6, f"a host with `--memory 85MB` used {max(used)} bytes")
+
+
 # Notices
 
 
@@ -184,4 +222,7 @@ def plan():
         needed_member_hangs: dict(hosts=3, store="file", flags="--min-workers 2", own_flags=notices),
     }
     campaigns = {"by_snapshot_without_a_store": (dict(on_disks, each=2, keeps=(100, 5)), 0.4)}
-    return {job.__name__: (layout, job) for job, layout in short.items()} | campaigns
+    tight, variants = dict(hosts=3, each=2, size=3_000_000, sent=1_000_000, compute=0.1, own_flags=["--memory 85MB"]), {}
+    for name, layout in ("", dict(store="s3")), ("_by_snapshot", dict(store="s3", flags=snapshots)), ("_on_disks", {}):
+        variants[f"tight_memory{name}"] = tight | layout, tight_memory
+    return {job.__name__: (layout, job) for job, layout in short.items()} | campaigns | variants
