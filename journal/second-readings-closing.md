@@ -10,9 +10,23 @@ An independent review, which wrote none of the runtime and none of these changes
 | `36fb16e4` | A move that leaves a kept step behind must fail. | Accepted. It is stricter. |
 | `dc43b7a0` | Four corrections of the simulator's oracle. | Accepted. **Two are looser by a bounded amount.** The log may now have 2,048 committed steps and 1,024 agreed ones, where it had 2,048 in all; no document names that number. And any worker that obeys its own notice restarts the stay of every host. |
 | `5368ad6f` | Three more waits are known to the simulator's deadline. | Accepted. **Each is looser,** but only in its own case, and none touches a rule for saved data. |
+| `8a6ee42c` | A script's long log has 1,040 steps, and not 1,100. | Accepted. It is still longer than the 1,024 that a host keeps in memory. |
+| `6ca70434` | Ten scripts hold under other timings. | Accepted. **One limit is looser:** 15 s became 13 s for the repair and 5 s for three more steps. And those with `fixed_pace` now get less from `make perturbed`. |
+| `ed76d9a2` | The replay within the least `--memory` is no longer expected to fail. | Accepted. That least amount has grown, but the test still holds the host to the old one. |
+| `0307f140` | The unit tests of the budget follow its new formula, and one went with its rule. | Accepted. It should have had the prefix. |
+| `18015c3d` | Three scripts set their race up, and a lone replay may be repeated at once during a dispute. | Accepted. The last is looser only in time: there is still one repeat. |
+| `aa06c510` | The planner's unit tests return with the plan that they describe. | Accepted. They still compare exact cuts. |
+| `0aa46313` | The oracle accepts a missed kept step, and a window of 60 s. | **It is not as strict.** It follows a deliberate [change of two promises](../verification/promises/PROMISES.md#d108-and-d8-were-weakened), and so does the check of the promises. |
+
+An author of the runtime read the review's own two, and accepted them. `584f2ea1` makes scenario 714 stricter. `43eecbe2` leaves `joins_from_memory` as strict, and widens what the judge excuses by the spare below.
 
 ## Lines that tests lost between 9261a096 and b5858eb8
-Outside the commits that begin with "Replace test:", 25 commits removed 187 lines from tests, golden files and the simulator. **No assertion was weakened.** Four changed a script's set-up, and should have had that prefix:
+Outside the commits that begin with "Replace test:", 25 commits removed 187 lines from tests, golden files and the simulator. **Two weakened something, both in the check of the promises.**
+
+- `bf43a446` let 6.5 times the gradients cross between zones, where the job had allowed 5. The new limit is right, since that job sums int32, whose partial sums are twice as wide.
+- `19673bfe` narrowed D115, the 25 s after a notice, to a hung worker that the job has removed. The list allows no such exception.
+
+Four more changed a script's set-up, and should have had that prefix:
 
 | commit | change |
 | --- | --- |
