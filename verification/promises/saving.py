@@ -1,16 +1,19 @@
-"""Jobs for what is saved behind the steps: kept steps that are still being written, and commits by snapshot on disks.
+"""Jobs for what is saved behind the steps: kept steps that are still being written, commits by snapshot on disks, budgets and notices.
 
 As in paths.py, a job counts only if its record has a sign of each path in its `takes`.
 """
 
 import contextlib
 import shutil
+import signal
+import threading
 import time
+from pathlib import Path
 from time import monotonic as now
 
 import paths
 from faults import PATIENCE_S
-from fleet import Relay, change_disks, shell, start, until
+from fleet import change_disks, shell, start, until
 from jobs import PATIENT, unless_control
 
 UNWRITTEN = "steps after a kept step that is not yet written"
@@ -75,8 +78,8 @@ def kept_step_is_unwritten(job):
 
 def kept_steps_on_a_slow_store(job):
     """A campaign in which some kept step is nearly always being written."""
-    Relay(job).put_s = 0.3
-    job.campaign(now() + 120)
+    with job.throttled(job.s3[0], 40):
+        job.campaign(now() + 120)
 
 
 def kept_steps_move(job):
@@ -153,16 +156,73 @@ def successors_take_over(job):
     job.end()
 
 
+# Memory
+
+
+def shared_memory(host):
+    """The bytes in the files in memory that a host has open, which its workers' are among."""
+    files = {}
+    with contextlib.suppress(OSError, AttributeError):
+        for descriptor in Path(f"/proc/{host.process.pid}/fd").iterdir():
+            if "memfd:" in str(descriptor.readlink()):
+                file = descriptor.stat()
+                files[file.st_ino] = file
+    return sum(file.st_blocks * 512 for file in files.values())
+
+
+def tight_memory(job):
+    """Workers, hosts and the leader are killed, and the store stalls, while each host has little more than the least."""
+    used = []
+
+    def measure():
+        while not job.over.wait(0.05):
+            used.extend(map(shared_memory, job.hosts))
+
+    threading.Thread(target=measure, daemon=True).start()
+    job.begin(awkward=True)
+    for host in job.hosts:
+        job.one_fault("D94", lambda host=host: job.worker_hit(host, signal.SIGKILL))
+        job.one_fault("D94", lambda host=host: job.killed([host], "empty"), goes_on=False)
+        job.one_fault("D94", lambda host=host: job.paused(job.s3 or job.others(host)), goes_on=False)
+        job.one_fault("D94", lambda: job.killed(job.chance.choice([job.coordinators, job.nodes])), goes_on=False)
+    with job.paused(job.s3 or job.hosts[:1]):
+        time.sleep(8)
+    job.end()
+    job.expect("D94", 20e6 < max(used) <= 85e6, f"a host with `--memory 85MB` used {max(used)} bytes")
+
+
+# Notices
+
+
+def needed_member_hangs(job):
+    """A member that the job can't do without is deadlocked, and its host gets a notice. A new host takes its place."""
+    hung, other, new = job.hosts
+    job.begin([hung, other])
+    if not job.control:
+        job.order(deadlock=job.worker(hung)["by"])
+    time.sleep(1)
+    (job.folder / f"{hung}.notice").touch()
+    job.note("fault", text=f"the notice of {hung}")
+    job.await_exit("D115", [hung], "its notice", 25, any_code=True)
+    new.start()
+    job.is_whole("D115 D28", "the notice of a hung member", [other, new])
+
+
 def plan():
     snapshots, notices = "--save snapshots", ["--notices file:{0.disk}.notice"]
     on_disks = dict(hosts=5, flags=snapshots, own_flags=notices, takes=[paths.BY_SNAPSHOT])
     short = {
         kept_step_is_unwritten: dict(hosts=5, store="s3", size=1_000_000, keeps=(30, 500), takes=[UNWRITTEN, paths.KEPT]),
-        kept_steps_on_a_slow_store: dict(hosts=4, store="s3", keeps=(30, 500), takes=[paths.KEPT]),
+        kept_steps_on_a_slow_store: dict(hosts=4, store="s3", size=1_000_000, sent=3_000, flags="--save log")
+        | dict(keeps=(40, 500), takes=[paths.KEPT]),
         kept_steps_move: dict(hosts=4, store="file", size=1_000_000, keeps=(20, 500), takes=[paths.KEPT]),
         switches_on_disks: dict(hosts=4, size=300_000, sent=300_000, compute=0.08, flags=PATIENT)
         | dict(takes=[paths.TO_SNAPSHOTS, paths.TO_THE_LOG, paths.BY_SNAPSHOT]),
         successors_take_over: dict(on_disks, hosts=6, takes=[paths.BY_SNAPSHOT, paths.NOTICE]),
+        needed_member_hangs: dict(hosts=3, store="file", flags="--min-workers 2", own_flags=notices),
     }
     campaigns = {"by_snapshot_without_a_store": (dict(on_disks, each=2, keeps=(100, 5)), 0.4)}
-    return {job.__name__: (layout, job) for job, layout in short.items()} | campaigns
+    tight, variants = dict(hosts=3, each=2, size=3_000_000, sent=1_000_000, compute=0.1, own_flags=["--memory 85MB"]), {}
+    for name, layout in ("", dict(store="s3")), ("_by_snapshot", dict(store="s3", flags=snapshots)), ("_on_disks", {}):
+        variants[f"tight_memory{name}"] = tight | layout, tight_memory
+    return {job.__name__: (layout, job) for job, layout in short.items()} | campaigns | variants

@@ -86,7 +86,6 @@ impl Control {
             save: scenario.save,
             keep_every: keep.map(|policy| policy.every),
             keep_last: keep.map(|policy| policy.last),
-            allows_snapshots_on_disks: false,
             takeover_wait: scenario.takeover_wait,
             shared_ledger: world.is_shared(ledger),
             embedded: scenario.embedded || is_stray,
@@ -168,7 +167,7 @@ impl Control {
                 }
                 let id = decision.id;
                 let answer = self.machine.handle_command(now, Command::Decide(decision));
-                if matches!(answer, Answer::Done(_) | Answer::Refused(_)) {
+                if matches!(answer, Answer::Done(_) | Answer::Incomplete(_) | Answer::Refused(_)) {
                     world.knowledge[self.pid].accepted.take_if(|accepted| *accepted == since);
                 }
                 world.hear_answer(id, answer);
@@ -355,7 +354,7 @@ impl Control {
                 call(world, Request::Append(position, after, Rc::new(item)));
             }
             Action::Read { from } => call(world, Request::Read(from)),
-            Action::Pulse => call(world, Request::Pulse),
+            Action::Pulse { lacks_hosts } => call(world, Request::Pulse { lacks_hosts }),
             Action::ReadUptime => call(world, Request::Uptime),
             Action::Compact { before, kept } => call(world, Request::Compact(before, kept)),
             Action::Store { id, url, request } => {

@@ -53,6 +53,12 @@ const READ_EVERY: Duration = ms(80);
 /// Entries between checkpoints, which bounds the ledger's size and the time to read it.
 const CHECKPOINT_EVERY: u64 = 512;
 
+/// In such a step each decision compares all members' hashes, so one for each message would take all of the leader's time.
+fn is_first_step_of_many(job: &JobState) -> bool {
+    const MANY_MEMBERS: usize = 128;
+    job.veteran_count() < 2 && job.membership.len() >= MANY_MEMBERS
+}
+
 #[derive(Clone, Debug)]
 enum Role {
     Standby(Watch),
@@ -272,6 +278,9 @@ impl Coordinator {
 
     /// How often to call [`Self::handle_tick`].
     pub fn tick_every(&self) -> Duration {
+        if matches!(&self.role, Role::Leading(leader) if leader.detector.has_just_found_loss(self.cx.now)) {
+            return TICK;
+        }
         (TICK_PER_HOST * self.cx.fleet.len() as u32).clamp(TICK, READ_EVERY / 2)
     }
 
@@ -456,6 +465,7 @@ impl Coordinator {
             Role::Leading(_) if self.has_migrated || self.position - self.checkpoint >= CHECKPOINT_EVERY => {
                 Some(Item::Checkpoint(Box::new(self.cx.job.clone())))
             }
+            Role::Leading(_) if !tick && is_first_step_of_many(&self.cx.job) => None,
             Role::Leading(leader) => leader.decide(&mut self.cx, tick).map(|body| Item::Entry(self.cx.job.entry(body))),
             Role::Standby(_) | Role::Claiming => None,
         };

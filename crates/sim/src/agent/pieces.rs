@@ -77,7 +77,12 @@ impl Agent {
         }
     }
 
-    pub(super) fn keep_slice(&mut self, world: &World, key: PieceKey, source: &Source) {
+    pub(super) fn keep_slice(&mut self, world: &mut World, key: PieceKey, source: &Source) {
+        if matches!(source, Source::Slice { .. }) && world.scenario.keep.is_some_and(|policy| policy.wants(key.step)) {
+            world.oracle.slice_holders.add(key, self.id);
+        }
+        let is_of_earlier_try = matches!(source, Source::Kept(held) if held.origin != !key.origin);
+        world.tally.add("slices of kept steps that outlasted their snapshot", is_of_earlier_try.into());
         let piece = self.read_source(world, key, source);
         self.slices.extend(piece.map(|piece| (key, piece)));
     }
@@ -89,7 +94,8 @@ impl Agent {
     fn read_source(&mut self, world: &World, key: PieceKey, source: &Source) -> Option<Piece> {
         match *source {
             Source::Shard { round, shard } => self.buffers.get(&round)?.pieces.get(shard as usize).cloned(),
-            Source::Slice { .. } if let Some(kept) = self.slices.get(&key) => Some(kept.clone()),
+            Source::Slice { .. } | Source::Kept(_) if let Some(kept) = self.slices.get(&key) => Some(kept.clone()),
+            Source::Kept(other) => self.slices.get(&other).cloned(),
             Source::Slice { serial, place, len, hash } => {
                 let slice = world.arenas[self.workers[&serial].pid].slices.get(&place)?;
                 (part_hash(key.index.into(), slice) == hash).then(|| Piece { bytes: slice.clone(), len })
@@ -169,11 +175,22 @@ impl Agent {
             self.unsynced.insert(self.writes, write);
             return self.begin_transfer(world, Cargo::Put(self.writes), store, bytes);
         }
+        let queued = self.queue_for_disk(world, &write);
         self.unsynced.insert(self.writes, write);
         let delay = world.dice.disks[self.machine].about(world.scenario.latency * if is_remote { 4 } else { 2 });
         let delay =
             delay + if is_remote { world.finishing.store_write_time() } else { world.finishing.disk_write_time() };
-        world.after(delay, Event::Agent(self.pid, Input::Written(self.writes)));
+        world.after(queued + delay, Event::Agent(self.pid, Input::Written(self.writes)));
+    }
+
+    /// Returns how long a slow disk takes for this write and those before it.
+    fn queue_for_disk(&mut self, world: &World, write: &Unsynced) -> Duration {
+        let (Unsynced::Pieces(_, pieces), Some(disk)) = (write, world.lines.thin(Route::Disks, world.now)) else {
+            return Duration::ZERO;
+        };
+        let own_time = Duration::from_secs_f64(bytes_of(pieces) as f64 / disk.bytes_per_second);
+        self.disk_busy_until = self.disk_busy_until.max(world.now) + own_time;
+        self.disk_busy_until - world.now
     }
 
     /// The write with this number, if it is still under way.

@@ -43,10 +43,12 @@ impl Watch {
         self.moves > MOVES_OF_A_DEAD_LEADER
     }
 
-    /// Returns whether the ledger has moved since the last page.
+    /// Returns whether the ledger has moved since the last page. The pulse of a leader that lacks hosts counts only until
+    /// this standby hears one.
     pub fn handle_page(&mut self, cx: &Context, page: &Page) -> bool {
         let seen = self.pulse.replace(page.pulse);
-        if seen != Some(page.pulse) || !page.items.is_empty() {
+        let could_do_better = page.leader_lacks_hosts && cx.fleet.iter().any(|peer| peer.heard > self.moved);
+        if seen.is_none_or(|seen| seen != page.pulse && !could_do_better) || !page.items.is_empty() {
             if seen.is_some() {
                 self.moves = (self.moves + 1).min(MOVES_OF_A_DEAD_LEADER + 1);
                 let delay = cx.since(self.moved).saturating_sub(USUAL_PULSE_GAP);
@@ -57,6 +59,15 @@ impl Watch {
         }
         self.quiet_reads += 1;
         false
+    }
+
+    /// For the log, if this standby has seen the leader at work.
+    pub fn describe_takeover(&self, cx: &Context, hears_more_hosts: bool) -> Option<String> {
+        let why = match hears_more_hosts {
+            true => "it lacks hosts that this coordinator hears".into(),
+            false => format!("it has not written to the ledger for {} ms", cx.since(self.moved).as_millis()),
+        };
+        self.has_seen_live_leader().then(|| format!("taking over from {}: {why}", cx.job.leader))
     }
 
     /// `own_claim` is the nonce of the last claim that this process made.

@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use self::choice::{Choice, Sample};
 use self::log_rate::LogRate;
-use super::Snapshots;
 use super::log::segments::{Intake, SegmentWriter, Written};
 use super::log::window::Bounds;
+use super::{Snapshots, kept};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
@@ -124,7 +124,8 @@ impl BySnapshot {
     }
 
     pub fn bounds(&self, cx: &Context, room: Option<u64>, step: &AgreedStep) -> Bounds {
-        if self.is_chosen(cx) { Bounds::of_snapshots(room) } else { Bounds::of_log(room, step.bytes()) }
+        let awaits_snapshot = self.is_chosen(cx) || kept::overtaken(cx).is_some();
+        if awaits_snapshot { Bounds::of_snapshots(room) } else { Bounds::of_log(room, step.bytes()) }
     }
 
     /// Every member's host has the results of this step.
@@ -209,7 +210,7 @@ impl BySnapshot {
         if next == Next::OrderSnapshot {
             snapshots.order_from_members(cx);
         }
-        let is_paused = next == Next::AwaitSnapshot || (next == Next::OrderSnapshot && snapshots.is_taking());
+        let is_paused = next == Next::AwaitSnapshot || (next == Next::OrderSnapshot && snapshots.is_taking_soon(cx));
         let one_second = self.last_sample.map_or(0, |sample| sample.rate() as u64);
         if is_paused {
             Intake::Paused
@@ -251,7 +252,6 @@ impl BySnapshot {
     pub fn status(&self, cx: &Context) -> Saving {
         let reason = match (cx.config.save, self.last_sample) {
             (SaveMode::Log, _) => "--save is `log`".into(),
-            _ if cx.config.store.is_none() && !cx.config.embedded => "the job has no store".into(),
             _ if !is_possible(cx) => "the job has yet to save a snapshot".into(),
             _ if self.is_chosen(cx) && !self.is_on(cx) => "a worker needs it to catch up".into(),
             (SaveMode::Snapshots, _) => "--save is `snapshots`".into(),
@@ -267,10 +267,9 @@ impl BySnapshot {
     }
 }
 
-/// A fleet without a store has rules of its own for the copies of each step. Format 4 can't describe such a commit.
-fn is_possible(cx: &Context) -> bool {
-    let has_place = cx.config.store.is_some() || cx.config.embedded || cx.config.allows_snapshots_on_disks;
-    has_place && cx.job.format > Format::V4 && cx.job.commit.snapshot.is_some()
+/// Format 4 can't describe such a commit.
+pub fn is_possible(cx: &Context) -> bool {
+    cx.job.format > Format::V4 && cx.job.commit.snapshot.is_some()
 }
 
 /// Whether some host is catching up from a state before the committed one.
