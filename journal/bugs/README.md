@@ -5,6 +5,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 [docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
+- [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
@@ -131,7 +132,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [704, 716: A host that was left alone committed with one copy](704-716-one-copy.md)
 - [706: The last snapshot waited without end for a spare that was cut off](706-last-snapshot-waits-for-a-spare.md)
 - [707: A full store had no room for the next fence](707-no-room-for-a-fence.md)
-- [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [713: A fence that gave only errors kept every new host from writing](713-fence-that-gives-errors.md)
 - [801: A member that waited in `commit` was removed as late](801-commit-taken-for-lateness.md)
 - [802: A flush waited for a snapshot that waited for the flush](802-flush-waits-for-its-own-snapshot.md)

@@ -173,6 +173,20 @@ fn a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_me
     }
 }
 
+/// What is left of journal/bugs/710-slow-download-starts-again.md.
+#[test]
+#[should_panic(expected = "in vain until the learner is admitted")]
+fn such_a_download_is_finished_without_a_store_too() {
+    const STATE: u64 = 100 << 20;
+    let setup = Setup { hosts: 1, late_hosts: 1, copies: 1, state_bytes: STATE, ..Setup::default() };
+    Setup { compute: ms(10), finish: Finish::Advance, steady: true, timings: 1, ..setup }.play(|job| {
+        job.run_steps(5);
+        job.make_line_thin(Route::Hosts, STATE / 100, Duration::ZERO);
+        job.start_host(1);
+        job.expect_within(secs(150), "the learner is admitted", |job| job.ledger().membership.len() == 2);
+    });
+}
+
 #[test]
 fn a_store_that_a_hold_has_filled_lets_it_go_and_the_job_goes_on() {
     for finish in [Finish::Commit, Finish::Advance] {
