@@ -207,7 +207,8 @@ impl BySnapshot {
             return Intake::Everything;
         }
         let next = self.facts(cx, log, snapshots).next();
-        if next == Next::OrderSnapshot {
+        let is_behind = log.unsaved_bytes(cx.job.agreed) > snapshots.state_bytes;
+        if next == Next::OrderSnapshot || (next == Next::AwaitSnapshot && is_behind && !snapshots.is_taking()) {
             snapshots.order_from_members(cx);
         }
         let is_paused = next == Next::AwaitSnapshot || (next == Next::OrderSnapshot && snapshots.is_taking_soon(cx));
