@@ -207,8 +207,7 @@ impl BySnapshot {
             return Intake::Everything;
         }
         let next = self.facts(cx, log, snapshots).next();
-        let is_behind = log.unsaved_bytes(cx.job.agreed) > snapshots.state_bytes;
-        if next == Next::OrderSnapshot || (next == Next::AwaitSnapshot && is_behind && !snapshots.is_taking()) {
+        if next == Next::OrderSnapshot {
             snapshots.order_from_members(cx);
         }
         let is_paused = next == Next::AwaitSnapshot || (next == Next::OrderSnapshot && snapshots.is_taking_soon(cx));
