@@ -83,10 +83,10 @@ impl LedgerCalls {
     }
 
     /// It is skipped while the last one is on its way.
-    pub(crate) fn pulse(&mut self) {
+    pub(crate) fn pulse(&mut self, lacks_hosts: bool) {
         if self.pulsing.as_ref().is_none_or(JoinHandle::is_finished) {
             let ledger = self.ledger.clone();
-            self.pulsing = Some(self.runtime.spawn(async move { drop(ledger.pulse().await) }));
+            self.pulsing = Some(self.runtime.spawn(async move { drop(ledger.pulse(lacks_hosts).await) }));
         }
     }
 
