@@ -29,8 +29,6 @@ const LARGEST_PUT: u64 = 16 << 20;
 const LATE: (Duration, u64) = (ms(1_500), 20_000);
 /// Unless somebody waits, segments begin at least this far apart, so that quick steps share their requests.
 const GROUPING: Duration = ms(100);
-/// After a segment that took longer, the next waits until that has been judged. It would only be in a snapshot's way.
-const LONG_WRITE: Duration = ms(500);
 /// How long a host whose write failed is left out of this segment.
 const AFTER_FAILURE: Duration = ms(500);
 
@@ -280,8 +278,7 @@ impl SegmentWriter {
     fn write(&mut self, cx: &mut Context) {
         loop {
             let is_new = self.writing.is_none();
-            let may_end_log = self.written.iter().any(|written| written.took > LONG_WRITE);
-            if is_new && !may_end_log && (self.is_awaited() || cx.since(self.last_began) >= GROUPING) {
+            if is_new && (self.is_awaited() || cx.since(self.last_began) >= GROUPING) {
                 self.writing = self.begin(cx);
                 self.last_began = if self.writing.is_some() { cx.now } else { self.last_began };
             }
