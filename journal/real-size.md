@@ -4,6 +4,8 @@
 Does a job of 5.26 GB a step and 15.8 GB of state stay right, and within its budgets, on several hosts with a store? `benchmarks/full_size --hosts 2 --workers 1 --compute-s 4` takes 30 steps, loses a host with its disk,
 adds a new one, kills everything, and compares every element with a value that is worked out from the sample numbers alone.
 
+**It does:** see [the runs that finished](#the-runs-that-finished). Its pace is set by the disk.
+
 ## What rehearsals showed
 At 4% of the size the whole scenario runs in a minute, and every element was right each time. The hosts exceeded `--memory` by up to a third:
 
@@ -25,7 +27,7 @@ One run, on a quiet machine with 32 cores, 128 GiB and 77 GB of free disk. The s
 | 244 | A new host starts. It has loaded the snapshot of step 9 after 14 s, and replays a step every 4.2 s. |
 | 306 | It has replayed step 19, and has about caught up. The benchmark's own guard stops the run, since less than 8 GB of the disk are free. |
 
-So the joiner's admission, the kill of everything and the final comparison **have not run at this size.** The job used 86 GB of memory at most. Samples of a host's shared memory, 9 s apart, had 31.6 GB at most.
+So the joiner's admission, the kill of everything and the final comparison had not run at this size. The job used 86 GB of memory at most. Samples of a host's shared memory, 9 s apart, had 31.6 GB at most.
 
 ## What it showed
 - **The store needs about 75 GB:** two snapshots and a log of twice the state, or more while a joiner holds the log. The job keeps room for one more snapshot by itself, so the guard was too strict, and now stops at 0.1 GB.
@@ -35,7 +37,7 @@ So the joiner's admission, the kill of everything and the final comparison **hav
 - The benchmark's `apply` made two new arrays for each block, and now makes none.
 
 ## Three more runs, none of which finished
-The same command, on machines of the same kind with 86 GB of free disk. **The comparison of every element has no result at this size.** Workers did compare their states at their first steps, but the script printed that only at its end. It now does so however it ends.
+The same command, on machines of the same kind with 86 GB of free disk. None reached the comparison of every element. Workers did compare their states at their first steps, but the script printed that only at its end. It now does so however it ends.
 
 | commit | how far it got | what stopped it |
 | --- | --- | --- |
@@ -55,4 +57,27 @@ In the last run the joiner ended its first step 55 s after its start. After the 
 Of 157 samples of `status`, 66 waited for the store's writes and 27 for its room. A snapshot comes every four steps, so the store must take 1.5 GB/s. Eight `dd`s got 1.7 GB/s from such a disk through the cache, and 1.0 past it, with 6 GiB and nothing to delete.
 The job got about 0.8. The machine's own host was busy during the last two runs. The quicker [copy of the snapshot](snapshot-copy.md) did not shorten the long steps: they waited 12 to 15 s in the run before it.
 
-The next try needs about 160 GB of memory, or a smaller scale. At 4% of the size, both of today's rehearsals had every element right.
+We guessed that the next try would need 160 GB of memory, which was wrong. At 4% of the size, both of today's rehearsals had every element right.
+
+## The runs that finished
+After [the budget's repair](budgets.md#making-the-bound-true), a rehearsal at a tenth of the size passed on a loaded machine, with a disk of 7.6 GB. Each host peaked at 4.21 GB, and an agent's private memory stayed at 0.6 GB.
+We predicted the full run from that, and its time from the run before. The machines were quiet, with 32 cores, 128 GiB and 77 GiB of free disk.
+
+| | predicted | 1bc139d8 |
+| --- | --- | --- |
+| wrong elements, in seven checks by workers and the export | | **0** |
+| each host's buffers, GB, of a `--memory` of 68.4 | 42.1 | 42.1, 36.8, 36.8 |
+| each host's `--dir`, GB, of a `--disk` of 1 | | 0.995, 0.921, 0.988 |
+| the job's memory, GB. The guard stops it near 121 | 117 | 112.5 |
+| its disk, GB | 71 to 76 | 75.4 |
+| the whole run, s | 620 | 506 |
+| the joiner's first step ends after, s | | 71 |
+| after the kill of all, a step is offered in, s | | 30 |
+| the median calm step, over compute and `apply` | | 1.18 |
+| the mean of steps 2 to 9; of steps 2 to 20 | | 1.5; 2.2 |
+
+**What stands in the way of 1.2 is the disk.** Of 156 samples of `status`, 71 waited for the store and 28 for room in it. A step of 5.3 s with a snapshot in every fourth needs 1.7 GB/s.
+`benchmarks/saving/disk_speed.py` got 3.0 GB/s from that disk for the first 13 GB, and 0.6 to 1.6 after that. The job got 0.8 in steps 2 to 20.
+
+What was tried against it: parallel deletion and the quicker copy, above, and dropping the puts of a snapshot that is given up. Commits by snapshot would need a window of six steps, which is about 150 GB for the whole job.
+Fewer snapshots would need a longer log, and the disk was already full.
