@@ -29,6 +29,19 @@ With the figures and bugs that were added since, that leaves about 96 KB.
 
 [runs/tested-manual.md](runs/tested-manual.md) records a new user's way through the manual.
 
+## The third cut, and the commands that no test ran
+At b5858eb8, README.md and docs/ had 97.9 KB. What went was again what stood twice: arguments and flags whose docstring or `--help` says the same, the overlap of the tables for DDP and Horovod, and past runs in the limitations.
+What a store needs stood on three pages, and is now on two. That saved about 4 KB, and fixed bugs took their entries along. We stopped short of 90 KB, since what is left is facts, and shorter sentences would be riddles.
+
+| command | its test |
+| --- | --- |
+| `kubectl` | A real API server and its controllers, in a network of their own. They must create all ten pods. No node runs one. |
+| `sbatch` | The recipe was run already. The manual's own line is now given to that Slurm with `--test-only`, for two nodes without GPUs. |
+| the scripts behind the figures | `make test-benchmarks` runs five at small sizes, in about 80 s. It is not part of CI, and leaves out the other runtimes and the wrapper `figures.sh`. |
+| the simulator's sweep, the campaigns and the soak | They are for contributors, so ARCHITECTURE.md names them instead. |
+
+The long `make` targets are only checked to exist. Another test fails if a known bug has no expected failure, and so also if a fixed one is still listed. It caught two of those within the hour.
+
 ## A second reading: D7 yields to D16
 The check now excuses a sole survivor's replay, and that of a drifted survivor's replacement. A reader who did not write that change compared it with
 [the bug's entry](bugs/healthy-lone-survivor-reloads.md). Each excuse needs a step of several members on which nothing is built, all of whose other members and prompt spares are lost, and is given once
