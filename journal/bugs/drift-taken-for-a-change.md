@@ -37,6 +37,3 @@ and [that did drop the change](change-hidden-by-a-drift.md). It is fixed. No fix
 **Since then.** For a while, a job with twelve or more hosts hashed no small state whole, and what is left applied to it at any size. Now [one member of each host does](../audit-off-the-path.md), so hosts of one worker are as they were.
 On twelve or more hosts of several workers, a small state can still get the needless error. That takes a drift in the very step in which every other host is lost, and the member that hashed for the last host must be lost too, or be the one that has drifted.
 A whole hash by every member would close that, at 7% of the main job. `a_drifted_sole_survivor_that_has_relied_on_anothers_hash_gets_no_error` in `uncovered_results.rs` is expected to fail.
-
-With a state of 32 to 512 MiB, [the first member's whole hash now serves all](../audit-off-the-path.md). If that very member has drifted, and all hashers of some block are lost before they report, the others get the needless error.
-`nobody_gets_an_error_if_it_has_drifted_and_the_hashers_of_a_block_are_lost` is expected to fail.

@@ -16,7 +16,6 @@
 //! | --- | --- |
 //! | has up to seven members | each member |
 //! | has a small state | each member, but among twelve or more hosts only the first on each host to end `apply` |
-//! | has a medium one | the first member to finish it, unless the leader has added the shares up by then |
 //! | is any other | the leader adds the shares up. If that takes long, each member |
 
 use std::cmp::Reverse;
@@ -40,10 +39,8 @@ const FEW_SHARES: u32 = 3;
 const MOST_POSSIBLE_SUMS: usize = 4096;
 /// Hashing this much takes about 4 ms.
 pub const SMALL_STATE_BYTES: u64 = 32 << 20;
-/// Hashing more takes longer than members usually wait for each other, and takes memory bandwidth from their `apply`.
-pub const MEDIUM_STATE_BYTES: u64 = 512 << 20;
 /// How fast one core hashes.
-pub const HASHED_BYTES_PER_MS: u64 = 8 << 20;
+const HASHED_BYTES_PER_MS: u64 = 8 << 20;
 /// How fast a member on a busy machine is taken to hash.
 const SLOWLY_HASHED_BYTES_PER_MS: u64 = HASHED_BYTES_PER_MS / 4;
 /// Members that share busy cores end `apply` at very different times, and hashing more would only widen that gap.
@@ -62,11 +59,6 @@ impl JobState {
 /// A member waits for the others' hashes of a result about as long as it would take to hash all of it.
 pub fn wait_for_others(state_bytes: u64) -> Duration {
     ms(state_bytes / HASHED_BYTES_PER_MS).max(SHORTEST_WAIT)
-}
-
-/// Whether it hashes the rest of the result meanwhile. The first to finish ends every member's wait.
-pub fn is_hashed_while_waiting(state_bytes: u64) -> bool {
-    (SMALL_STATE_BYTES + 1..=MEDIUM_STATE_BYTES).contains(&state_bytes)
 }
 
 /// The time that is allowed for one hash of a whole state.

@@ -81,7 +81,7 @@ pub enum ToAgent {
         attempt: AttemptId,
         hashes: Hashes,
     },
-    /// It has then hashed all of that result, which is not large, before its loop got it.
+    /// It has then hashed all of that result, which is small, before its loop got it.
     HashedWhole {
         attempt: AttemptId,
         hashes: Hashes,

@@ -73,7 +73,7 @@ pub enum ToLeader {
         audit: Audit,
         /// The whole hashes of spares that have replayed it, after they had passed the saved hash before it.
         replays: BTreeSet<Replay>,
-        /// What a leader has said in `ToHost::ResultCovered`, or else a member's hash of the whole result.
+        /// What a leader has said in `ToHost::ResultCovered`.
         sum: Option<u64>,
     },
     /// What the host has kept of `ToHost::Trace`, in answer to a welcome by a new leader.

@@ -4,7 +4,6 @@ use super::Worker;
 use super::offer::Offer;
 use super::phase::Presence;
 use super::states::{Dismissal, Flush};
-use crate::audit::is_hashed_while_waiting;
 use crate::host::Host;
 use crate::host::attempt::Scribble;
 use crate::host::attempt::aborts::Aborts;
@@ -153,9 +152,6 @@ impl Host {
                     self.result_hashes.report(cx);
                 }
                 return;
-            }
-            ToAgent::HashedWhole { attempt, hashes } if is_hashed_while_waiting(hashes.state_bytes()) => {
-                return self.result_hashes.offer_as_sum(cx, attempt, hashes);
             }
             ToAgent::HashedWhole { attempt, hashes } => {
                 if self.crew.0.len() > 1 && self.result_hashes.keep_whole_hash(cx, serial, attempt, hashes) {

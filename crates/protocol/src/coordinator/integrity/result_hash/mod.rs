@@ -27,7 +27,7 @@ use super::returning_members::ReturningMembers;
 use super::second_opinion;
 use super::tie::TieRead;
 use super::unconfirmed_result::TrialRead;
-use crate::audit::{Audit, Coverage, Finding, SMALL_STATE_BYTES, is_hashed_while_waiting};
+use crate::audit::{Audit, Coverage, Finding, SMALL_STATE_BYTES};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
@@ -49,7 +49,7 @@ pub struct ResultHashes {
     /// Of those who took part in the step, and may have gone since.
     audit: Audit,
     coverage: Coverage,
-    /// The sum of the first reports that covered every block, or until then one member's whole hash. The hosts are sent it, and repeat it to a new leader.
+    /// The sum of the first reports that covered every block. The hosts are sent it, and repeat it to a new leader.
     first_sum: Option<u64>,
     /// Of workers that have replayed the step.
     replays: BTreeSet<u64>,
@@ -117,10 +117,6 @@ impl ResultHashes {
         self.replays.extend(replays.iter().map(|replay| replay.hash));
         self.reported_replays.extend(replays);
         self.added_in = None;
-        if let Some(sum) = sum.filter(|_| self.first_sum.is_none() && is_hashed_while_waiting(self.audit.state_bytes()))
-        {
-            cx.send_to_all(ToHost::ResultCovered { attempt, sum });
-        }
         self.first_sum = self.first_sum.or(sum);
         if !was_complete
             && self.coverage.is_complete()
