@@ -8,18 +8,16 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
+- [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
-- [Three seeds of the long sweeps are open](open-seeds-of-the-long-sweeps.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
 - [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
-- [At the least `--memory`, a host can exceed it](real-size-exceeds-its-memory.md)
-- [A hung member keeps its host beyond 25 s of a notice](hung-member-outstays-a-notice.md)
 
 ## What is left is a limit of the promises, or of the checks on a program
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
@@ -31,6 +29,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A survivor's drift becomes the job's state if the others die before they apply that step](drift-that-nobody-else-has-hashed.md)
 - [A step that a worker was told is given up gets a receipt](given-up-before-the-fence-is-synced.md)
 - [A healthy survivor reloads if the other members are lost before they have hashed a step's result](healthy-lone-survivor-reloads.md)
+- [A hung member kept its host beyond 25 s of a notice](hung-member-outstays-a-notice.md)
 - [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md)
 - [K23: Steps that a minority committed are committed again after the ledger is restored](k23-minority-and-a-restored-ledger.md)
 - [L11: A step that an absent host has refused is committed](l11-refused-step-and-a-lost-fence.md)
@@ -42,6 +41,8 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md)
 
 ## Fixed
+- [At the least `--memory`, a host could exceed it](real-size-exceeds-its-memory.md)
+- [A takeover delayed commits by snapshot by two further snapshots' time](takeover-delays-commits-by-snapshot.md)
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
 - [103: A forgotten run wrote into the next run's directory](103-old-run-writes-into-a-new-directory.md)
 - [104, 105, 311, 708: Snapshots that nobody needed filled the disk for good](104-105-311-708-snapshots-fill-the-disk.md)
@@ -209,6 +210,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [K29, K30, K32: Three broken promises after several faults around a takeover](k29-k30-k32-takeovers.md)
 - [K31, K34, K37: Seeds that had not been traced](k31-k34-k37-seeds-that-were-not-traced.md)
 - [K33: Workers load the state again without need, after a takeover](k33-needless-reloads.md)
+- [A healthy host reloaded because it alone had heard of a step](released-step-on-a-late-host.md)
 - [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md)
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
 - [K7: A finished job's result hung on one commit record](k7-one-record-names-the-last-snapshot.md)
@@ -314,11 +316,25 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A wake-up was taken for bytes](wake-up-taken-for-bytes.md)
 - [An optimizer from Accelerate skipped committed steps](wrapped-optimizer-skips-steps.md)
 - [A drill destroyed etcd's quorum](drill-destroys-etcds-quorum.md)
+- [A host was removed when its delegate was lost just after its own link had healed](healed-link-and-a-lost-delegate.md)
+- [The leader changed whenever all hosts were lost, and a second standby deposed the first](leader-changes-when-all-hosts-are-lost.md)
+- [In the first step of 4,096 workers the leader had no time for anything else](first-step-of-thousands-takes-the-leaders-core.md)
 - [A host that replaced its link to the leader was removed as gone](replaced-link-taken-for-an-exit.md)
 - [An agent kept a descriptor for every worker that had ever attached](agent-keeps-attached-workers.md)
+- [An agent's memory grew by 9 MiB an hour](agent-keeps-freed-memory.md)
 - [A resumed stream of JSON read the used part of its open shard again](json-stream-is-read-again.md)
 - [What Lightning's hooks around a batch logged was one worker's](lightning-hooks-log-one-worker.md)
 - [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)
 - [A notice killed a healthy worker in a long step](notice-kills-a-healthy-worker.md)
 - [Without a log, a joiner asked too late for a lost shard](joiner-behind-short-steps.md)
 - [`instep store` succeeded before a first store had the kept steps](first-store-lacks-kept-steps.md)
+- [`instep store` succeeded although a kept step had stayed behind](move-leaves-a-kept-step-behind.md)
+- [The open seeds of the long sweeps](open-seeds-of-the-long-sweeps.md)
+- [`instep recover` gave up the only history of which anything was left](recover-drops-the-only-history.md)
+- [An only copy stayed on a host that had had its notice](only-copy-on-a-host-with-a-notice.md)
+- [A learner never got a state while a spare on its host followed the job](second-learner-never-asks.md)
+- [A step got its receipt in a new store that lacked the earlier steps](rivals-step-crosses-a-move.md)
+- [`instep init` was refused for ever because of a store that the coordinator didn't have](init-judged-by-another-store.md)
+- [`instep recover` waited for starting hosts after they had had ten seconds](recover-waits-twice-for-hosts.md)
+- [A learner dropped a replay that nothing had contradicted](replay-dropped-before-its-hash.md)
+- [The job hung on the step that admitted a host which can fetch no copy](newcomer-that-fetches-no-copy.md)

@@ -10,6 +10,7 @@ from .scripted import SCRIPTED
 from .step_path import STEP_PATH
 from .store_change import STORE_CHANGE
 from .store_damage import STORE_DAMAGE
+from .sweep_findings import SWEEP_FINDINGS
 from .transfers import TRANSFERS
 
 SUM = "reduce/src/sum.rs"
@@ -71,7 +72,7 @@ NO_FENCING = [
     Edit(
         "protocol/src/coordinator/reading.rs",
         "self.check_office(from, &page);",
-        "self.cx.out.push_back(Action::Pulse);",
+        "self.cx.out.push_back(Action::Pulse { lacks_hosts: false });",
     ),
 ]
 # Hosts remember how far the job has got, and a leader that they find behind steps down.
@@ -247,6 +248,7 @@ BUGS = [
     *SCRIPTED,
     *STORE_DAMAGE,
     *TRANSFERS,
+    *SWEEP_FINDINGS,
     *STORE_CHANGE,
     *RETENTION,
     *STEP_PATH,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{Page, Uptime};
 use instep_protocol::job_state::{Body, Item, JobState};
-use instep_protocol::{Time, encode};
+use instep_protocol::{JobId, Time, encode};
 use rustc_hash::FxHashSet;
 
 use crate::Promise;
@@ -35,7 +35,7 @@ impl LedgerId {
 pub enum Request {
     Append(u64, Option<u64>, Rc<Item>),
     Read(u64),
-    Pulse,
+    Pulse { lacks_hosts: bool },
     Uptime,
     Compact(u64, Option<u64>),
 }
@@ -56,6 +56,7 @@ pub struct Ledger {
     items: Vec<Item>,
     first: usize,
     pulse: u64,
+    leader_lacks_hosts: bool,
     /// What the items add up to.
     pub state: JobState,
     recent: VecDeque<Call>,
@@ -97,6 +98,11 @@ impl Ledger {
 
     pub fn last_append(&self) -> Option<Call> {
         self.recent.iter().find(|call| matches!(call.request, Request::Append(..))).cloned()
+    }
+
+    /// Whether none of its items is of another job.
+    pub fn has_had_only(&self, job: JobId) -> bool {
+        !self.items.iter().any(|item| matches!(item, Item::Checkpoint(state) if state.job != Some(job)))
     }
 
     pub fn was_restored(&self) -> bool {
@@ -142,7 +148,8 @@ impl Ledger {
 
     fn read(&self, from: u64) -> Page {
         let first = (from as usize).clamp(self.first, self.items.len());
-        Page::decode(first as u64, self.items[first..].iter().map(Item::to_saved), self.pulse).expect("our own items")
+        let page = Page::decode(first as u64, self.items[first..].iter().map(Item::to_saved), self.pulse);
+        Page { leader_lacks_hosts: self.leader_lacks_hosts, ..page.expect("our own items") }
     }
 }
 
@@ -239,7 +246,13 @@ impl World {
                 let is_since_creation = ledger.created.is_some_and(|(seat, at)| seat == call.seat && at > since);
                 Input::Uptime(Uptime { at_least: self.now - since, is_since_creation })
             }
-            Request::Pulse => return ledger.pulse += 1,
+            Request::Pulse { lacks_hosts } => {
+                ledger.leader_lacks_hosts = *lacks_hosts;
+                if call.stray {
+                    self.late_pulse_at = self.now;
+                }
+                return ledger.pulse += 1;
+            }
             Request::Compact(before, _) if *before as usize > ledger.end() => return,
             Request::Compact(before, Some(kept))
                 if ledger.items.get(*before as usize).map(Item::mark) != Some(*kept) =>

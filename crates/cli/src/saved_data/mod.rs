@@ -52,7 +52,7 @@ impl From<anyhow::Error> for Failure {
 pub fn run<T>(if_dropped: &str, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     // Every file of every directory's snapshots is kept open, and so is a connection to every host.
     crate::raise_limit_on_open_files();
-    instep_agent::limit_malloc_arenas(1);
+    instep_agent::malloc::limit_arenas(1);
     crate::block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
@@ -132,7 +132,9 @@ impl Found {
             list if list.is_empty() => "the job keeps no steps, which takes --keep-every".into(),
             list => format!("the kept steps are {list}"),
         };
-        bail!("step {step} is not kept\nhint: {others}. The newest snapshot is of step {}", newest.step)
+        let is_missed = self.newest.kept.missed().contains(&step);
+        let why = if is_missed { ", since every copy of one of its slices was lost" } else { "" };
+        bail!("step {step} is not kept{why}\nhint: {others}. The newest snapshot is of step {}", newest.step)
     }
 
     /// Reads a snapshot, while a running job is asked to keep it. A job that has ended needs no hold, so the reading never

@@ -72,16 +72,17 @@ impl Coordinator {
             return;
         }
         let office = match &self.role {
-            Role::Leading(leader) if !leader.detector.is_cut_off(&self.cx) => {
-                Office::Leading { last_agreed: leader.timing.last_agreed }
-            }
+            Role::Leading(leader) if leader.detector.is_cut_off(&self.cx) => Office::CutOff,
+            Role::Leading(leader) => Office::Leading { last_agreed: leader.timing.last_agreed },
             Role::Recovering(recovery) if !recovery.is_misconfigured => {
                 Office::Recovering { is_hindered: recovery.is_hindered() }
             }
             _ => return,
         };
         if !self.handover.poll_turn_over(&self.cx, office) {
-            self.cx.out.push_back(Action::Pulse);
+            self.cx.out.push_back(Action::Pulse { lacks_hosts: false });
+        } else if office.lacks_only_hosts(&self.cx) {
+            self.cx.out.push_back(Action::Pulse { lacks_hosts: true });
         }
     }
 
@@ -130,9 +131,11 @@ impl Coordinator {
         let is_better_placed = self.handover.poll_better_placed(&self.cx);
         let Context { job, config, .. } = &self.cx;
         if watch.wants_office(&self.cx, self.own_claim, is_better_placed) {
+            let note = watch.describe_takeover(&self.cx, page.leader_lacks_hosts || is_better_placed);
             let (leader, limits) = (config.address.clone(), config.limits.unwrap_or(job.configured));
             let nonce = *self.own_claim.insert(self.cx.random());
             let claim = Body::Term { leader, nonce, limits };
+            note.into_iter().for_each(|note| self.cx.note(note));
             self.role = Role::Claiming;
             self.handover.handle_claim();
             self.append(Item::Entry(self.cx.job.entry(claim)));

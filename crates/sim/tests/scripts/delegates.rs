@@ -101,6 +101,19 @@ fn a_host_that_cannot_reach_its_delegate_costs_no_attempt() {
 }
 
 #[test]
+fn a_host_outlives_its_delegate_just_after_its_link_to_the_leader_has_healed() {
+    for (lose, seconds) in [Script::kill_host, Script::power_off_host].into_iter().zip([12, 17]) {
+        small_groups().play(|job| {
+            let (delegate, other) = pair(job);
+            job.run_steps(1);
+            job.run_dropping_packets(other, job.leader().unwrap(), ms(1_000 * seconds));
+            lose(job, delegate);
+            go_on(job, 10, HOSTS - 1);
+        });
+    }
+}
+
+#[test]
 fn hosts_of_a_narrow_job_that_are_cut_off_from_the_leader_for_a_moment_hardly_delay_a_step() {
     fleet(12).play(|job| {
         // After a loss the failure timeout is at its shortest.
@@ -238,5 +251,23 @@ fn a_busy_standby_takes_over_a_wide_job_and_removes_nobody() {
         job.power_off_coordinator(job.leader().unwrap());
         go_on(job, 8, 240);
         assert_eq!(job.ledger().term, term.next());
+    });
+}
+
+#[test]
+fn an_overload_that_is_over_does_not_delay_finding_a_loss() {
+    Setup { timings: 1, ..fleet(64) }.play(|job| {
+        job.run_steps(2);
+        // The first shows the overload, and is too short to earn any host more patience.
+        for pause in [120, 160, 250, 400] {
+            let pauses = Vec::from_iter((0..64).map(|host| job.pause_host(host)));
+            job.run_for(ms(pause));
+            pauses.into_iter().for_each(|pause| job.end(pause));
+            job.run_for(ms(200));
+        }
+        go_on(job, 40, 64);
+        job.run_into_next_step();
+        job.power_off_host(7);
+        job.expect_within(ms(450), "it is removed", |job| members(job) == 63);
     });
 }

@@ -356,8 +356,9 @@ fn steps_before_the_one_that_could_not_be_replayed_are_kept() {
         job.run_until("a worker has started", |job| !job.applied_on(0).is_empty());
         job.keep_replays_right_before(0, 0, 4);
         (0..3).for_each(|_| job.spoil_next_replay(0, 0));
-        job.run_until_it_awaits(Awaited::Replay);
+        job.run_until("the ledger says how far replays get", |job| job.ledger().replay_limit.is_some());
         job.kill_host(0);
+        job.run_until_it_awaits(Awaited::Replay);
         assert!(recover(job, true).unwrap().contains("goes on after step 3."));
         job.settle();
     });
@@ -389,6 +390,39 @@ fn another_initial_state_is_kept_when_nothing_else_is_left() {
         assert!(recover(job, true).unwrap().contains("goes on after step 0. Committed steps 1 to"));
         job.settle();
     });
+}
+
+/// See journal/bugs/recover-drops-the-only-history.md.
+#[test]
+fn the_steps_of_a_second_history_are_kept_when_nothing_is_left_of_the_first() {
+    for (state_bytes, time) in [(1 << 30, ms(500)), (64, secs(6))] {
+        Setup { cold: true, etcd: true, state_bytes, timings: 2, ..Setup::default() }.play(|job| {
+            job.start_coordinator(0);
+            job.decide(DecisionKind::Init, false);
+            let created = job.back_up_ledger();
+            job.start_all();
+            job.run_until_committed(20);
+            job.black_out();
+            (0..3).for_each(|host| job.lose_disk(host));
+
+            job.allow_excused_fork();
+            let rival = job.start_rival(created);
+            job.repeat_init(rival);
+            (0..3).for_each(|host| job.start_host(host));
+            let saved = |job: &Script| job.disk(0).record.as_ref().and_then(|it| it.confirmed).map_or(0, |it| it.0);
+            job.run_until("the new hosts have committed a step under the rival", |job| saved(job) > 0);
+            job.run_for(time);
+            job.black_out();
+            job.kill_coordinator(rival);
+            let step = saved(job);
+            job.start_all();
+            job.run_until_it_awaits(Awaited::OneHistory);
+            let report = recover(job, true).unwrap();
+            assert!(report.contains("of its other history. Committed steps 1 to"), "{report}");
+            assert!(job.ledger().commit.lineage.current().kept.is_some_and(|kept| kept.0 >= step), "{report}");
+            job.settle();
+        });
+    }
 }
 
 #[test]

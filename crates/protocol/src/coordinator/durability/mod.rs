@@ -22,6 +22,7 @@ use std::time::Duration;
 use self::budgets::Budgets;
 use self::by_snapshot::BySnapshot;
 use self::kept::copies::KeptCopies;
+use self::kept::missing::MissingSlices;
 use self::log::segments::Intake;
 pub use self::log::segments::SegmentWriter;
 use self::log::stranded::StrandedSteps;
@@ -77,6 +78,7 @@ pub struct Durability {
     pub reserve_copies: ReserveCopies,
     last_copies: LastCopies,
     kept_copies: KeptCopies,
+    missing_slices: MissingSlices,
     records: RecordWriter,
     scrub: Scrub,
     deleter: Deleter,
@@ -115,6 +117,7 @@ impl Durability {
             reserve_copies: ReserveCopies::default(),
             last_copies: LastCopies::new(cx),
             kept_copies: KeptCopies::default(),
+            missing_slices: MissingSlices::default(),
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
@@ -366,6 +369,10 @@ impl Durability {
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
             cx.store_health.forget_unneeded(&cx.committed);
         }
+        let committed = cx.committed.clone();
+        for step in committed.kept.missed().iter().filter(|step| !before.kept.missed().contains(step)) {
+            cx.note(format!("warning: step {step} is not kept, since every copy of one of its slices was lost"));
+        }
         if let Some((id, report)) = self.outcome.take() {
             cx.note(format!("an operator's decision is carried out: {}", report.replace('\n', " ")));
             cx.decisions.conclude(id, Answer::Done(report));
@@ -393,7 +400,7 @@ impl Durability {
         failed_copies::handle_tick(cx, PieceKind::Slice, elapsed, |host| of_snapshot.contains(&host));
         lone_disk::handle_tick(cx, snapshots.saved().is_some());
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
-        self.kept_copies.advance(cx, &self.scrub.kept, change.as_ref().is_some_and(|it| it.url.is_none()));
+        self.kept_copies.advance(cx, &self.scrub.kept, change.as_ref());
         self.store_change = change.and_then(|it| it.advance(cx, self.kept_copies.oldest_lacking(cx, &self.scrub.kept)));
         checks::start_due(cx, self.scrub.fence().id);
         self.scrub.restoring.advance(cx, snapshots.is_taking());
@@ -402,13 +409,25 @@ impl Durability {
         self.budgets.review(cx, snapshots.state_bytes);
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
+        self.save_overtaken_step(cx, snapshots, elapsed);
         self.snapshot_copies.advance(cx, snapshots);
+        if self.snapshot_copies.awaited().iter().filter_map(|host| cx.fleet.get(*host)).any(|peer| is_copying(cx, peer))
+        {
+            snapshots.handle_copy_progress(cx.now);
+        }
         // A host copies one snapshot at a time, and a member with the state can save one that the job goes on from.
         let is_copying_another = !self.snapshot_copies.awaited().is_empty() || self.store_change.is_some();
         self.reserve_copies.advance(cx, is_copying_another || members::has_state(cx));
         self.handover.handle_tick(cx);
         self.handover.advance_snapshot(cx, is_copying_another || self.reserve_copies.is_under_way());
         self.advance_log_handover(cx);
+    }
+
+    fn save_overtaken_step(&mut self, cx: &mut Context, snapshots: &mut Snapshots, elapsed: Duration) {
+        snapshots.order_overtaken(cx);
+        let are_steps_here = || self.segments.first_stranded(true, |host| cx.fleet.is_heard(cx.now, *host)).is_none();
+        let step = kept::overtaken(cx).filter(|_| !snapshots.is_taking() && are_steps_here());
+        self.missing_slices.handle_tick(cx, step, elapsed);
     }
 
     fn advance_log_handover(&mut self, cx: &mut Context) {
@@ -443,7 +462,8 @@ impl Durability {
 
     /// Whether the hosts may have kept steps left to put in the store.
     pub fn awaits_kept_steps(&self, cx: &Context) -> bool {
-        self.scrub.kept.is_filling_store(cx, self.scrub.fence())
+        let is_inherited = |step| Some(step) < cx.job.commit.lineage.current().kept;
+        self.scrub.kept.is_filling_store(cx, self.scrub.fence()) || kept::overtaken(cx).is_some_and(is_inherited)
     }
 
     /// The kept steps of which some part can't be had.
@@ -471,7 +491,8 @@ impl Durability {
     }
 
     fn give_up_if_stranded(&mut self, cx: &mut Context) {
-        if let Some(restart) = self.stranded.handle_tick(cx, &self.segments, self.is_held_back) {
+        let awaits_snapshot = self.is_held_back || kept::overtaken(cx).is_some();
+        if let Some(restart) = self.stranded.handle_tick(cx, &self.segments, awaits_snapshot) {
             cx.restart = Some(restart);
         }
     }
@@ -485,7 +506,8 @@ impl Durability {
             return None;
         }
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
-        let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
+        let awaits_kept = snapshots.saved().is_none() && kept::overtaken(cx).is_some();
+        let is_stuck = self.is_held_back || awaits_kept || self.lacks_witnesses() || !self.records.is_idle();
         let may_have_news = self.segments.has_saved(cx.job.commit.step.next())
             || snapshots.is_ready(self.newest_for_snapshot(cx, cx.job.commit.step))
             || self.new_result_hash(cx, cx.job.commit.step).is_some()
@@ -494,7 +516,10 @@ impl Durability {
         let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
             let change = self.store_change.as_ref().filter(|_| self.records.is_idle() && !self.do_disks_lack_kept(cx));
-            let closing = change.and_then(|change| change.closing_update(cx, self.window.lag(cx.now)));
+            let closing = change.and_then(|change| {
+                let closing = change.closing_update(cx, self.window.lag(cx.now))?;
+                change.leave_behind(cx, closing, self.kept_copies.uncopied(cx))
+            });
             let is_closing = closing.is_some();
             let update = closing.unwrap_or_else(|| self.next_update(cx, snapshots));
             let is_due = update != CommitUpdate::default() || self.records.is_due(cx);
@@ -533,9 +558,16 @@ impl Durability {
             update.segments = self.segments.ready(cx);
             let snapshot = snapshots.ready(cx, self.newest_for_snapshot(cx, update.last_step(&cx.job.commit)));
             update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
+            match kept::overtaken(cx).filter(|step| update.snapshot.as_ref().is_none_or(|it| it.manifest.step != *step))
+            {
+                Some(step) if self.missing_slices.is_missed(step) => update.missed_steps.push(step),
+                Some(step) => update.segments.retain(|segment| segment.last <= step),
+                None => {}
+            }
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
             let was_checked = |step: &Arc<AgreedStep>| !cx.job.commit.inherits_unchecked(step);
             let is_checked = cx.job.pending.iter().any(|step| step.finishes.commit && was_checked(step));
+            let is_checked = is_checked && !(store::restoring::is_awaited(cx) && self.can_restore());
             // A snapshot that took long is older than part of the committed log, and that part may be what is lost.
             let replaces_log = update.snapshot.as_ref().is_some_and(|new| new.manifest.step >= cx.job.commit.step);
             let is_safe = || replaces_log || is_checked || Protection::of(cx).allows_commit(cx);
@@ -550,10 +582,7 @@ impl Durability {
             update.damaged = (cx.job.damaged != cx.job.commit.damaged).then(|| cx.job.damaged.clone());
             update.ended_after = cx.job.unsaved_end(&cx.job.commit);
             update.kept_parts = self.kept_copies.unrecorded(cx);
-            // The same policy is named again if it wants the present snapshot, which a fence may have put in place.
-            let is_unkept =
-                kept::is_owed(cx) && cx.job.commit.snapshot.as_ref().is_some_and(|it| it.step == cx.job.agreed);
-            update.keep_policy = Some(kept::policy(cx)).filter(|it| *it != cx.job.commit.kept.policy || is_unkept);
+            update.keep_policy = kept::policy_to_record(cx, update.last_step(&cx.job.commit));
         }
         update
     }

@@ -2,6 +2,7 @@
 //!
 //! A leader can't tell hosts or a store that are gone from ones that only it can't reach. So after a while it stops its
 //! pulse, and a standby, if there is one, has a try. If the fault is everyone's, the turns get longer and longer.
+//! A leader that lacks only hosts says so with its pulse instead, and keeps the office unless a standby hears a host.
 //!
 //! A leader that hears some hosts, but too few, stays. If the others are gone, a successor without a store would lack its
 //! quorum, and need an operator where this leader needs only new hosts. Hosts are linked to every coordinator, so a
@@ -17,7 +18,7 @@ use crate::coordinator::shared::quorum::Heard;
 use crate::coordinator::{Context, StoreRequest};
 use crate::format::Format;
 use crate::message::Reachable;
-use crate::{DiskId, Step, Time};
+use crate::{DiskId, Step, Term, Time};
 
 /// How long a hindered leader keeps the office. It doubles with each turn, up to about four minutes.
 const FIRST_TURN: Duration = ms(4_000);
@@ -36,8 +37,8 @@ pub struct Handover {
     turns: u32,
     /// When this term's turn ended with the store out of reach.
     making_way_since: Option<Time>,
-    /// The job's last committed step, and since when this standby has been better placed than the leader at that step.
-    better_placed: Option<(Step, Time)>,
+    /// The job's term and last committed step, and since when this standby has been better placed than the leader at those.
+    better_placed: Option<((Term, Step), Time)>,
     /// The step at which this coordinator last took the office for that reason, and how often it has at that step.
     takeovers: (Step, u32),
 }
@@ -57,8 +58,8 @@ impl Handover {
     /// Whether this standby is to take the office, since it has been better placed for a whole turn without a new step.
     pub fn poll_better_placed(&mut self, cx: &Context) -> bool {
         let step = cx.job.commit.step;
-        let earlier = self.better_placed.filter(|(earlier, _)| *earlier == step);
-        self.better_placed = is_better_placed(cx).then(|| earlier.unwrap_or((step, cx.now)));
+        let earlier = self.better_placed.filter(|(earlier, _)| *earlier == (cx.job.term, step));
+        self.better_placed = is_better_placed(cx).then(|| earlier.unwrap_or(((cx.job.term, step), cx.now)));
         let takeovers = if self.takeovers.0 == step { self.takeovers.1 } else { 0 };
         let is_due = self.better_placed.is_some_and(|(_, since)| cx.since(since) >= FIRST_TURN * (1 << takeovers));
         if is_due {
@@ -108,13 +109,22 @@ fn has_quorum(cx: &Context, hosts: &BTreeMap<DiskId, Reachable>) -> bool {
 /// What the holder of the office is doing.
 #[derive(Clone, Copy, Debug)]
 pub enum Office {
-    Recovering { is_hindered: bool },
-    Leading { last_agreed: Time },
+    Recovering {
+        is_hindered: bool,
+    },
+    Leading {
+        last_agreed: Time,
+    },
+    /// It leads, and has stopped hearing any host.
+    CutOff,
 }
 
 impl Handover {
     /// Whether this leader has been hindered for its whole turn.
     pub fn poll_turn_over(&mut self, cx: &Context, office: Office) -> bool {
+        if matches!(office, Office::CutOff) {
+            return true;
+        }
         if !office.is_hindered(cx) {
             if matches!(office, Office::Leading { .. }) && cx.fleet.heard(cx.now).next().is_some() {
                 *self = Handover { takeovers: self.takeovers, ..Handover::default() };
@@ -133,10 +143,19 @@ impl Handover {
 }
 
 impl Office {
+    /// Whether a standby that hears no host either could do no better.
+    pub fn lacks_only_hosts(self, cx: &Context) -> bool {
+        let lacks_access = matches!(self, Self::Recovering { is_hindered: true });
+        // A standby of the earlier release takes any pulse for a sound leader's, and may be the only one that hosts can reach.
+        let may_have_earlier_standby = cx.job.job.is_some() && cx.job.format < Format::NEWEST;
+        !lacks_access && !may_have_earlier_standby && cx.store_calls.trouble(cx.now).is_none()
+    }
+
     fn is_hindered(self, cx: &Context) -> bool {
         let has_no_hosts = cx.fleet.iter().next().is_none();
         let has_store_trouble = cx.store_calls.trouble(cx.now).is_some();
         match self {
+            Self::CutOff => true,
             Self::Recovering { is_hindered } => has_no_hosts || has_store_trouble || is_hindered,
             Self::Leading { last_agreed } => {
                 // Without a store, a successor would need a quorum, where this leader needs only one host.
@@ -156,4 +175,28 @@ fn are_commits_held(cx: &Context, last_agreed: Time) -> bool {
     let is_due = cx.committed.step < cx.job.agreed || !Protection::of(cx).allows_commit(cx);
     let is_own_store = |url: &str| Some(url) == cx.config.store.as_deref();
     is_due && cx.since(last_agreed) > SUSPICIOUS && cx.store_calls.trouble_with(cx.now, is_own_store).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::membership::HostInfo;
+
+    #[test]
+    fn each_new_leader_has_a_whole_turn_before_a_better_placed_standby_takes_over() {
+        let (mut cx, mut handover, host) = (Context::default(), Handover::default(), HostInfo::default());
+        (cx.job.job, cx.job.format) = (Some(Default::default()), Format::NEWEST);
+        std::sync::Arc::make_mut(&mut cx.job.commit).store = Some("s3://bucket".into());
+        let is_due = [(0, 1), (4_000, 2), (7_900, 2), (8_000, 2)].map(|(now, term)| {
+            (cx.now, cx.job.term) = (ms(now), Term(term));
+            cx.connect(host.clone());
+            cx.fleet.get_mut(host.id).unwrap().take_reachable(Reachable {
+                workers: 1,
+                hears_leader: false,
+                has_followed: true,
+            });
+            handover.poll_better_placed(&cx)
+        });
+        assert_eq!(is_due, [false, false, false, true]);
+    }
 }

@@ -91,10 +91,11 @@ impl Leader {
             self.early_leavers.decide(cx, self.census, &mut self.snapshots, is_hash_known)
         });
         let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.retry_policy.is_broken());
+        let is_keeping = self.snapshots.awaited_for_keeping(cx).is_some() && !self.snapshots.is_failing(cx);
         let is_data_lost = !cx.job.can_step() && self.failed_downloads.shows_loss(cx);
         let mut proposal = || {
             let proposal = self.admission.between_commits(cx, &self.detector, is_data_lost);
-            proposal.or_else(|| self.admission.release(cx, saving))
+            proposal.or_else(|| self.admission.release(cx, saving, is_keeping))
         };
         body.or_else(|| proposal().map(Body::Propose)).or_else(|| self.snapshots.due_entry(cx))
     }
@@ -166,7 +167,10 @@ impl Leader {
         }
         self.snapshots.handle_state_size(negotiation.audit.state_bytes());
         cx.room.handle_state_size(self.snapshots.state_bytes);
-        if self.snapshots.await_kept(cx) {
+        // When all leave together they stay members, to save the last snapshot.
+        let ending = negotiation.leaving.len() == cx.job.assignment.by_rank.len();
+        let is_last = ending || self.admission.is_stopping() || step.cursor.is_exhausted(cx.job.pace);
+        if self.snapshots.await_kept(cx, &step, is_last) {
             return None;
         }
         if self.snapshots.needs_remaining_room(cx) {
@@ -183,8 +187,6 @@ impl Leader {
             self.snapshots.order_repair(cx, protection);
             return None;
         }
-        // When all leave together they stay members, to save the last snapshot.
-        let ending = negotiation.leaving.len() == cx.job.assignment.by_rank.len();
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         if !ending && let Some(first) = negotiation.leaving.first() {
             let (count, first) = (negotiation.leaving.len(), cx.job.membership.whereabouts(*first));

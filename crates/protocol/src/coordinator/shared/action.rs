@@ -33,9 +33,6 @@ pub struct Config {
     /// `--keep-every` and `--keep-last`. Without a flag, the job's saved policy stays.
     pub keep_every: Option<u64>,
     pub keep_last: Option<u32>,
-    /// Lets a fleet without a store commit by snapshot. It is off because the rules for copies between disks need a log.
-    /// Only the model checker sets it, since its world has no store. See journal/commits-by-snapshot.md.
-    pub allows_snapshots_on_disks: bool,
     /// The least time to wait for a silent or late member.
     pub patience: Option<Duration>,
     /// The URL of the store, with its options.
@@ -70,7 +67,10 @@ pub enum Action {
     Read {
         from: u64,
     },
-    Pulse,
+    /// Shows standbys that the leader is alive. If it lacks hosts, a standby that hears one takes over all the same.
+    Pulse {
+        lacks_hosts: bool,
+    },
     /// Try once to learn for how long the ledger has run without being restored, then call
     /// [`crate::coordinator::Coordinator::handle_uptime`]. The answer may understate that, and is the default after a failure.
     ReadUptime,
@@ -159,6 +159,8 @@ pub struct Page {
     /// The hash of each item's bytes. Another release may have written them, so they can't be derived from the item.
     pub marks: Vec<u64>,
     pub pulse: u64,
+    /// What the last [`Action::Pulse`] said.
+    pub leader_lacks_hosts: bool,
 }
 
 impl Page {

@@ -124,8 +124,10 @@ impl Deleter {
         self.has_snapshot = true;
         cx.room.handle_committed(snapshot.bytes);
         let read = Holds::being_read(cx);
+        let unheld = Holds::follow_log(cx, before);
         let mut snapshots = cx.holds.handle_replaced(before.snapshot.clone(), &committed, &read);
         snapshots.extend_from_slice(cx.holds.replaced());
+        snapshots.extend(before.kept.iter().filter(|kept| committed.kept.with_id(kept.id).is_none()).cloned());
         // Disks are trimmed by step, which would keep these for as long as the hold lasts.
         let skipped =
             Vec::from_iter(cx.holds.skipped().into_iter().filter(|id| !self.wanted(cx, &[]).is_on_disks(*id)));
@@ -133,6 +135,7 @@ impl Deleter {
             cx.send_to_all(ToHost::DiscardSnapshots(skipped));
         }
         self.set_fallback(cx, Fallback::Previous { record: Box::new(before.clone()), snapshots });
+        self.delete(cx, unheld.iter().flat_map(parts), &[]);
         cx.room.handle_snapshot();
     }
 

@@ -1,0 +1,228 @@
+"""Jobs for what is saved behind the steps: kept steps that are still being written, commits by snapshot on disks, budgets and notices.
+
+As in paths.py, a job counts only if its record has a sign of each path in its `takes`.
+"""
+
+import contextlib
+import shutil
+import signal
+import threading
+import time
+from pathlib import Path
+from time import monotonic as now
+
+import paths
+from faults import PATIENCE_S
+from fleet import change_disks, shell, start, until
+from jobs import PATIENT, unless_control
+
+UNWRITTEN = "steps after a kept step that is not yet written"
+
+SLOW_DISK = r"""
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+/* While that file exists, large writes take turns at 4 MB/s. */
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    static int is_busy;
+    if (count >= 65536 && !access(getenv("SLOW_DISK"), F_OK)) {
+        while (__atomic_exchange_n(&is_busy, 1, __ATOMIC_ACQUIRE)) usleep(500);
+        usleep(count / 4);
+        __atomic_store_n(&is_busy, 0, __ATOMIC_RELEASE);
+    }
+    return syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+"""
+
+
+# Kept steps
+
+
+@contextlib.contextmanager
+def unwritten_kept_step(job):
+    """The store is silent from just before a kept step, and the job has had time to go beyond that step."""
+    every = job.settings["keeps"][0]
+    kept = (job.step("apply") // every + 2) * every
+    job.order(hold=kept - 2)
+    job.need(lambda: job.status().get("committed") == kept - 2, "the step before a kept one")
+    with job.paused(job.s3):
+        job.order()
+        if until(lambda: job.step("apply") > kept + 3, 5):
+            job.note("path", name=UNWRITTEN)
+        yield
+
+
+def kept_step_is_unwritten(job):
+    """Machines are lost while a kept step is only in the hosts' memory. In the end every kept step must be there."""
+    pick, hosts = job.chance.sample, job.hosts
+    job.begin()
+    faults = [
+        lambda: job.killed(job.coordinators, "empty"),
+        lambda: job.killed(pick(hosts, 2), "empty"),
+        lambda: job.killed(job.coordinators + pick(hosts, 2)),
+        lambda: job.killed(job.coordinators + hosts, "empty", hosts),
+        lambda: job.killed(pick(hosts, len(hosts) - 1), "empty"),
+        lambda: job.paused(pick(hosts, len(hosts) - 1)),
+        lambda: job.leaving(job.chance.choice(hosts), "notice"),
+    ]
+    for make_fault in pick(faults, len(faults)):
+        with contextlib.ExitStack() as fault:
+            with unwritten_kept_step(job):
+                text = fault.enter_context(unless_control(job, make_fault()))
+            time.sleep(8)
+        job.is_whole("D108", f"{text}, while a kept step was being written")
+    job.end()
+
+
+def kept_steps_on_a_slow_store(job):
+    """A campaign in which some kept step is nearly always being written."""
+    with job.throttled(job.s3[0], 40):
+        job.campaign(now() + 120)
+
+
+def kept_steps_move(job):
+    """The job moves to another store, to the disks and back, each time amid a kill and a join. The old place is destroyed."""
+    *members, joiner = job.hosts
+    job.begin(members)
+    job.need(lambda: len(job.status().get("kept", ())) >= 5, "five kept steps")
+    for new in f"{job.store}.second", None, f"{job.store}.third":
+        line, old = f"store {new or '--none'}", job.store
+        joiner.start()
+        job.instep(line, job.chance.choice([0.05, 0.2, 0.5]))
+        with unless_control(job, job.killed(job.chance.choice([members[:1], job.coordinators]))):
+            pass
+        if until(lambda: "a coordinator with the job's store" in job.reason(), 5):
+            with job.killed(job.coordinators):
+                job.store = new
+        job.expect("D61 D108", job.insist(line), f"`instep {line}` fails after it was interrupted", fatal=True)
+        with job.killed(job.nodes, "empty", job.nodes if new else members[1:2]) as text:
+            job.store = new
+            if old:
+                shutil.rmtree(old.removeprefix("file://"))
+        job.is_whole("D61 D108", f"`instep {line}`, and {text}")
+        job.await_protection()
+        job.lose([joiner])
+        change_disks([joiner], "empty")
+    joiner.start()
+    job.end()
+
+
+# Commits by snapshot, without a store
+
+
+def switches_on_disks(job):
+    """The disks are slow and quick in turns. Soon after each switch comes a blackout, or a loss of a disk, or both."""
+    slow, library = job.folder / "slow", job.folder / "slow.so"
+    shell(f"cc -shared -fPIC -xc - -o {library}", SLOW_DISK)
+    for host in job.hosts:
+        host.wrapper = f"env LD_PRELOAD={library} SLOW_DISK={slow}"
+    job.begin()
+    for is_blackout, lost in (True, 1), (False, 1), (True, 0):
+        for way in "snapshots", "log":
+            slow.touch() if way == "snapshots" else slow.unlink()
+            is_switched = until(lambda way=way: job.saved_by() == way, 3 * PATIENCE_S)
+            job.expect("D93", is_switched, f"`--save auto` did not switch to {way} in {3 * PATIENCE_S} s", True)
+            time.sleep(job.chance.choice([0, 0.3, 1, 3]))
+            job.await_protection()
+            losers = job.chance.sample(job.hosts, lost)
+            with unless_control(job, job.killed(job.nodes if is_blackout else losers, "empty", losers)) as text:
+                pass
+            job.is_whole("D92 D34 D45", f"a switch to {way}, and {text}")
+            until(lambda way=way: job.saved_by() == way, PATIENCE_S)
+    job.end()
+
+
+def successors_take_over(job):
+    """All members get a notice as new hosts start, and are taken with their disks once they have exited."""
+    old, new = job.hosts[:3], job.hosts[3:]
+    job.begin(old)
+    for delay in 0, 3, 0.5:
+        for host in old:
+            (job.folder / f"{host}.notice").touch()
+        job.note("fault", text=f"the notice of {old}")
+        time.sleep(delay)
+        start(new)
+        job.await_exit("D56 D89 D99", old, "a notice to all")
+        job.note("path", name=paths.NOTICE)
+        for host in old:
+            (job.folder / f"{host}.notice").unlink()
+        change_disks(old, "empty")
+        job.is_whole("D89 D92", "a notice to all members", new)
+        job.await_protection()
+        old, new = new, old
+    start(new)
+    job.end()
+
+
+# Memory
+
+
+def shared_memory(host):
+    """The bytes in the files in memory that a host has open, which its workers' are among."""
+    files = {}
+    with contextlib.suppress(OSError, AttributeError):
+        for descriptor in Path(f"/proc/{host.process.pid}/fd").iterdir():
+            if "memfd:" in str(descriptor.readlink()):
+                file = descriptor.stat()
+                files[file.st_ino] = file
+    return sum(file.st_blocks * 512 for file in files.values())
+
+
+def tight_memory(job):
+    """Workers, hosts and the leader are killed, and the store stalls, while each host has little more than the least."""
+    used = []
+
+    def measure():
+        while not job.over.wait(0.05):
+            used.extend(map(shared_memory, job.hosts))
+
+    threading.Thread(target=measure, daemon=True).start()
+    job.begin(awkward=True)
+    for host in job.hosts:
+        job.one_fault("D94", lambda host=host: job.worker_hit(host, signal.SIGKILL))
+        job.one_fault("D94", lambda host=host: job.killed([host], "empty"), goes_on=False)
+        job.one_fault("D94", lambda host=host: job.paused(job.s3 or job.others(host)), goes_on=False)
+        job.one_fault("D94", lambda: job.killed(job.chance.choice([job.coordinators, job.nodes])), goes_on=False)
+    with job.paused(job.s3 or job.hosts[:1]):
+        time.sleep(8)
+    job.end()
+    job.expect("D94", 20e6 < max(used) <= 85e6, f"a host with `--memory 85MB` used {max(used)} bytes")
+
+
+# Notices
+
+
+def needed_member_hangs(job):
+    """A member that the job can't do without is deadlocked, and its host gets a notice. A new host takes its place."""
+    hung, other, new = job.hosts
+    job.begin([hung, other])
+    if not job.control:
+        job.order(deadlock=job.worker(hung)["by"])
+    time.sleep(1)
+    (job.folder / f"{hung}.notice").touch()
+    job.note("fault", text=f"the notice of {hung}")
+    job.await_exit("D115", [hung], "its notice", 25, any_code=True)
+    new.start()
+    job.is_whole("D115 D28", "the notice of a hung member", [other, new])
+
+
+def plan():
+    snapshots, notices = "--save snapshots", ["--notices file:{0.disk}.notice"]
+    on_disks = dict(hosts=5, flags=snapshots, own_flags=notices, takes=[paths.BY_SNAPSHOT])
+    short = {
+        kept_step_is_unwritten: dict(hosts=5, store="s3", size=1_000_000, keeps=(30, 500), takes=[UNWRITTEN, paths.KEPT]),
+        kept_steps_on_a_slow_store: dict(hosts=4, store="s3", size=1_000_000, sent=3_000, flags="--save log")
+        | dict(keeps=(40, 500), takes=[paths.KEPT]),
+        kept_steps_move: dict(hosts=4, store="file", size=1_000_000, keeps=(20, 500), takes=[paths.KEPT]),
+        switches_on_disks: dict(hosts=4, size=300_000, sent=300_000, compute=0.08, flags=PATIENT)
+        | dict(takes=[paths.TO_SNAPSHOTS, paths.TO_THE_LOG, paths.BY_SNAPSHOT]),
+        successors_take_over: dict(on_disks, hosts=6, takes=[paths.BY_SNAPSHOT, paths.NOTICE]),
+        needed_member_hangs: dict(hosts=3, store="file", flags="--min-workers 2", own_flags=notices),
+    }
+    campaigns = {"by_snapshot_without_a_store": (dict(on_disks, each=2, keeps=(100, 5)), 0.4)}
+    tight, variants = dict(hosts=3, each=2, size=3_000_000, sent=1_000_000, compute=0.1, own_flags=["--memory 85MB"]), {}
+    for name, layout in ("", dict(store="s3")), ("_by_snapshot", dict(store="s3", flags=snapshots)), ("_on_disks", {}):
+        variants[f"tight_memory{name}"] = tight | layout, tight_memory
+    return {job.__name__: (layout, job) for job, layout in short.items()} | campaigns | variants
