@@ -9,7 +9,7 @@ import struct
 
 from .tap import split
 
-VERSION = 6
+VERSION = 7
 _GREETING_BYTES = 42
 _PROOF_BYTES = 32
 
