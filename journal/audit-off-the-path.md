@@ -17,7 +17,7 @@ The switches are in 84061433 and d82b1653, which are merged without their change
 | Go on at once, and have one member replay in the rare case: the *deferred audit* | 319.9 | 322.6 | 386 | | Built in 9c2f5e5a, and removed. See below. |
 | Every member hashes a small state whole, on three threads | 402.8 | | | | The caller waits for threads that wait for a core. |
 | The same on one thread | 343.3 | | 425, with a limit of 128 MiB | | Slower than 759261fb. It would have cost six points of goodput. |
-| Wait for a hash of every block | | | 440 | 403 | **Kept above 512 MiB, and on a device.** |
+| Wait for a hash of every block | | | 440 | 403 | **Kept for large states.** |
 | **The first member of each host to end `apply` hashes a small state whole** | | 324.5 | | 400, with a limit of 128 MiB | **Chosen.** The limit stays at 32 MiB. |
 | Hash on another thread, behind the loop | | | | | It would race with the loop, whose changes are what the hash is to find. |
 | Believe the survivors if a block has no hash | | | | | A change by the loops would get into the model unseen. |
@@ -47,32 +47,34 @@ A worker whose last hash took over 0.4 ms tells its agent that it has submitted 
 That could gain 0.7 ms in medium.toml, which our runs can't resolve (389 ms without, 387 to 393 with). At 15.8 GB that hash takes about 23 ms, by arithmetic.
 
 ## What it costs
-Against the deferred audit, about 2 ms of the main job's step, and about 15 ms of medium.toml's. So for a large state **the audit was on the path again,** until the next section.
+Against the deferred audit, about 2 ms of the main job's step, and about 15 ms of medium.toml's. So for a large state **the audit is on the path again.**
 The stand-ins share cores, and end `apply` tens of milliseconds apart: medium.toml's last worker spends 53 ms between `apply` and its step. But the workers then submit at different times, and the last round takes 38 ms in place of 64.
 With equal `apply` times the wait is one round trip to the leader, which we have not timed.
 
-## Hashing while waiting
-This came later, for medium.toml's 53 ms. A member with a state of 32 to 512 MiB now hashes the rest of it while it waits, on up to eight threads, and stops when the leader's sum arrives.
-The first to finish sends its hash, and the leader passes that on as the sum. So one member hashes the whole state, and those that end `apply` later wait for nothing. The shares still replace that hash when they are in.
-A member with a small state stops in the same way, once another on its host has finished.
+## Hashing while waiting, which was reverted
+This came later, for medium.toml's 53 ms. In 71e9ccda, a member with a state of 32 to 512 MiB hashed the rest of it while it waited, on up to eight threads. The first to finish sent its hash, and the leader passed that on as the sum.
+So one member hashed the whole state, and those that ended `apply` later waited for nothing. Two parts of it stay. A member stops hashing a small state once another on its host has finished, and a whole hash reuses that of the share.
 
 These are single runs of 9 or 10 s on a quiet Zen 3 with 32 cores, in one sitting. The switches are in 358843f9, which is merged without its changes.
 
 | | median step, ms | the slowest worker's wait, ms | whole hashes in a step |
 | --- | --- | --- | --- |
 | medium.toml, waiting | 405.2, 405.0 | 51.5 | 0 |
-| **hashing while waiting** | 391.0, 386.3 | 29.4 | 1 |
+| hashing while waiting | 391.0, 386.3 | 29.4 | 1 |
 | no wait and no whole hash, which is unsafe, as a bound | 384.9 | 3.6 | 0 |
 | the main job, as before | 326.3 | 7.2 | 118 |
 | **with hashes that stop** | 322.6 | 6.5 | 36 |
 | with one whole hash for the fleet, which the leader passes on | 332.4 | 1.9 | 3 |
 | no whole hash and no fingerprint, as a bound | 321.5 | 0.3 | 0 |
 
-So the step is now within 1 to 6 ms of its bound in medium.toml, and 1 ms in the main job. The wait that remains costs so little because it spreads the submissions, and the last round is then shorter.
+So it came within 1 to 6 ms of the bound in medium.toml. The whole wait costs only 20 ms, because it spreads the submissions, and the last round is then shorter.
 The main job's runs were disturbed by other tenants, so its 4 ms are not established. The count of hashes is. We did not trace why one hash for the fleet was slower.
 
-The price is [one more way to a needless error](bugs/drift-taken-for-a-change.md). The limit of 512 MiB is by arithmetic, and was not timed: beyond it, every waiting member would take memory bandwidth from those that are still in `apply`.
-The random sweeps have no state of this size. With their large state changed to it by hand, 600 seeds of 12 to 16 hosts passed.
+**It lost on safety, and 67b6a10a reverts it.** If the first member has drifted, its hash speaks for every block. An independent check broke it twice on real processes, each time with the hashers of a block lost.
+Healthy survivors got the error for a changed state. And a loop's change that equals the drift was committed, which is a wrong model. Both jobs hold after the revert. It was on the main branch for about a minute.
+
+We had seen the first in a script, and had wrongly accepted it as rare: a lone report of a share has the same weakness, but only for that share. Our scripts, and 600 seeds with such a state, missed the second.
+Passing on only a hash that two members have would close both, and keep most of the gain. It needs a new field in a message, and **was not built.**
 
 ## Why some wait must stay
 We looked for a design in which no member waits at all, no healthy survivor replays, and every change is still found. There is none for a runtime that only reads the state.
