@@ -15,7 +15,7 @@ from pathlib import Path
 INSTEP = Path(sys.executable).with_name("instep")
 WORKLOAD = Path(__file__).parents[2] / "workloads" / "slow-store.toml"
 UNLIMITED = ["--set", "fleet.store_mb_s=[0,0]"]
-NO_STORE = [*UNLIMITED, "--set", "fleet.store=false"]
+NO_STORE = ["--set", "fleet.store=false"]
 CASES = {
     "fast store": UNLIMITED,
     "fast, keeping every 20th": [*UNLIMITED, "--coordinator-flags", "--keep-every 20 --keep-last 2"],
@@ -38,10 +38,13 @@ def main(seconds: str = "45", word: str = "") -> None:
         drills, slow_disk = [], {"LD_PRELOAD": f"{folder}/slow.so", "SLOW_MB": SLOW_DISK_MB_S}
         source = Path(__file__).with_name("slow_disk.c")
         subprocess.run(["cc", "-shared", "-fPIC", source, "-o", slow_disk["LD_PRELOAD"]], check=True)
+        on_disks = Path(folder, "on-disks.toml")
+        on_disks.write_text(WORKLOAD.read_text().replace("store_mb_s", "# store_mb_s"))
         for index, (name, flags) in enumerate(cases.items()):
             share = ",".join(map(str, cores[index :: len(cases)][: len(cores) // len(cases)] or cores))
             env = os.environ | (slow_disk if name.startswith("slow disks") else {})
-            drill = [INSTEP, "drill", WORKLOAD, "--set", f"duration_s={seconds}", "--out", f"{folder}/{index}", *flags]
+            workload = on_disks if "disks" in name else WORKLOAD
+            drill = [INSTEP, "drill", workload, "--set", f"duration_s={seconds}", "--out", f"{folder}/{index}", *flags]
             drills.append(subprocess.Popen(["taskset", "-c", share, *drill], stdout=subprocess.DEVNULL, env=env))
         codes = [drill.wait() for drill in drills]
         for index, name in enumerate(cases):
