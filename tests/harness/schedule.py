@@ -1,10 +1,7 @@
 """A pytest plugin that decides in which order, and on which cores, tests run. journal/test-time.md has the figures."""
 
-import fcntl
-import itertools
 import json
 import os
-import time
 import zlib
 from collections import Counter
 from pathlib import Path
@@ -58,25 +55,6 @@ def pytest_collection_modifyitems(config, items):
 def shares_a_fixture(item) -> bool:
     """Such tests go to one worker, since each worker would set the fixture up again."""
     return any(definitions[-1].scope == "module" for definitions in item._fixtureinfo.name2fixturedefs.values())
-
-
-@pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_protocol(item):
-    """At most one test with PyTorch runs for each core, since each of its workers computes for seconds to start.
-
-    This is the outermost hook, so the wait is not part of the test's timeout.
-    """
-    if not hasattr(item.config, "workerinput") or "torch" not in item.path.read_text():
-        return (yield)
-    cores = os.sched_getaffinity(0)
-    for core in itertools.cycle(cores):
-        with open(Path(item.config.option.basetemp).parent / f"core-{core}.lock", "w") as file:
-            try:
-                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                time.sleep(0.05 / len(cores))
-            else:
-                return (yield)
 
 
 class DurationRecorder:
