@@ -8,10 +8,10 @@ export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 # The tests start thousands of interpreters, and each would compile the package and its test again.
 unexport PYTHONDONTWRITEBYTECODE
 
-# The average test keeps under half of a core busy, and one with PyTorch takes 3 GiB. See journal/test-time.md.
+# The average test keeps half of a core busy, and one with PyTorch takes 3 GiB. See journal/test-time.md.
 CORES := $(shell nproc)
 MEMORY_GIB := $(shell awk '/^MemTotal/ { print int($$2 / 2^20) }' /proc/meminfo)
-TEST_JOBS ?= $(shell printf '%s\n' $$(( $(CORES) < 4 ? 5 : $(CORES) + 1 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
+TEST_JOBS ?= $(shell printf '%s\n' $$(( $(CORES) + 1 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
 OWN_CORES_JOBS ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 8 )))
 SCENARIO_JOBS ?= $(shell echo $$(( $(CORES) < 17 ? ($(CORES) + 3) / 4 : 5 )))
 

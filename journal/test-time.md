@@ -60,4 +60,26 @@ That run used 255 minutes of processor time, builds included.
 **It took 97 minutes, and so misses the limit of 90 even without its builds.** The shared stage took 74 minutes, `own_cores` 17 and `alone` 4. It used 141 minutes of processor time, and at most 8.4 GB.
 
 Two tests failed. The sample of 4,000 seeds lacked one rare event that its test demands, so the sample is now the same on any machine, which adds about nine minutes on two cores.
-`test_each_habit_trains_as_in_plain_pytorch_through_restarts_and_a_join` failed because its joiner applied no step, probably since the job ended first. That has not been mended.
+`test_each_habit_trains_as_in_plain_pytorch_through_restarts_and_a_join` failed because its joiner applied no step, probably since the job ended first. Its member now waits longer for the joiner.
+
+### Tries at a shorter run
+The stage of 74 minutes had left so much time idle that the simulator's tests ended within it, at the lowest priority. So more tests at a time looked like the cure.
+Each try had priority on two cores of a machine whose load was 75 to 350. That is a poor stand-in for a small machine: in one sample of ten seconds the tests got only about 1.4 cores. None was run to its end.
+
+| try | commit | result |
+| --- | --- | --- |
+| Five tests at a time | efd9528e | A PyTorch worker took up to a minute to start. One of the first 22 tests failed for that. |
+| Four, with at most one PyTorch test for each core; the shared stage alone | a draft of 8d9c83d1 | None of 669 tests failed. They have 43% of the stage's processor time and took 29 minutes, which makes about 67 for the stage. |
+| The same in `make test`, beside the simulator | 91ffad0d | Three of the first 45 tests failed. Workers took 50 to 100 s to start in the two whose logs were read. |
+
+Both were taken back, and three tests run at a time again. **So `make test` has still not been shown to pass on two cores within 90 minutes.**
+
+Scheduling alone can't be enough. The tests need about 160 minutes of processor time, which is 80 on two cores before any build. On 32 loaded cores the shared stage took 6,700 s of it, half in the files that use PyTorch.
+Python had 73% of the samples on two cores, and most of that was in processes that lived for under 10 s of processor time.
+
+| what could be saved | measured | verdict |
+| --- | --- | --- |
+| Compiling the package and the test in every worker, where `PYTHONDONTWRITEBYTECODE` is set | The parser shows in the profile. The gain is within the noise of 0.1 s a worker. | The Makefile unsets it. |
+| The garbage collector, with a threshold of 50,000 in workers | A PyTorch worker's start and exit take 3.6 to 4.8 s in place of 4.9 to 5.6. | Not taken. The adapter hooks into collections, so the tests would cover less. |
+| The collector off during the import only | 4.2 to 5.4 s | Too little. |
+| A quicker simulator | Its profile is flat, with 6% in the largest function, and another allocator gained nothing. | |
