@@ -21,13 +21,28 @@ Only moving `next` would allow a single range, right at the cursor. Samples that
 Opening a host's directory checksummed all of it, so an export of 2 GiB read 6 GiB ([streaming-export.md](streaming-export.md)). Both commands now follow the headers alone, since each slice is verified when it is read.
 A damaged header hides the pieces behind it, so if a slice is missing, the directories are read in full and the command tries again.
 
-`benchmarks/saving/large_state.py` with a state of 4 GB, on a quiet machine with 32 cores, in two runs. The page cache was not dropped, and 15.8 GB was not run.
+`benchmarks/saving/large_state.py` with a state of 4 GB, on a quiet machine with 32 cores, in two runs. The page cache was not dropped.
 
 | | seconds | peak memory, MiB |
 | --- | --- | --- |
 | export | 1.5, 1.4 | 193 |
 | fork | 3.0, 2.6 | 182 |
 | `cat` into `dd`, with a sync | 6.6, 7.0 | 41 |
+
+With 15.8 GB, in one run of a8f1f2e8 on such a machine. Each source was first dropped from the page cache. The store is the tests' S3 server, on the same disk.
+
+| | seconds | CPU, s | peak memory, MiB |
+| --- | --- | --- | --- |
+| `cp` and `sync` | 24.1 | 5.8 | 42 |
+| fork, disk to disk | 30.4 | 12.8 | 165 |
+| export of that fork, with every byte compared | 25.2 | 17.6 | 193 |
+| fork, disk to S3 | 24.4 | 31.2 | 168 |
+| fork, S3 to S3 | 123.1 | 74.4 | 189 |
+| export from S3 | did not end within the run's 380 s | | |
+
+So **no byte in the store was compared at this size,** and the plain copies with `curl` did not run. An earlier run was lost to a limit of 200 s.
+The server's reads are probably what is slow: the machine used 1,405 s of CPU, and the commands above 142 s. At 0.2 GB, with an unoptimized server on a loaded machine, the export took 2.1 s and `curl` 1.8 s. That was not profiled.
+The fork to a disk takes 26% longer than `cp`. It waits until each slice is synced, where `cp` syncs once, but that was not shown to be the cause, and nothing was tried against it.
 
 ## Starting from a checkpoint
 The program loads its checkpoint as it always has, and gives `join` the two numbers that the state doesn't hold: `start_step` and `start_cursor`. The founder's snapshot is then of that step. A job that exists ignores both, so a restart needs no other program.

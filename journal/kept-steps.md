@@ -37,6 +37,13 @@ A missed step loses no training: the way back is one interval longer. So that is
 - **A step is missed** if, for 5 s, some slice has no holder that is heard, while the later steps do. With `--copies 3` that takes three hosts at once, within the seconds of the write. The commit record lists it until it would have been deleted, and `status`, the log, `export` and `fork` say so. It displaces no older step.
 - **Still waiting:** a step that ends with `commit`, the next kept step and the job's last step, since each needs a commit or a snapshot at once. So does a fleet without a store.
 
+**The gain.** `benchmarks/saving/slow_store.py 30` on a8f1f2e8, in one run on a quiet machine with 32 cores. The first design was not run beside it, so its 48% is an earlier figure.
+
+| store | mean step, ms: plain; keeping every 20th | longest step, ms | median commit lag, s |
+| --- | --- | --- | --- |
+| fast | 382.3; 389.6 | 587; 880 | 0.35; 0.37 |
+| slow, committed by snapshot | 368.8; 369.3 | 466; 557 | 4.8; 7.2 |
+
 **What failed.** With a notice to every host, the last step waited for the kept one, and was aborted after 3 s as a step that can't be saved. The first design had the same rule. It now gets 12 s while the snapshot is not failing.
 
 ## Repair
@@ -58,6 +65,15 @@ A host that starts reads only the headers of older kept steps. `instep recover` 
 | `kept` 3002806 | [Fixed since](bugs/hosts-linger-once-for-each-leader.md). A finished job's last snapshot has an object that gives errors for ever. The hosts put it back in vain, and their wait before they exit runs past the oracle's deadline. The trace shows no rule of kept steps at work, but the case was not reproduced without them. |
 
 Later sweeps had 4,000 seeds of `kept` without a failure, and two in 4,000 of `kept,snapshots`. In both, the oracle took a joiner's frozen state for the snapshot of the same step. After that fix, 3,000 further seeds passed.
+
+Since steps overtake a kept one, 39,000 seeds from 7,000,000 on have run on five commits, and 15,000 of them on a8f1f2e8. Hosts wrote 6,089 slices again from memory. 138 steps were missed, each after faults on every holder of a slice, as the oracle demands.
+`--always kept` hardly reaches that path, since its faults come too fast. `--always overtaking` has a slow store, and more time between faults. Four seeds failed.
+
+| seed | cause |
+| --- | --- |
+| `kept,snapshots,huge-state` 7103190 | Fixed. A move to no store copied only four parts at a time while the steps waited, and said that it waited for "0 more objects". It now copies 32 then. |
+| `overtaking,ending` 7302393 | Fixed. A displaced step was deleted only after the next listing, which a slow store made late. |
+| `overtaking` 7300639; `overtaking,ending` 7414144 | [Open](bugs/open-seeds-of-the-overtaking-sweep.md). Both are waits in recovery. |
 
 ## What is left
 The scrub lists the whole store every two seconds, and a new leader commits nothing before its first listing. Each kept step of 15.8 GB adds 942 objects, or one more page of an S3 listing. A folder of their own would end that.

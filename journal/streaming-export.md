@@ -18,4 +18,4 @@ Measured on a state of 2 GiB, a third of it the model, from a directory store on
 Mapping each slice afresh gave 146 MiB for 2.83 s, and was rejected. Those are single runs.
 
 **What is left.** With `--dir`, opening a directory checksums every piece in it first, so that export read 6,162 MiB. Reads are checked again anyway, so a scan of the headers alone would do.
-A state of 15.8 GB, a real disk and S3 were not measured.
+[forks.md](forks.md) has the figures for 15.8 GB.
