@@ -160,14 +160,18 @@ fn a_host_that_can_fetch_no_copy_saves_snapshots_from_its_own_memory_once_it_is_
 /// See journal/bugs/newcomer-that-fetches-no-copy.md.
 #[test]
 fn the_step_that_admits_a_host_which_can_fetch_no_copy_is_committed() {
-    Setup { hosts: 2, spares: 1, state_bytes: 64, steady: true, ..Setup::default() }.play(|job| {
-        job.run_for(secs(3));
-        job.run_into_next_step();
-        job.lose_copies_towards(2);
-        job.command(Command::Resize { min_workers: None, max_workers: Some(3) });
-        job.run_until("the spare is a member", |job| job.ledger().membership.len() == 3);
-        let step = job.ledger().agreed.0;
-        job.expect_within(secs(13), "the step is committed", |job| job.committed() >= step);
-        job.settle();
-    });
+    Setup { hosts: 2, spares: 1, state_bytes: 64, drops_one_in: Some(1), steady: true, ..Setup::default() }.play(
+        |job| {
+            job.run_for(secs(3));
+            job.run_into_next_step();
+            job.lose_copies_towards(2);
+            job.command(Command::Resize { min_workers: None, max_workers: Some(3) });
+            job.run_until("the spare is a member", |job| job.ledger().membership.len() == 3);
+            // It gets the step neither from the members nor for its worker, or it would write the copy from its memory.
+            job.hold(|request| matches!(request, Request::Fetch { host: 2 }));
+            let step = job.ledger().agreed.0;
+            job.expect_within(secs(13), "the step is committed", |job| job.committed() >= step);
+            job.settle();
+        },
+    );
 }

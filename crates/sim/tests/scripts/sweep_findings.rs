@@ -247,6 +247,9 @@ fn a_step_that_a_rival_has_agreed_is_committed_in_the_jobs_first_store_only_once
         job.start_coordinator(0);
         job.run_until("a term begins in the store", |job| !job.ledger().commit.is_closing);
         assert_eq!(job.ledger().agreed, step);
+        // The oracle takes the step for saved by the rival's record.
+        job.run_until("the store's record has the step", |job| job.ledger().commit.step == step);
+        assert!(job.ledger().commit.needed().all(|piece| job.store().objects.contains_key(&piece.object)));
         job.settle();
     });
 }
