@@ -43,7 +43,7 @@ Only the third row was reproduced by itself. The others were found by reading, a
 | Shrink the window while a worker catches up, and have its download wait for that | The commit that would empty the window may need that very worker. |
 | Refuse allocations at the limit | Every caller would need a way to wait, with the same risk. |
 
-Only the first was built. At a tenth of the size each host peaked at 8.0 G of its 13 G, and at the whole size at 8.0, 7.0 and 7.0. So those runs would have kept to the old amount too.
+Only the first was built. At a tenth of the size each host peaked at 8.0 G of its 13 G, and at the whole size at 8.0, 7.0 and 7.0. So those runs would have kept to the old amount too. In a second run at the whole size they took 7.1, 7.0 and 8.0.
 
 **An agent's private memory** is outside `--memory`, and doesn't grow with the model: at most 0.55 GB at 4% of the size, 0.62 at a tenth and 0.68 at the whole, on 32 cores.
 

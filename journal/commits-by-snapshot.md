@@ -42,6 +42,7 @@ We read that cause from the trace and the code, and did not time the change by i
 | check | result |
 | --- | --- |
 | `--always disk-snapshots`, also with `--everyday`, `ending,frozen-states` or `kept`: 49,000 seeds, up to 1bc139d8 | No step was lost. In two, a learner never asked for a frozen state while a spare on its host followed the job, which can happen with a store too. One was an error of the oracle. Both are fixed. |
+| The same after those fixes: 16,000 seeds | None failed. |
 | The simulator's scripts | Disks with a third of the log's rate: 80 and 77 steps in place of 77 and 78. Both switches; a blackout with a lost disk; every host replaced in turn. |
 | The model checker | Its world never had a store, so its scenarios `by_snapshots_*` already covered this. |
 | Real processes | A drill with both switches and a lost host. A kill of all hosts with a lost disk. |
@@ -65,4 +66,4 @@ So the worst lag belongs to the switch. After it, the trace gives lags of 5.7 to
 | 0e6b2f06: order the next snapshot at once, and not with the next step | 8.6 | 6.9 |
 | 54f9235a: begin no segment before the last slow one is judged | 8.2, 8.1, 8.5 | |
 
-Both are reverted. The first takes an older step, which cancels its gain. The second lowered the median from 5.0 to 4.6 s but not the worst, against our guess. Switching after one slow segment would take an outage for slowness, and two snapshots at once would need a third copy of the state. Neither was built.
+Both are reverted. The first takes an older step, which cancels its gain. The second did not lower the worst either, against our guess. Switching after one slow segment would take an outage for slowness, and two snapshots at once would need a third copy of the state. Neither was built.

@@ -4,7 +4,7 @@
 Does a job of 5.26 GB a step and 15.8 GB of state stay right, and within its budgets, on several hosts with a store? `benchmarks/full_size --hosts 2 --workers 1 --compute-s 4` takes 30 steps, loses a host with its disk,
 adds a new one, kills everything, and compares every element with a value that is worked out from the sample numbers alone.
 
-**It does:** see [the runs that finished](#the-runs-that-finished). Its pace is set by the disk.
+[One run has finished](#the-run-that-finished), right and within its budgets, at a pace that the disk set. **In the next, on the final code, [the joiner stayed out](bugs/joiner-stays-out-at-the-real-size.md).**
 
 ## What rehearsals showed
 At 4% of the size the whole scenario runs in a minute, and every element was right each time. The hosts exceeded `--memory` by up to a third:
@@ -59,9 +59,9 @@ The job got about 0.8. The machine's own host was busy during the last two runs.
 
 We guessed that the next try would need 160 GB of memory, which was wrong. At 4% of the size, both of today's rehearsals had every element right.
 
-## The runs that finished
+## The run that finished
 After [the budget's repair](budgets.md#making-the-bound-true), a rehearsal at a tenth of the size passed on a loaded machine, with a disk of 7.6 GB. Each host peaked at 4.21 GB, and an agent's private memory stayed at 0.6 GB.
-We predicted the full run from that, and its time from the run before. The machines were quiet, with 32 cores, 128 GiB and 77 GiB of free disk.
+We predicted the full run from that, and its time from the run before. The machine was quiet, with 32 cores, 128 GiB and 77 GiB of free disk.
 
 | | predicted | 1bc139d8 |
 | --- | --- | --- |
