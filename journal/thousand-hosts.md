@@ -201,7 +201,7 @@ The questions, none of which one machine can answer, since it has neither a core
 The smallest cluster for 1,000 hosts is again 64 machines with 8 cores, and four for the coordinators and the store.
 The commit b449f488 has the probes and the variables. These machines were the worst so far: in every run one lost 35 to 64% of its processor time, and bare TCP among 1,000 took 199 ms for 128 KiB.
 
-**1. The fall from 0.55 to 0.47 was not the code.** These are median steps of calm runs of 12 s with 1,000 hosts, in turns, in ms:
+**1. The fall from 0.55 to 0.47 was not the plans, and the machines alone can cause more.** These are median steps of calm runs of 12 s with 1,000 hosts, in turns, in ms:
 
 | code | | | | | | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -209,6 +209,8 @@ The commit b449f488 has the probes and the variables. These machines were the wo
 | f3fe8c6f, which had 471 to 510 on the second cluster | 765 | 725 | 654 | | | It is about 200 ms slower here than there. It beat today's code by 12 to 141 ms, but had less stolen time in each pair: 41 to 49% against 53 to 64%. |
 | **today's, with the reverted plans** | 623 | 669 | 664 | 568 | 542 | It won all five pairs, by 109 to 185 ms. So the revert was wrong, and aa06c510 restores them. |
 | today's, with one circle above the second level | 536 | 759 | 528 | | | It saves two hops, and won too. Not taken: its 36 roots would send 1.4 times the bytes of other hosts, which a large step would wait for. |
+
+Three pairs can't rule out that other changes since f3fe8c6f cost some tens of ms.
 
 **2. Traces.** Means on the critical path, in ms, from one run of 30 s at each size with a loss every 4 to 5 s. They are without the restored plans.
 

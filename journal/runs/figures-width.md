@@ -1,55 +1,70 @@
 # The figures of wide fleets
 
 ## Where they come from
-Unless a row says otherwise: the commit 406bb58f, default flags, TLS and a store, on 64 machines with 8 cores, and four more for the coordinators and the store. Their network is a tunnel in user space, and the hypervisor took
-3 to 10% of all processor time, and 14 to 51% of the worst machine's. Runs of wide.toml lasted 45 s at 1,000 hosts and 40 s below, with the seeds 3501 to 3507. So its `pause` never fell due.
+The commit 91ffad0d, with default flags, TLS and a store. Machines with 8 cores ran 16 hosts each, and four more ran the coordinators and the store. Their network is a tunnel in user space.
+Runs of wide.toml lasted 62 s, and those of huge.toml 36 s, with seeds from 3541 to 3572. Each row has all three runs.
 
-**The final commit has not run wide.** 406bb58f had [a change to wide plans](../thousand-hosts.md#the-third-cluster) that 77e80629 took back. The column "before" is of f3fe8c6f, whose plans are the final ones, on other machines of the same kind and in runs of 62 s.
+**These were the slowest machines of six clusters.** The hypervisor took 7 to 12% of the median machine's processor time, and 54 to 67% of the worst one's in the runs of 1,000 hosts.
+Bare TCP among those took 256 to 374 ms for 128 KiB, where it took 107 to 147 on the second and fourth clusters. So the column "before", which is of f3fe8c6f on the second cluster, compares machines more than code.
+[Runs in turns](../thousand-hosts.md#the-fifth-cluster) compare the code.
 
 | what | aim | reached | before | holds? |
 | --- | --- | --- | --- | --- |
-| violations; healthy workers removed; changes of leader | none | none, in eight runs | removals in two of nine | yes |
-| goodput, 256 hosts (two runs) | 0.85 | 0.72, 0.74 | 0.70, 0.64, 0.72 | **no** |
-| goodput, 512 hosts (two runs) | 0.82 | 0.61, 0.50 | 0.63, 0.60, 0.62 | **no** |
-| goodput, 1,000 hosts | 0.78 | 0.47, 0.49, 0.45 | 0.55, 0.56, 0.53 | **no, and worse** |
-| or else: the median step beyond 306 ms, over bare TCP for 128 KiB | 1.3 | 2.1, 1.5; 2.2, 5.1; 2.6, 2.0, 2.1 | 1.1 to 3.7 | **no** |
-| the leader's cores at 1,000 hosts | under 0.3 | 0.30, 0.33, 0.20 | 0.19, 0.33, 0.22 | **in one of three** |
-| its messages in a step | 1,000 | 831, 780, 840 | 754, 735, 826 | yes |
-| handshakes for a loss or a join at 1,000 hosts | under 200 | 15 to 54 | 12 to 54 | yes |
-| a loss's stall, as each run's median, s | 0.5 | 0.87, 0.57, 0.75 | 0.42 | **no** |
-| a join's stall, s | 0.05 | 0.27, 0.44, 0.39 | 0.03 to 0.7 | **not shown** |
-| a cold start of 1,000 hosts | 15 s; 5 epochs | 2.5, 2.8, 4.1, 4.6 s; 1 epoch | 3.3 to 4.9 s | yes |
-| what the store serves for it | 3 states | not measured again | 2.7 at most, on the first cluster | yes, then |
-| waves.toml on one machine: goodput; a group is back | 0.85; 4 s | 0.853; 4.7 s, in [one run](#wavestoml-with-seed-9102) | 0.843; 4.8 s, on an earlier commit | narrowly; **no** |
-| huge.toml with 4,096 workers: the leader's cores | under 1 | not run again | 0.17, on the first cluster | yes, then |
+| wrong results; changes of leader | none | none, in 14 runs | none | yes |
+| healthy workers removed | none | [1, 1 and 10, in three of 14 runs](../bugs/starved-host-removed-from-a-wide-fleet.md) | in two of nine | **no** |
+| goodput, 256 hosts | 0.85 | 0.64, 0.71, 0.58 | 0.70, 0.64, 0.72 | **no** |
+| goodput, 512 hosts | 0.82 | 0.46, 0.39, 0.45 | 0.63, 0.60, 0.62 | **no** |
+| goodput, 1,000 hosts | 0.78 | 0.30, 0.34, 0.39 | 0.55, 0.56, 0.53 | **no** |
+| or else: the median step beyond 306 ms, over bare TCP for the last round | 1.3 | 2.1, 1.7, 2.6; 1.6, 3.2, 2.2; 1.6, 1.9, 1.6 | 1.1 to 3.7 | **no** |
+| the leader's cores at 1,000 hosts | under 0.3 | 0.37, 0.44, 0.24 | 0.19, 0.33, 0.22 | **in one of three** |
+| its messages in a step | 1,000 | 2,123, 2,031, 1,429 | 754, 735, 826 | **no** |
+| handshakes for a loss or a join at 1,000 hosts | under 200 | not told apart from other dials; the busiest second had 194, 158, 201, which fits a survey of lines | 12 to 54 | probably |
+| a loss's stall, as each run's median, s | 0.5 | 0.86, 1.14, 0.68 | 0.42 | **no** |
+| a join's stall, as each run's median, s | 0.05 | 0, 0.05, 0 | | within the noise |
+| a cold start of 1,000 hosts | 15 s; 5 epochs | 4.6, 6.5, 5.3 s; 1 epoch | 3.3 to 4.9 s | yes |
+| what the store read for it, in states | 3 | 2.2, 2.6, 1.8, with some of the run before; 1.2 in the first run | | yes |
+| huge.toml with 4,096 workers: the leader's cores | under 1 | 0.23, 0.23, 0.23 | | yes |
+| waves.toml on one machine: goodput | 0.85 | 0.78, 0.77, 0.83, with 15, 15 and 8% of its time stolen | | **no** |
+| each group is back within, s | 4 | 5.7, 4.9, 3.7 | | **in one of three** |
 
-| hosts | median step, ms | bare TCP for 128 KiB, just after each run | for 256 KiB, the last round of these plans |
-| --- | --- | --- | --- |
-| 256 | 383, 365 | 37, 40 | 35, 43 |
-| 512 | 423, 601 | 54, 58 | 63, 72 |
-| 1,000 | 581, 575, 567 | 107, 137, 126 | 121, 172, not timed |
+| hosts | median step, ms | bare TCP for 256 KiB, about the last round, just after each run | for 128 KiB | the worst machine's stolen time, % |
+| --- | --- | --- | --- | --- |
+| 256 | 450, 404, 493 | 68, 59, 72 | 50, 44, 56 | 33, 19, 41 |
+| 512 | 585, 727, 625 | 177, 131, 145 | 141, 112, 119 | 49, 57, 47 |
+| 1,000 | 951, 807, 719 | 409, 269, 260 | 374, 256, 257 | 67, 60, 54 |
 
-**A real partition** cut 120 of 1,000 hosts off for 12 s, in the eighth run. The job stalled for 1.2 s, just those were removed, and all were members again 2.6 s after it healed. Goodput was 0.46, and the leader had 1,159 messages a step.
+**Thirteen runs passed the checker. The third of huge.toml failed it,** as not resumed from the store: we copied its record 2.5 s into the final resume, which took 3.6 to 4.2 s in all others. Its 77 results were right.
+huge.toml had goodputs of 0.52, 0.48 and 0.49. Its first commit came 3.5 to 4.2 s after the launch, and had taken 20.7 s in one run before [a fix](../bugs/first-step-of-thousands-takes-the-leaders-core.md).
 
-**Surveys of lines** ran three times in each of the three runs of 1,000 hosts. Each took about 190 handshakes, where it had taken 3,000, and none named a host.
+**A real partition** cut 120 of 1,000 hosts off for 12 s. The job stalled for 1.8 s, just those were removed, and all were members again within 2.4 s after it healed.
+
+**The whole pool** of 1,000 hosts vanished in another run, and was replaced 8 s later. All were members 2.7 s after their start, in one epoch and under the same leader. The store read about 10 MiB for the state of 3 MiB and the log.
 
 ## What stands in the way
-**Goodput, and the ratio over bare TCP.** [A trace of every chunk among 256 hosts](../thousand-hosts.md#the-third-cluster) puts 128 to 138 ms of a calm step's 140 to 153 ms beyond compute in the transit of six chunks, one after another.
-Hosts take 1 to 4 ms on that path, and the way to the leader and back 9 to 17. Each level waits for the machine that the hypervisor starves most. That entry has nine things that were tried. Only one gained, and it was taken back. 512 and 1,000 hosts were not traced.
+[The fifth cluster](../thousand-hosts.md#the-fifth-cluster) has the traces and the profile, and what was tried against each.
 
-**1,000 hosts were about 70 ms a step slower than before, and the cause is not known.** Stolen time and bare TCP were alike. It may be the change to the plans, another change, or the machines.
-The last runs of 256 and 512 hosts were given up for runs in turn with and without the change. Those, and one of huge.toml, never began, since our script failed to start the store again. The change was reverted on suspicion alone.
+**Goodput, and the ratio over bare TCP.** At 1,000 hosts, 308 ms of a calm step's 337 beyond compute are the transit of eight chunks, one after another. At 512 it is 282 of 321, and at 256 it is 133 of 147.
+Each level waits for the machine that is starved most, and the table above shows the step following that machine. Restoring the wide plans gained 109 to 185 ms in each of five pairs. Choosing the best machines, and asking less for overdue chunks, gained nothing.
 
-**A loss's stall.** In the first run the leader's log has hosts removed after 873, 873 and 430 ms of silence, so detection is most of it. 800 ms is the patience that a host earns by a long silence that ended, and starved machines have those.
-Nothing was tried against it, since that patience is what keeps their healthy hosts in.
+**A loss's stall** is its detection, and then the whole exchange again, which was 464 ms in the trace. Detection now takes 395 to 716 ms, with a median of 515, where it took 871. On this network the exchange alone uses up the aim.
 
-**A join's stall** is taken as the longest step within six seconds, less the median. On these machines that is mostly noise, or a loss nearby. No trace separates them.
+**A join's stall** is below the spread of the steps, which is hundreds of ms: the medians at 256 and 512 hosts were 4 to 146 ms, and one join of huge.toml got 451. The trace puts its own cost at about 15 ms, for the larger entry.
 
-**The leader's cores** were not profiled. They vary by half between runs with the same number of messages.
+**The leader's messages** were 660 to 830 a step with the same plans on the fifth cluster. Here steps took half as long again, and the leader had 1,400 to 3,300 messages a second, where the simulator has about 1,400.
+That fits hosts on starved machines falling back from their delegates to their direct links, as do the dials in almost every second. **It was not traced,** and nothing was tried against it.
 
-**waves.toml has no trace on real processes.** In the simulator the whole pool's return was mostly two waits of the leader, and [both were removed](../herds.md) after the run that got 4.8 s. Its script now has each group back within 4 s, but real processes gained almost nothing.
+**The leader's cores.** The profile is flat, and the kernel has a fifth of it. Hashing the hosts took the tick's own function from 3.9% to 1.1%, and the search for silent hosts from 2.5% to 1.0%, but the new look-ups take 6.7%.
+No gain shows in the total, which differs by half from run to run.
+
+**waves.toml** ran on a machine with 32 cores that was to be quiet. In the two runs that missed 4 s, merely starting the whole pool's processes took 2.7 and 2.9 s, and the slowest group was the three quarters, which start beside a running job.
+With under 1% stolen, ef620c71 had a goodput of 0.855, and every group back within 3.9 s, in one run. [Two waits were removed after that](../herds.md#a-trace-of-the-whole-pools-return): the whole pool is now admitted 1.0, 1.7 and 1.1 s after its last host has connected,
+and it was 2.0 to 2.3 s. The final code has not run it on a machine that was really quiet. No healthy worker was removed, and the same coordinator led throughout. In the second run it began a new term, to give up a step that was lost with the pool.
+
+**One change of leader without a fault** was seen in the first 20 minutes of a soak of ad08783e, among eight that followed faults. The machine's load was about 300, etcd was missing its own heartbeats, and the leader had not written for 1.6 s. That is [the limit below](#starved-coordinators).
 
 ## waves.toml with seed 9102
+These runs are of earlier code.
+
 | code | machine | result |
 | --- | --- | --- |
 | before the change to the audit | loaded | **Failed** the checker, with a goodput of 0.72: [a healthy member reloaded](../bugs/drill-fails-for-a-replay-of-lost-hashers.md). |
@@ -57,7 +72,7 @@ Nothing was tried against it, since that patience is what keeps their healthy ho
 | dc849196 | the quiet Zen 3 of [the final runs](figures-goodput.md#the-final-runs), with 0.1% of its time stolen | Passed, with a goodput of 0.853 over the whole 120 s. No healthy worker was removed, and none reloaded or replayed. |
 
 In the last, the median step took 435 ms, 99% of commits came within 0.87 s, and the runtime took 3.9 cores. Joiners were admitted after 3.7 s in the median, and 4.7 s at worst.
-The longest stall was 14.3 s, and the workload leaves the job without any host for 10 s. The leader's term rose twice, although every fault is aimed at hosts. The logs were not kept, so that was not examined.
+The longest stall was 14.3 s, and the workload leaves the job without any host for 10 s. The leader's term rose twice, although every fault is aimed at hosts. [That is fixed](../bugs/leader-changes-when-all-hosts-are-lost.md).
 
 ## Starved coordinators
 Two runs on a machine whose load was already about 200, on 556ce8b2 and e796b772:

@@ -1,0 +1,17 @@
+# On starved machines, a wide fleet sometimes removes a healthy host
+
+**Status:** open, and without a test, since it has shown only on a cluster. No step is lost, and the host comes back by itself.
+
+**How it shows.** In three of [14 runs](../runs/figures-width.md) with 256 to 1,000 hosts, on machines of which the worst lost 44 to 67% of its processor time:
+
+| removed as | how often | what was seen |
+| --- | --- | --- |
+| having a thin line | ten times, in two runs | They measured 13 to 36 Mbit/s, and most hosts over 320. The one machine that we looked at was losing 70% of its time then, and its network is a tunnel that needs that time. They stayed out for 6 s or more. |
+| silent | twice, for 400 and 422 ms | Each had been a member for 4 to 10 s, and was back within 2 s. The one machine that we looked at was losing 70% of its time. |
+
+**Cause.** Those lines were thin and those hosts silent, by the runtime's own rules. But the starvation moves to another machine within seconds or minutes, so a removal gains nothing.
+
+**What was tried.** Since 89f5b3f4 a wide fleet judges a removal by the next slowest line. In the runs of 1,000 hosts, six surveys then named a host and kept it, and one removed a host.
+The removals for silence may be the price of 26473299, which took about 400 ms off a loss's stall: before it, nearly every host had earned 800 ms of patience in the job's first step. No earlier wide run is known to have had one.
+
+`--patience` prevents both kinds, and makes each real loss cost that long.
