@@ -5,6 +5,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 [docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
+- [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
 - [On starved machines, a wide fleet sometimes removes a healthy host](starved-host-removed-from-a-wide-fleet.md)
 - [Two waits in recovery that the sweep of overtaken steps found](open-seeds-of-the-overtaking-sweep.md)
 - [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
