@@ -32,7 +32,7 @@ and sampled the results, the arenas and the private memory of each agent five ti
 | A sole donor's frozen state, which was granted although it didn't fit | G | It is refused, and the joiner takes the snapshot and the log. |
 | The window of members with larger budgets, which a listener holds too | any | Every host's budget limits the window. |
 | The window grew while a dead worker was started again | G for each | The host reports the most workers that it has had. |
-| An image pushed results up the heap, and its own pages were then kept for steps | S | Images have their own part of the heap, which is always given back. |
+| An image pushed results up the heap, and its own pages were then kept for steps | S | Images lie just beyond the pages that are kept. At first they lay at 256 GiB, which cost a process that much address space for each job, as an independent review found. |
 | The queued puts of a snapshot that was given up kept its slices | S | They are dropped. |
 
 Only the third row was reproduced by itself. The others were found by reading, and their sizes are arithmetic. The three *extras* only save time, so they share half of what is left once the window has room for a frozen state, and get nothing at the least budget.
