@@ -145,6 +145,8 @@ Each was tried as it was merged, with the seed 20270500 and at a load of 140 to 
 - **Kept steps.** Of seven faults while one was unwritten, the kill and the pause of four hosts of five each had it missed, as the [weaker promise](../../verification/promises/PROMISES.md#d108-and-d8-were-weakened) allows.
 - **`--memory 85MB`.** Through 13 faults each, the hosts of three jobs peaked at 48 to 64 MB of shared memory.
 - **Notices.** A lone member in a lock, a socket's read, a slow poll or SIGSTOP was killed after 20 s, and the job resumed exactly. One that slept for 30 s was spared. **A healthy one that waited for a sleeping child was killed,** which is the documented price.
+- **A first hash that served all members** (`71e9ccda`) broke two jobs, and was reverted for it. In `hashers_large_drift`, healthy workers got an error and the job waited for `--mended`.
+  In `hashers_change_undoes_a_drift`, over a hundred steps were committed on a changed state.
 
 The review's own mistakes: one job slowed its store through a relay that its cuts then missed, one restarted a coordinator with the old store, and one let a member hang in a sleep, for which D115 yields.
 
