@@ -5,6 +5,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 [docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
+- [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
@@ -131,7 +132,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [704, 716: A host that was left alone committed with one copy](704-716-one-copy.md)
 - [706: The last snapshot waited without end for a spare that was cut off](706-last-snapshot-waits-for-a-spare.md)
 - [707: A full store had no room for the next fence](707-no-room-for-a-fence.md)
-- [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [713: A fence that gave only errors kept every new host from writing](713-fence-that-gives-errors.md)
 - [801: A member that waited in `commit` was removed as late](801-commit-taken-for-lateness.md)
 - [802: A flush waited for a snapshot that waited for the flush](802-flush-waits-for-its-own-snapshot.md)
@@ -210,6 +210,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [K29, K30, K32: Three broken promises after several faults around a takeover](k29-k30-k32-takeovers.md)
 - [K31, K34, K37: Seeds that had not been traced](k31-k34-k37-seeds-that-were-not-traced.md)
 - [K33: Workers load the state again without need, after a takeover](k33-needless-reloads.md)
+- [A loop's change after the last step got into the last snapshot](changed-snapshot-of-removed-members.md)
 - [A healthy host reloaded because it alone had heard of a step](released-step-on-a-late-host.md)
 - [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md)
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
@@ -316,6 +317,9 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A wake-up was taken for bytes](wake-up-taken-for-bytes.md)
 - [An optimizer from Accelerate skipped committed steps](wrapped-optimizer-skips-steps.md)
 - [A drill destroyed etcd's quorum](drill-destroys-etcds-quorum.md)
+- [A host was removed when its delegate was lost just after its own link had healed](healed-link-and-a-lost-delegate.md)
+- [The leader changed whenever all hosts were lost, and a second standby deposed the first](leader-changes-when-all-hosts-are-lost.md)
+- [In the first step of 4,096 workers the leader had no time for anything else](first-step-of-thousands-takes-the-leaders-core.md)
 - [A host that replaced its link to the leader was removed as gone](replaced-link-taken-for-an-exit.md)
 - [An agent kept a descriptor for every worker that had ever attached](agent-keeps-attached-workers.md)
 - [An agent's memory grew by 9 MiB an hour](agent-keeps-freed-memory.md)

@@ -149,16 +149,21 @@ impl Plan {
         (self.window.end - self.window.start) + (self.share_blocks.end - self.share_blocks.start)
     }
 
+    pub fn window(&self) -> Range<u64> {
+        self.window.clone()
+    }
+
+    pub fn share_blocks(&self) -> Range<u64> {
+        self.share_blocks.clone()
+    }
+
     /// `hash` gives the hash of a run of blocks.
     pub fn hashes(self, state_bytes: u64, hash: impl Fn(Range<u64>) -> u64) -> Hashes {
-        Hashes {
-            state_bytes,
-            window: hash(self.window),
-            share: self.share,
-            share_hash: hash(self.share_blocks),
-            is_changed: false,
-            may_miss_change: false,
-        }
+        self.with_hashes(state_bytes, hash(self.window()), hash(self.share_blocks()))
+    }
+
+    pub fn with_hashes(&self, state_bytes: u64, window: u64, share_hash: u64) -> Hashes {
+        Hashes { state_bytes, window, share: self.share, share_hash, is_changed: false, may_miss_change: false }
     }
 }
 
@@ -268,7 +273,11 @@ impl Audit {
     }
 
     pub fn of_hosts(&self, is_kept: impl Fn(HostId) -> bool) -> Self {
-        let kept = self.by_worker.iter().filter(|(worker, _)| is_kept(worker.host));
+        self.of_workers(|worker| is_kept(worker.host))
+    }
+
+    pub fn of_workers(&self, is_kept: impl Fn(WorkerId) -> bool) -> Self {
+        let kept = self.by_worker.iter().filter(|(worker, _)| is_kept(**worker));
         Self { by_worker: kept.map(|(worker, hashes)| (*worker, *hashes)).collect() }
     }
 
