@@ -16,9 +16,11 @@ An independent review, which wrote none of the runtime and none of these changes
 | `0307f140` | The unit tests of the budget follow its new formula, and one went with its rule. | Accepted. It should have had the prefix. |
 | `18015c3d` | Three scripts set their race up, and a lone replay may be repeated at once during a dispute. | Accepted. The last is looser only in time: there is still one repeat. |
 | `aa06c510` | The planner's unit tests return with the plan that they describe. | Accepted. They still compare exact cuts. |
+| `c0fba077` | Two scripts now fail without their fixes. | Accepted. They are stricter. |
 | `0aa46313` | The oracle accepts a missed kept step, and a window of 60 s. | **It is not as strict.** It follows a deliberate [change of two promises](../verification/promises/PROMISES.md#d108-and-d8-were-weakened), and so does the check of the promises. |
 
 An author of the runtime read the review's own two, and accepted them. `584f2ea1` makes scenario 714 stricter. `43eecbe2` leaves `joins_from_memory` as strict, and widens what the judge excuses by the spare below.
+A third, `f05884f2`, counts a member as lost if a cut of the leader has removed it. That reader had its first form narrowed, since any cut of a standby would have excused a replay.
 
 ## Lines that tests lost between 9261a096 and b5858eb8
 Outside the commits that begin with "Replace test:", 25 commits removed 187 lines from tests, golden files and the simulator. **Two weakened something, both in the check of the promises.**

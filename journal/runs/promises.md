@@ -151,3 +151,35 @@ Each was tried as it was merged, with the seed 20270500 and at a load of 140 to 
 The review's own mistakes: one job slowed its store through a relay that its cuts then missed, one restarted a coordinator with the old store, and one let a member hang in a sleep, for which D115 yields.
 
 On `b5858eb8`, all eleven reproductions of lost steps and wrong models passed. Of 500 fresh programs with aliases, 291 resumed exactly and 208 were refused; one ran out of its 10 s on spare processor time. Of 200 that freeze layers, 157 were exact and 43 refused.
+
+## The runs on 91ffad0d
+The first three seeds were fixed before any of this work, and the fourth while they ran. Each ran once, on 30 cores. **No run lost a committed step or gave a wrong answer. But one seed, three scenarios, the survey and both fuzzers failed.**
+
+| seed | load | steps | receipts | faults | exports | promises | `make promises` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20270501 | 100 to 374 | 62,458 | 403,227 | 1,303 | 1,696 | all 102 held | passed |
+| 20270502 | the same | 64,631 | 404,241 | 1,306 | 1,685 | 99 held; **D7, D95 and D98 broken** | **failed** |
+| 20270503 | the same | 66,425 | 431,318 | 1,287 | 1,709 | all 102 held | passed |
+| 20270504 | 62 to 177 | 81,460 | 555,713 | 1,484 | 1,675 | all 102 held | passed |
+
+Each had 142 jobs, and every job took its path. The load was meant to stay under 40. But the review ran the three seeds side by side, and let the survey spin on 30 threads.
+
+**The break was the judge's.** In `delegates_without_a_store`, a cut of the leader's side took two of three members away, 30 ms after a step. The third replayed it, which is D7's first case.
+The judge knew a host as lost only if a fault named it. Corrected, it finds nothing broken in that same record. The fourth seed had the corrected judge, whose self-test passes all of its 71 lines.
+
+**`make attacks` passed 152 of 155** beside the three seeds. Its runner was paused twice, so that it began no scenario at the highest load. A second whole run, beside the fourth seed, passed all 155. That does not undo the first.
+
+| failed | what its logs show |
+| --- | --- |
+| 29 | Its set-up did not reach 1,500 steps in 180 s. |
+| 401 | There was no storm, but only 63 steps where 73 are needed. |
+| 501 | The error was right each time, but four starts of PyTorch took over 80 s. |
+
+**The survey and the fuzzers found a regression.** Since `0307f140`, each `join` kept 256 GiB of addresses, so a process got `HostError` after about 300 joins. Scenario 514 has only 200.
+The survey resumed 109 cases in one process, and 209 in four. The fuzzers lost 345 of their 700 programs so, and in further processes none of those was wrong.
+
+All 15 reproductions of lost steps, wrong models and fleets passed. So did the seven jobs that 759261fb had saved, and that version's examples. Under churn, PyTorch workers kept 1.02, 0.98 and 0.99 of their calm pace, on the loaded machine.
+
+### On the fix for that regression
+With `ca45a778`, a `join` keeps 256 MiB of addresses. In one process each, the survey resumed 209 cases, and the fuzzers found nothing wrong in 700 fresh programs: 444 were exact, and 256 refused.
+Scenario 514 and two jobs with a tight `--memory` passed. The other scenarios and the reproductions were not run again.
