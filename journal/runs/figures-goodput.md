@@ -1,6 +1,52 @@
 # The figures for goodput, and what stands in the way
 
 ## The final runs
+These are of 42e575e1, in turns with the release 759261fb, on a Zen 3 (AMD EPYC) with 32 cores. Each is `instep drill NAME.toml --duration SECONDS --seed SEED`, with the fresh seeds 52001 to 52003,
+and is shorter than its workload file says. All 21 runs passed the checker, and no healthy worker was removed or reloaded. A later change to `worker/heap.rs` was not timed.
+
+**The machine was not quiet.** Other tenants took up to 23% of its processor time, and the figures follow that more than the code. [The runs of dc849196](#the-runs-of-dc849196) were quieter.
+
+| what | aim | 42e575e1 | 759261fb |
+| --- | --- | --- | --- |
+| lumenfold-s3.toml, 62 s, with four or five losses and a pause | 0.94, **missed** | 0.788, 0.918, 0.894 | 0.768, 0.850, 0.860 |
+| time stolen by the hypervisor, % | | 23, 5, 12 | 13, 7, 6 |
+| its median step, ms | | 362, 322, 329 | 361, 338, 332 |
+| commit lag at the 99th percentile, s | 1.1, held | 0.92, 0.96, 0.82 | 1.05, 1.08, 1.03 |
+| a loss's median stall, ms | 130, **missed** | 199, 43, 138 | 273, 280, 237 |
+| the pause's | 150, **missed** | 155, 220, 109 | 261, 300, 277 |
+| a join's, in the admitting step and the next | 10, **missed** | 82, 4, 32 | not scored |
+| the runtime's cores | 759261fb's, held | 5.5, 5.7, 5.6 | 5.6, 5.8, 6.0 |
+| medium.toml, 20 s, with one loss | 0.90, **missed** | 0.720, 0.735, 0.735 | 0.660, 0.705, 0.690 |
+| time stolen, % | | 11, 2, 4 | 14, 2, 1 |
+| its median step, ms | | 415, 400, 400 | 453, 427, 425 |
+| the runtime's cores | 759261fb's, **missed** | 8.3, 8.5, 8.3 | 7.8, 7.0, 7.6 |
+| negotiation.toml, 5 s, million reports a second | 10, **missed** | 5.3, 6.9, 7.5 | 4.9, 7.4, 5.5 |
+| time stolen, % | | 14, 4, 2 | 16, 4, 15 |
+| the runtime's cores | 759261fb's, **missed** | 7.6, 8.5, 8.5 | 7.3, 7.7, 8.4 |
+| grey.toml, 60 s | 0.90, held | 0.906, 0.906, 0.911 | not run |
+
+In the one pair of negotiation runs with little time stolen, 759261fb is still the quicker.
+
+### What the last traces added
+**The long stall in each run is its first loss.** A job that has lost nobody waits the usual timeout. The first hosts were removed after 312, 312 and 309 ms of silence, and stalled the job for 199, 290 and 390 ms.
+In the two quieter runs, later removals took 156 to 192 ms. We did not shorten the usual timeout, which protects healthy hosts in every job that loses none.
+
+**medium.toml's cores.** It takes 4 to 9% more steps than under 759261fb. In profiles of both on a loaded machine, 17% of the agents' samples also went into zeroing pages, which 759261fb did not show.
+Nearly all of those fell before or in the first steps, when the memory moves to huge pages. So a long run may be level, but none was made, and nothing was tried against it.
+
+**Its last local sum** comes 32 ms after the last submission, and 48 ms if no member waits for hashes. It is the half of the bytes that come at the very end. Nothing new was tried against it.
+
+| change, in 358843f9 | without | with | verdict |
+| --- | --- | --- | --- |
+| The first member's whole hash ends every wait; medium.toml | 405, 405 ms | 391, 386 ms | [Unsafe, and reverted](../audit-off-the-path.md#hashing-while-waiting-which-was-reverted). |
+| A small state's hash stops when its host has one; main job | 326.3 ms, 118 hashes | 322.6 ms, 36 hashes | Kept. With no whole hash and no fingerprint the step takes 321.5 ms, and 0.94 needs about 315. |
+| A whole hash reuses the share's; 128 MiB with a threefold state, 2 hosts of 2 | 99, 98, 99 ms | 96, 90, 87 ms | Kept. |
+| Workers compute keys only for a wait; negotiation | 6.6, 7.3 | 6.2, 4.6 | Kept, since it only removes work. **These runs show no gain.** An earlier bound was 4%. |
+| No quicker polling near the end; tallies with room reserved; waking workers after the last event | the same 6.2, 4.6 | 6.6, 7.9; 6.9, 7.7; 6.0, 8.0 | Not kept. The noise hides them. |
+| Control threads at ordinary priority | the same | 7.2, 8.2 | Again the quickest, and not kept. |
+| Only a joiner that is level is admitted; the members' step in `joiner.py` | 1,046, 1,077 ms | 1,121, 1,048 ms | No gain. |
+
+## The runs of dc849196
 These are of dc849196, in turns with the release 759261fb and the first version 17b4704a, on a Zen 3 (AMD EPYC) with 32 cores that ran nothing else. Two fixes, 9aab74a9 and 51cfaf64, came later and were not timed.
 Each is `instep drill NAME.toml --duration SECONDS --seed SEED`, with the fresh seeds 42001 to 42003, and each version is scored by its own drill. All 21 runs passed the checker, and no healthy worker was removed or reloaded.
 
@@ -45,10 +91,10 @@ Runs of 759261fb, and of the switches in 84061433, are from a sitting an hour ea
 | of a join (two or three, likewise) | 0.01 | 0.036 | missed |
 | fixed-batch.toml, 30 s, with two losses | | 0.894 | |
 | the main job on 24 PyTorch hosts, 36 s ([d3549602](figures-pytorch.md)) | 0.92 | 0.816, 0.805, 0.807 | missed |
-| a step of 400 small tensors over DDP's (the same) | 1.0 | 1.29, 1.09, 1.52 | missed |
-| a step of distilgpt2 over DDP's | 1.0 | 1.08 ([dc849196](figures-pytorch.md)) | missed |
+| a step of 400 small tensors over DDP's ([c103241e](figures-pytorch.md)) | 1.0 | 0.81, 1.25, 1.12 | missed |
+| a step of distilgpt2 over DDP's | 1.0 | 0.79, 0.75, 0.98 (the same) | held |
 | the bytes to and from a device, over the gradients' | 2.3 | 2.26, [counted earlier on a CPU](../torch-accelerator.md) | not run again |
-| a step of the 1.3B model on a GPU, over plain PyTorch's | 1.3 | no GPU could be had | not run |
+| a step of the 1.3B model on a GPU, over plain PyTorch's | 1.3 | 9.8: 1.64 s over 0.167, in [one later run of one worker](../torch-accelerator.md#on-a-gpu) | missed |
 | the share of the calm pace beside a thin line | 0.85 | 0.96 to 1.06, earlier and on a loaded machine | not run again |
 
 ## Where a calm step goes

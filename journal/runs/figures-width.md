@@ -69,7 +69,7 @@ These runs are of earlier code.
 | --- | --- | --- |
 | before the change to the audit | loaded | **Failed** the checker, with a goodput of 0.72: [a healthy member reloaded](../bugs/drill-fails-for-a-replay-of-lost-hashers.md). |
 | after it | at a load of 335 | **Failed** as hung, without a reload. Its etcd had no leader. That looks like the limit below, and nothing was changed for it. |
-| dc849196 | the quiet Zen 3 of [the final runs](figures-goodput.md#the-final-runs), with 0.1% of its time stolen | Passed, with a goodput of 0.853 over the whole 120 s. No healthy worker was removed, and none reloaded or replayed. |
+| dc849196 | the quiet Zen 3 of [the final runs](figures-goodput.md#the-runs-of-dc849196), with 0.1% of its time stolen | Passed, with a goodput of 0.853 over the whole 120 s. No healthy worker was removed, and none reloaded or replayed. |
 
 In the last, the median step took 435 ms, 99% of commits came within 0.87 s, and the runtime took 3.9 cores. Joiners were admitted after 3.7 s in the median, and 4.7 s at worst.
 The longest stall was 14.3 s, and the workload leaves the job without any host for 10 s. The leader's term rose twice, although every fault is aimed at hosts. [That is fixed](../bugs/leader-changes-when-all-hosts-are-lost.md).
