@@ -14,7 +14,9 @@ The column "before" is d3549602, when three comparisons ran at a time on eight c
 **The noise is larger than the trainers' margin.** DDP's own step varied by up to 70% between runs, in CPU time too. The processors together waited 2, 30 and 0.2 s for the hypervisor.
 So the trainers are about level with DDP, and the 0.809 of the small tensors was luck.
 
-These did not run again:
+**lumenfold-s3.toml with 24 hosts of one PyTorch worker missed its 0.92: it had 0.823, 0.833 and 0.833.** That is 91ffad0d on such a machine, by `figures.sh drill` for 36 s with seeds 394 to 396. No earlier commit ran in turns with it.
+
+These are from earlier commits:
 
 | what | aim | reached | commit |
 | --- | --- | --- | --- |
@@ -42,25 +44,25 @@ DDP has 8,300 faults a step, probably since it frees large buckets once. **A DDP
 
 ## What stands in the way
 `benchmarks/adapter/phases/run.sh` times the loop's thread. These are ms for one step. `blocks` is the model of the small tensors, in one run on the quiet machine, which took 53.0 ms with these timers and 39.6 under DDP.
-distilgpt2 is the median of the three runs above. **The drill's profile is older, and from a load of 130 to 440.**
+distilgpt2 is the median of the three runs above. The drill is a run of 16 s on the quiet machine, which had 0.806 with these timers.
 
 | CPU time of | `blocks` | distilgpt2 | the drill |
 | --- | --- | --- | --- |
-| forward pass, clipping, optimizer and `on_apply` | 25.5 | 724 | 17.6, which counts as compute |
-| backward, with the hooks and their copies | 11.8 | 616 | 16.7 |
-| the guard, in three passes | 2.8 | 3 | 6.4 |
-| reading and hashing the state twice, and the protocol | 4.7 | 39 | 8.1 |
-| checking and freeing the worker's gradients | 0.9 | 15 | 2.6 |
-| new tensors for the results | 1.5 | 19 | 2.5 |
+| forward pass, clipping, optimizer and `on_apply` | 25.5 | 724 | 18.3, which counts as compute |
+| backward, with the hooks and their copies | 11.8 | 616 | 12.2 |
+| the guard, in three passes | 2.8 | 3 | 4.3 |
+| reading and hashing the state twice, and the protocol | 4.7 | 39 | 6.4 |
+| checking and freeing the worker's gradients | 0.9 | 15 | 1.7 |
+| new tensors for the results | 1.5 | 19 | 3.6 |
 | the checks around `apply` | 1.5 | 16 | 2.7 |
-| the checks after a step, with the search for averages | 1.6 | 4 | 2.0 |
-| waiting in `advance`, which is no CPU time | 2.3 | 40 | |
+| the checks after a step, with the search for averages | 1.6 | 4 | 5.0 |
+| waiting in `advance`, which is no CPU time | 2.3 | 40 | 24.3 |
 
 - **distilgpt2 hardly waits for the disk,** although that takes 330 MB a step. All of its waiting, for the other worker too, was 11, 41 and 40 ms in `advance`, and none between steps.
 - **Small tensors.** The adapter's six rows take 13.0 ms, which is the whole gap. In a native profile no function of ours has 2%. They are mostly [the checks](../torch-hot-path.md#what-stands-in-the-way-of-10)
   that keep a changed state from being committed. They read Python objects, so no other thread can take them while the loop computes.
-- **The drill.** On the quiet machine a step of d3549602 was 309 ms of compute, 15 to 17 of stragglers, 30 to 32 of commit and 15 to 16 of delivery. For 0.92, all that is beyond 300 ms must fit in 26, and the workload's own jitter takes 6.
-  Compute alone is 9 over, since autograd's engine is charged to the runtime. The adapter's rows all lie between the last gradient and the next step.
+- **The drill.** A step was 306 to 307 ms of compute, 14 to 15 of stragglers, 26 to 27 of commit and 14 to 16 of delivery. For 0.92, all that is beyond 300 ms must fit in 26, and the workload's own jitter takes 6.
+  Compute alone is 6 over, since autograd's engine is charged to the runtime. The adapter's rows take 23.7 ms, and all lie between the last gradient and the next step.
 
 ## What was tried against it
 Each idea's largest possible gain was measured by patching its work out, without the proofs that a real change would need. The variants took turns step by step in one run of `blocks`, 100 steps each, under a load of 200.
