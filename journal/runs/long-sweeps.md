@@ -47,6 +47,7 @@ Three aimed sweeps ran on `b26c498e`. Their ranges were not written down beforeh
 | `--always ending --faults UnreadableObject,PausedRestore,SecondLedger` | 3,000 from 1,022,000,000 | 1022001355 and 1022001826, [fixed](../bugs/hosts-linger-once-for-each-leader.md) |
 
 ## The failures
+This table is as it was first written. [Its open and untraced seeds have since been traced, and most are fixed](../bugs/open-seeds-of-the-long-sweeps.md).
 A run stops at the oracle's deadline. So where a wait is called bounded, that is by reading, unless the trace shows the exit.
 
 | seeds | reported as | what happens | state |
@@ -90,3 +91,34 @@ The answers of metadata services and of the clouds' APIs go through derived deco
 
 ## Planted bugs
 [The first whole run of `make planted`](../planted-bugs.md#the-first-whole-run) has its own entry.
+
+## Later commits
+**Five sweeps are still short of 100,000, and so are the two new ones,** which begin at 1,013,000,000 and 1,014,000,000. The five needed 28 hours of processor time, and ran only on what a loaded machine left over.
+The simulator's profile is flat, with no function above 7%. With mimalloc, one loaded run was 9% slower and another 13% quicker, so it was not kept.
+
+| sweep | `b5858eb8` | `df53f25b` | `9623e04d` | `b430715e` | `ad08783e` | `91ffad0d`, frozen | with all earlier ones |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| full | 0 | 0 | 0 | 500 | 900 | 1,600 | **103,000** |
+| everyday | 0 | 0 | 0 | 0 | 0 | 1,600 | **101,600** |
+| snapshots | 0 | 0 | 0 | 0 | 0 | 1,600 | **101,600** |
+| kept | 0 | 0 | 0 | 600 | 900 | 1,600 | **103,100** |
+| kept,snapshots | 0 | 0 | 0 | 300 | 500 | 1,600 | **102,400** |
+| frozen-states | 0 | 0 | 0 | 0 | 0 | 1,600 | **101,600** |
+| delegates | 0 | 0 | 0 | 0 | 0 | 1,600 | **101,600** |
+| reckless | 0 | 0 | 0 | 0 | 0 | 1,600 | **101,600** |
+| wide | 0 | 0 | 0 | 0 | 0 | 1,000 | **40,900** |
+| long-faults | 0 | 0 | 0 | 0 | 0 | 1,000 | **6,000** |
+| huge-state | 0 | 0 | 0 | 0 | 0 | 19,200 | **29,050** |
+| many-steps | 0 | 0 | 0 | 0 | 0 | 500 | **2,475** |
+| ending | 38,600 | 6,100 | 3,200 | 0 | 0 | 17,100 | **100,000** |
+| disk-snapshots | 0 | 0 | 0 | 0 | 1,400 | 5,000 | **6,400** |
+| overtaking | 0 | 0 | 0 | 800 | 1,300 | 3,000 | **5,100** |
+
+Five of these 114,700 seeds failed. Four are of `ending` on `b5858eb8`, and [pass now](../bugs/open-seeds-of-the-long-sweeps.md).
+On the frozen code, 1010022040 of `huge-state` leaves its store, and has written 940 of the 1,174 MB of its next snapshot at the deadline. It was not run further, and has no test.
+
+| check | outcome |
+| --- | --- |
+| The fuzzers of changed decoders, 60 s each | `format-4` and `format-5` passed, with 460,452 and 269,730 inputs. **Six others could not start:** `messages`, `delegated`, `to-host`, `to-leader`, `saved` and `socket`. Their unedited job stalls at a kept step on `91ffad0d`, probably since their store gives a kept slice no size. |
+| `make planted`, 14 bugs, without drills | 13 were caught, among them `lost-copies-not-replaced`. Two of those needed their new scripts mended, which had passed without the fixes. **`change-is-done-before-the-snapshot` is missed,** for an unknown reason. |
+| `make perturbed` | Numbers 2 and 3 ran whole on `df53f25b`, and 15 scripts were made to pass under all twelve. Eight of them only by keeping their latency and pace (`fixed_pace`). **Six still fail:** one in `links` and one in `removed_member`, and under number 1 on the frozen code one each in `non_finite`, `migration`, `notice` and `overload`. The other nine numbers did not run whole. |
