@@ -1,6 +1,6 @@
 //! The least that keeps a host's machine going: workers that answer at once, and a disk that never fails.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub struct Agent {
     computing: Vec<(Serial, AttemptStart)>,
     said: VecDeque<(Serial, ToAgent)>,
     was_wrong: bool,
+    /// The size of each slice that the host keeps in its memory.
+    kept_bytes: BTreeMap<PieceKey, u64>,
     attempt: AttemptId,
     disk: Disk,
 }
@@ -94,6 +96,7 @@ impl Agent {
             computing,
             said,
             was_wrong: true,
+            kept_bytes: Default::default(),
             attempt,
             disk,
         }
@@ -157,6 +160,7 @@ impl Agent {
                 Action::Tell(serial, message) => self.tell(serial, message),
                 Action::Begin(attempt, _) => self.attempt = attempt,
                 Action::Reduce(round) => self.reduce(&round),
+                Action::KeepSlice(key, source) => _ = self.kept_bytes.insert(key, self.slice_bytes(&source)),
                 Action::Write(write) => self.write(write, store),
                 Action::SaveRecord(record) => {
                     self.machine.handle_record_saved(record.id, true);
@@ -182,6 +186,14 @@ impl Agent {
         outbox
     }
 
+    fn slice_bytes(&self, source: &Source) -> u64 {
+        match source {
+            Source::Slice { len, .. } => *len,
+            Source::Kept(key) => self.kept_bytes.get(key).copied().unwrap_or(0),
+            Source::Shard { .. } | Source::Fetched => 0,
+        }
+    }
+
     fn write(&mut self, write: Write, store: &mut Store) {
         let keys: Vec<PieceKey> = write.pieces.iter().map(|(key, _)| *key).collect();
         if write.to_disk {
@@ -190,10 +202,7 @@ impl Agent {
         }
         if let Some(object) = write.to_store {
             // Only slices have their sizes compared with a listing.
-            let len = |(_, source): &(PieceKey, Source)| match source {
-                Source::Slice { len, .. } => PIECE_HEADER_BYTES.saturating_add(*len),
-                Source::Shard { .. } | Source::Kept(_) | Source::Fetched => PIECE_HEADER_BYTES,
-            };
+            let len = |(_, source): &(PieceKey, Source)| PIECE_HEADER_BYTES.saturating_add(self.slice_bytes(source));
             store.objects.insert(object, (keys, write.pieces.iter().map(len).fold(0, u64::saturating_add)));
             self.machine.handle_written(write.id, Sink::Store, Ok(()));
         }
