@@ -93,7 +93,7 @@ The answers of metadata services and of the clouds' APIs go through derived deco
 [The first whole run of `make planted`](../planted-bugs.md#the-first-whole-run) has its own entry.
 
 ## Later commits
-**Five sweeps are still short of 100,000, and so are the two new ones,** which begin at 1,013,000,000 and 1,014,000,000. The five needed 28 hours of processor time, and ran only on what a loaded machine left over.
+**Four sweeps are still short of 100,000, and so are the two new ones,** which begin at 1,013,000,000 and 1,014,000,000. With `ending`, the four needed 28 hours of processor time, and ran only on what a loaded machine left over.
 The simulator's profile is flat, with no function above 7%. With mimalloc, one loaded run was 9% slower and another 13% quicker, so it was not kept.
 
 | sweep | `b5858eb8` | `df53f25b` | `9623e04d` | `b430715e` | `ad08783e` | `91ffad0d`, frozen | with all earlier ones |
@@ -119,6 +119,6 @@ On the frozen code, 1010022040 of `huge-state` leaves its store, and has written
 
 | check | outcome |
 | --- | --- |
-| The fuzzers of changed decoders, 60 s each | `format-4` and `format-5` passed, with 460,452 and 269,730 inputs. **Six others could not start:** `messages`, `delegated`, `to-host`, `to-leader`, `saved` and `socket`. Their unedited job stalls at a kept step on `91ffad0d`, probably since their store gives a kept slice no size. |
+| The fuzzers of changed decoders, 60 s each | `format-4` and `format-5` passed, with 460,452 and 269,730 inputs. **Six others could not start:** `messages`, `delegated`, `to-host`, `to-leader`, `saved` and `socket`. Their unedited job stalls at a kept step on `91ffad0d`, since their store gave a kept slice no size. `df833de7` mends that, and their fixed seeds pass. They were not fuzzed again. |
 | `make planted`, 14 bugs, without drills | 13 were caught, among them `lost-copies-not-replaced`. Two of those needed their new scripts mended, which had passed without the fixes. **`change-is-done-before-the-snapshot` is missed,** for an unknown reason. |
 | `make perturbed` | Numbers 2 and 3 ran whole on `df53f25b`, and 15 scripts were made to pass under all twelve. Eight of them only by keeping their latency and pace (`fixed_pace`). **Six still fail:** one in `links` and one in `removed_member`, and under number 1 on the frozen code one each in `non_finite`, `migration`, `notice` and `overload`. The other nine numbers did not run whole. |
