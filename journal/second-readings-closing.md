@@ -46,3 +46,5 @@ Four more changed a script's set-up, and should have had that prefix:
 
 On real processes, `spare_is_left_alone` shows the spare's one replay. The judge refuses a second, and one while a member is left.
 Two more jobs tried to break that commit's rule for [a change beside a drift](bugs/change-hidden-by-a-drift.md), one with a change that undoes the drift. In both, every survivor got the error.
+
+df833de7 is accepted: it mends the store that the fuzzers use, and changes no assertion. 7de748fa was read too. It is less strict, since it follows the weaker promise for kept steps.
