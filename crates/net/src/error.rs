@@ -55,6 +55,11 @@ pub enum Error {
          hint: make one with `head -c 32 /dev/urandom | base64`"
     )]
     ShortToken,
+    #[error(
+        "the token could be guessed, since too little of it is random\n\
+         hint: make one with `head -c 32 /dev/urandom | base64`, and give it to every machine"
+    )]
+    GuessableToken,
     #[error("TLS failed: {0}")]
     Tls(String),
 }

@@ -4,6 +4,7 @@
 mod connect;
 mod counters;
 mod error;
+mod guessing;
 mod handshake;
 mod lookup;
 mod outbox;
@@ -19,7 +20,7 @@ pub use connect::{Listener, dial, dial_within};
 pub use counters::network_counts;
 pub use error::Error;
 pub use handshake::VERSION;
-pub use lookup::{check_last_lookup, look_up};
+pub use lookup::{check_last_lookup, has_addresses, look_up};
 pub use outbox::{Outbox, Queue};
 pub use progress::ProgressCheck;
 pub use reader::Reader;

@@ -42,6 +42,13 @@ pub async fn look_up(name: &str) -> io::Result<Vec<SocketAddr>> {
     }
 }
 
+/// Whether [`look_up`] has addresses to give, however slow the resolver is.
+pub fn has_addresses(name: &str) -> bool {
+    let names = NAMES.lock().unwrap_or_else(PoisonError::into_inner);
+    name.parse::<SocketAddr>().is_ok()
+        || names.get(name).is_some_and(|it| matches!(it.state.borrow().last, Some(Ok(_))))
+}
+
 /// Fails if the name's last lookup did. It may then have been deleted, and its last addresses given to others.
 pub fn check_last_lookup(name: &str) -> io::Result<()> {
     let names = NAMES.lock().unwrap_or_else(PoisonError::into_inner);

@@ -8,6 +8,7 @@ use std::{fmt, fs};
 use ring::hmac;
 use ring::rand::SystemRandom;
 
+use crate::guessing::is_guessable;
 use crate::tls::Tls;
 use crate::{Error, same_user};
 
@@ -56,7 +57,11 @@ impl SecurityArgs {
             return Err(Error::AmbiguousUser);
         }
         let tls = self.tls || (token.is_some() && !self.no_tls);
-        Security::new(token.as_deref(), tls)
+        let security = Security::new(token.as_deref(), tls)?;
+        if token.is_some_and(|token| is_guessable(token.trim())) {
+            return Err(Error::GuessableToken);
+        }
+        Ok(security)
     }
 }
 

@@ -42,6 +42,11 @@ impl Totals {
     fn divisor(self, op: Op, weight: Weight) -> Factor {
         let (weight, bound) = match op {
             Op::Mean => (self.members.into(), self.members),
+            // Scaled for the step's samples, small terms with small weights would underflow.
+            Op::SampleMean if Weight::ZERO < weight && weight < Weight::ONE => {
+                let times = 1_u64 << (weight.to_f64().recip() as u64).ilog2();
+                return Factor { weight, scale: times as f64 / 2.0 };
+            }
             Op::SampleMean => {
                 (weight, self.samples.max(weight.whole_part().saturating_add((!weight.is_whole()).into())))
             }

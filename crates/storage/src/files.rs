@@ -3,7 +3,7 @@
 use std::fs::{self, File, Metadata, OpenOptions};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use rustix::fs::OFlags;
@@ -14,6 +14,12 @@ use crate::error::{Doing, Result};
 pub fn create_dir(dir: &Path) -> Result<()> {
     let dir = std::path::absolute(dir).doing("find", dir)?;
     fs::create_dir_all(&dir).doing("create", &dir)?;
+    sync_parents(&dir)
+}
+
+/// Syncs the entries that lead to `dir`.
+pub fn sync_parents(dir: &Path) -> Result<()> {
+    let dir = std::path::absolute(dir).doing("find", dir)?;
     // Whoever made a parent may not have synced it. Those that we may not open were not made for this job.
     for parent in dir.ancestors().skip(1) {
         if let Err(error) = File::open(parent).and_then(|parent| parent.sync_all()) {
@@ -24,6 +30,13 @@ pub fn create_dir(dir: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Creates `dir` and its parents, and syncs nothing. A new `dir` is closed to other users. One that exists keeps the mode that
+/// its owner chose.
+pub fn create_private_dir(dir: &Path) -> Result<()> {
+    let parents = dir.parent().map_or(Ok(()), fs::create_dir_all);
+    parents.and_then(|()| fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)).doing("create", dir)
 }
 
 pub fn sync_dir(dir: &Path) -> Result<()> {

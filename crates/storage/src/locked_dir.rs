@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
 use crate::error::{Doing, Error, Result};
@@ -27,6 +27,8 @@ pub struct LockedDir {
     /// Unset while a full disk keeps the directory from being created.
     handle: OnceLock<File>,
     lock_file: Mutex<LockFile>,
+    /// Set once the entries that lead to it are synced.
+    has_synced_parents: OnceLock<()>,
     /// The most bytes that its files may take.
     budget: OnceLock<u64>,
     /// Held while a file grows under that budget.
@@ -52,10 +54,11 @@ impl LockedDir {
             path: path.into(),
             handle: OnceLock::new(),
             lock_file: Mutex::default(),
+            has_synced_parents: OnceLock::new(),
             budget: OnceLock::new(),
             growing: Mutex::default(),
         };
-        if let Err(error) = files::create_dir(path) {
+        if let Err(error) = files::create_private_dir(path) {
             if !error.is_disk_full() {
                 return Err(error);
             }
@@ -68,7 +71,7 @@ impl LockedDir {
         // A host with a full or failing disk still has pieces to offer. But a share that can't lock would never take any.
         let state = match dir.open_lock_file() {
             Ok(file) => take_lock(&file, path).map(|()| LockFile::Locked { _held: file })?,
-            Err(_) if dir.has_lock_file() => LockFile::Unlocked,
+            Err(_) if dir.may_have(LOCK_FILE) => LockFile::Unlocked,
             Err(_) => LockFile::Absent,
         };
         *lock(&dir.lock_file) = state;
@@ -82,22 +85,32 @@ impl LockedDir {
             path: path.into(),
             handle: handle.into(),
             lock_file: Mutex::default(),
+            has_synced_parents: OnceLock::new(),
             budget: OnceLock::new(),
             growing: Mutex::default(),
         })
     }
 
-    /// Makes sure that the directory exists, and that no process on any machine shares it.
+    /// Makes sure that the directory would survive a power loss, and that no process on any machine shares it.
     pub fn claim(&self) -> Result<()> {
+        self.create_and_lock()?;
+        if self.has_synced_parents.get().is_none() {
+            files::sync_parents(&self.path)?;
+            self.has_synced_parents.get_or_init(|| ());
+        }
+        Ok(())
+    }
+
+    fn create_and_lock(&self) -> Result<()> {
         let mut lock_file = lock(&self.lock_file);
         match *lock_file {
             LockFile::Locked { .. } => return Ok(()),
             // Another machine has used the directory since we read it, and we would write over what it has saved.
-            LockFile::Absent if self.has_lock_file() => return Err(Error::Locked(self.path.clone())),
+            LockFile::Absent if self.may_have(LOCK_FILE) => return Err(Error::Locked(self.path.clone())),
             LockFile::Absent | LockFile::Unlocked => {}
         }
         if self.handle.get().is_none() {
-            files::create_dir(&self.path)?;
+            files::create_private_dir(&self.path)?;
             let handle = open_and_lock(&self.path)?;
             // The caller has found no directory, and would write over whatever another process has saved there since.
             if !list(&handle).doing("list", &self.path)?.is_empty() {
@@ -120,12 +133,6 @@ impl LockedDir {
 
     fn open_lock_file(&self) -> io::Result<File> {
         self.open_file(LOCK_FILE, OFlags::RDWR | OFlags::CREATE)
-    }
-
-    /// A disk that gives another error than "not found" may have it.
-    fn has_lock_file(&self) -> bool {
-        let found = self.handle.get().map(|handle| rustix::fs::statat(handle, LOCK_FILE, AtFlags::empty()));
-        !matches!(found, None | Some(Err(Errno::NOENT)))
     }
 
     pub fn path(&self) -> &Path {
@@ -154,6 +161,31 @@ impl LockedDir {
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
         Ok(rustix::fs::unlinkat(self.handle()?, name, AtFlags::empty())?)
+    }
+
+    /// Whether a file has another hard link, as after `cp -al`. A write to it would then change another directory too.
+    pub fn is_shared(&self, name: &str) -> bool {
+        let facts = self.handle.get().and_then(|handle| rustix::fs::statat(handle, name, AtFlags::empty()).ok());
+        facts.is_some_and(|facts| FileType::from_raw_mode(facts.st_mode).is_file() && facts.st_nlink > 1)
+    }
+
+    /// Replaces a file that [is shared](Self::is_shared) with a copy. The caller must sync its name.
+    pub fn unshare(&self, name: &str) -> Result<()> {
+        if !self.is_shared(name) {
+            return Ok(());
+        }
+        let draft = format!("copy-of-{name}");
+        // One that a crash has left may be shared too.
+        let _ = self.remove(&draft);
+        let copy = || {
+            let mut file = self.open_file(&draft, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+            // A pair of files would be cloned where that is possible, and a write in place would then need free space.
+            let mut source: Box<dyn io::Read> = Box::new(self.open_file(name, OFlags::RDONLY)?);
+            io::copy(&mut source, &mut file)?;
+            file.sync_all()?;
+            self.rename(&draft, name)
+        };
+        copy().inspect_err(|_| _ = self.remove(&draft)).doing("copy", &self.join(name))
     }
 
     /// The bytes that this user may still write to the file system. `None` if it doesn't say.
@@ -188,8 +220,21 @@ impl LockedDir {
 
     /// The size of a file, or 0 if it can't be found.
     pub fn size_of(&self, name: &str) -> u64 {
-        let facts = self.handle.get().and_then(|handle| rustix::fs::statat(handle, name, AtFlags::empty()).ok());
-        facts.map_or(0, |facts| facts.st_size.unsigned_abs())
+        self.known_size_of(name).unwrap_or(0)
+    }
+
+    /// The size of a file, or 0 if it doesn't exist. `None` after any other error.
+    pub fn known_size_of(&self, name: &str) -> Option<u64> {
+        match rustix::fs::statat(self.handle.get()?, name, AtFlags::empty()) {
+            Ok(facts) => Some(facts.st_size.unsigned_abs()),
+            Err(error) => (error == Errno::NOENT).then_some(0),
+        }
+    }
+
+    /// A disk that gives another error than "not found" may have the file.
+    pub fn may_have(&self, name: &str) -> bool {
+        let found = self.handle.get().map(|handle| rustix::fs::statat(handle, name, AtFlags::empty()));
+        !matches!(found, None | Some(Err(Errno::NOENT)))
     }
 
     /// Syncs the names in the directory.

@@ -98,7 +98,9 @@ where
     #[inline(always)]
     fn finish_if_finite(sum: F::Wide, divisor: F::Wide) -> (F::Bits, bool) {
         let result = sum / divisor;
-        (F::round(result), result.is_finite())
+        // A finite sum may be too great for a narrower type.
+        let rounded = F::round(result);
+        (rounded, result.is_finite() & (rounded & F::Bits::max_value() != F::INFINITY))
     }
 }
 

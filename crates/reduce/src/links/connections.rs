@@ -7,7 +7,8 @@
 //! | --- | --- |
 //! | none | adopted |
 //! | one that the peer dialled, and so has given up | adopted |
-//! | one that it dialled itself | only read, and adopted once the other must be replaced |
+//! | one that waits for the lookup of the peer's name | adopted |
+//! | any other that it dialled itself | only read, and adopted once the other must be replaced |
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use super::{ConnectionEvent, ConnectionId, Errand, LinkAction, LinkMessage, Link
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
     Dialling,
+    LookingUp,
     Handshaking,
     Established,
     Adopted,
@@ -42,7 +44,7 @@ impl Links {
     pub fn handle_incoming(&mut self, peer: HostId) -> ConnectionId {
         self.last_id.0 += 1;
         self.unadopted.insert(peer, self.last_id);
-        if self.connections.get(&peer).is_none_or(|connection| connection.stage == Stage::Adopted) {
+        if self.connections.get(&peer).is_none_or(|it| matches!(it.stage, Stage::Adopted | Stage::LookingUp)) {
             self.adopt(peer);
         }
         self.last_id
@@ -56,6 +58,10 @@ impl Links {
         let Some(connection) = self.connections.get_mut(&peer).filter(|connection| connection.id == id) else { return };
         let took = std::mem::take(&mut connection.age);
         match event {
+            ConnectionEvent::LookingUp => {
+                connection.stage = Stage::LookingUp;
+                self.adopt(peer);
+            }
             ConnectionEvent::Accepted => connection.stage = Stage::Handshaking,
             ConnectionEvent::Established => {
                 connection.stage = Stage::Established;

@@ -71,6 +71,8 @@ pub enum LinkAction {
 /// How a [`LinkAction::Dial`] is getting on. Of a connection that a peer has dialled, only the end is told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionEvent {
+    /// The peer's name is being looked up for the first time, which takes seconds if a name server is down.
+    LookingUp,
     /// The peer's kernel has accepted the connection, which it does however busy the peer is. The handshake begins.
     Accepted,
     Established,
@@ -81,6 +83,8 @@ pub enum ConnectionEvent {
 pub trait Inflow {
     /// Whether any byte of a payload has come within this time.
     fn is_flowing(&self, from: HostId, within: Duration) -> bool;
+    /// Whether bytes of a payload have just come in any of this host's lanes.
+    fn is_flowing_in_any_lane(&self, from: HostId) -> bool;
     /// Whether a payload is part of the way in, so that anything else from this peer would wait behind it.
     fn is_in_payload(&self, from: HostId) -> bool;
 }

@@ -302,6 +302,7 @@ impl Links {
         let awaited = exchange.awaited().into_iter().map(|index| attempt.host(index)).map(|peer| Awaited {
             peer,
             has_sent_bytes: inflow.is_flowing(peer, TICK),
+            is_heard_in_any_lane: inflow.is_flowing_in_any_lane(peer),
             is_handshaking: is_handshaking(&self.connections, peer),
         });
         let mut pings = self.silences.handle_tick(awaited, exchange.largest_shard());
@@ -338,8 +339,9 @@ impl Links {
     }
 }
 
+/// The first lookup of a name counts as part of the handshake.
 fn is_handshaking(connections: &BTreeMap<HostId, Connection>, peer: HostId) -> bool {
-    connections.get(&peer).is_some_and(|connection| connection.stage == Stage::Handshaking)
+    connections.get(&peer).is_some_and(|it| matches!(it.stage, Stage::LookingUp | Stage::Handshaking))
 }
 
 /// The host to which an errand for `peer` goes first, and the message that carries it there.

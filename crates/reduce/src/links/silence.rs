@@ -3,6 +3,9 @@
 //! A peer that owes a chunk may itself be waiting. One that doesn't even answer a ping is behind a bad link, or is
 //! overloaded. So the deadline follows what this host's other links take now. Time is counted in ticks, so that this
 //! host's own pause is nobody's silence.
+//!
+//! On a full line, a connection may sit in TCP's backoff while the peer's bytes arrive in other lanes. That time is no
+//! silence, and neither is as much again, since each backoff is as long as all those before it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,12 +25,15 @@ const ANSWER_MEMORY: Duration = Duration::from_secs(10);
 const BYTES_PER_TICK: u64 = 256 << 10;
 /// While its bytes arrive, a peer may take this many deadlines over one message. A trickle must not hold the job for ever.
 const SLOWEST_MESSAGE: u32 = 32;
+/// Lanes that fall silent together learn that of each other only after this long.
+const LANES_APART: Duration = TICK.saturating_mul(4);
 
 /// What is known at a tick about a peer that owes a chunk.
 #[derive(Clone, Copy)]
 pub struct Awaited {
     pub peer: HostId,
     pub has_sent_bytes: bool,
+    pub is_heard_in_any_lane: bool,
     /// Our connection to it is in its handshake, so no ping can have left.
     pub is_handshaking: bool,
 }
@@ -36,6 +42,8 @@ pub struct Awaited {
 struct Silence {
     since_message: Duration,
     since_bytes: Duration,
+    /// `since_bytes` when the peer was last heard in another lane.
+    crowded_out: Duration,
     /// The time that was not counted because of a handshake.
     excused: Duration,
     /// `since_message` at the first ping, and at the last.
@@ -101,7 +109,7 @@ impl Silences {
         let deadline = self.deadline() + TICK * (shard_bytes / BYTES_PER_TICK) as u32;
         let before = std::mem::take(&mut self.awaited);
         let mut pings = Vec::new();
-        for Awaited { peer, has_sent_bytes, is_handshaking } in awaited {
+        for Awaited { peer, has_sent_bytes, is_heard_in_any_lane, is_handshaking } in awaited {
             let silence = self.awaited.entry(peer).or_insert(before.get(&peer).copied().unwrap_or_default());
             if is_handshaking && silence.excused < MOST_DEADLINE {
                 silence.excused += TICK;
@@ -109,8 +117,13 @@ impl Silences {
             }
             silence.since_message += TICK;
             silence.since_bytes = if has_sent_bytes { TICK } else { silence.since_bytes + TICK };
-            silence.has_failed |=
-                silence.since_bytes >= deadline || silence.since_message >= deadline * SLOWEST_MESSAGE;
+            if has_sent_bytes {
+                silence.crowded_out = Duration::ZERO;
+            } else if is_heard_in_any_lane && silence.since_bytes > LANES_APART {
+                silence.crowded_out = silence.since_bytes;
+            }
+            silence.has_failed |= silence.since_bytes >= deadline + 2 * silence.crowded_out
+                || silence.since_message >= deadline * SLOWEST_MESSAGE;
             // A peer that has yet to hear of its admission answers no ping, so pings are repeated, ever more rarely.
             if silence.since_bytes >= first_ping && silence.since_message >= 2 * silence.last_ping {
                 silence.first_ping.get_or_insert(silence.since_message);

@@ -25,6 +25,10 @@ impl Inflow for Payloads {
         *self != Self::None
     }
 
+    fn is_flowing_in_any_lane(&self, _: HostId) -> bool {
+        *self != Self::None
+    }
+
     fn is_in_payload(&self, _: HostId) -> bool {
         *self == Self::Slow
     }

@@ -47,6 +47,8 @@ impl Disk {
     pub fn archive_hashes(&self, job: JobId, hashes: &[ResultHash]) -> Result<()> {
         self.writable()?;
         let bytes = Vec::from_iter(hashes.iter().flat_map(|result| encode(job, *result)));
+        let is_replaced = self.dir.is_shared(FILE);
+        self.dir.unshare(FILE)?;
         let outcome = self.dir.open_file(FILE, OFlags::WRONLY | OFlags::CREATE).and_then(|file| {
             let len = file.metadata()?.len();
             let end = len - len % ENTRY_BYTES as u64;
@@ -55,7 +57,7 @@ impl Disk {
             Ok(end)
         });
         let end = outcome.doing("write", &self.dir.join(FILE))?;
-        if end == 0 { self.dir.sync() } else { Ok(()) }
+        if end == 0 || is_replaced { self.dir.sync() } else { Ok(()) }
     }
 }
 

@@ -13,6 +13,8 @@ pub struct Index {
     segments: BTreeMap<Name, Contents>,
     /// The segments that could not be read in full, each with its error. They may hold any piece, so they are never let go.
     pub unread: BTreeMap<Name, String>,
+    /// The pieces that were held and have proved gone or corrupt, until the host has been told or they are written again.
+    pub lost: BTreeSet<PieceKey>,
     /// Each lane's open segment. A write to it may be under way, so it is never let go.
     writing: [Option<Name>; 2],
 }
@@ -21,19 +23,23 @@ pub struct Index {
 struct Contents {
     highest_step: Step,
     snapshot: Option<u64>,
+    /// The file is at least this long, unless something else has cut it short.
+    end: u64,
 }
 
 impl Index {
-    fn note(&mut self, key: PieceKey, segment: Name) {
-        let first = Contents { highest_step: key.step, snapshot: snapshot_of(key) };
-        let contents = self.segments.entry(segment).or_insert(first);
+    fn note(&mut self, key: PieceKey, place: Place) {
+        let first = Contents { highest_step: key.step, snapshot: snapshot_of(key), end: 0 };
+        let contents = self.segments.entry(place.segment).or_insert(first);
+        contents.end = place.end().max(contents.end);
         contents.highest_step = key.step.max(contents.highest_step);
         contents.snapshot.take_if(|id| Some(*id) != snapshot_of(key));
     }
 
     pub fn add(&mut self, places: Vec<(PieceKey, Place)>) {
         for (key, place) in places {
-            self.note(key, place.segment);
+            self.note(key, place);
+            self.lost.remove(&key);
             self.pieces.insert(key, place);
         }
     }
@@ -41,8 +47,27 @@ impl Index {
     /// Takes what a further scan of an unread segment has found. A piece that has since been written again keeps its new place.
     pub fn add_rescanned(&mut self, places: Vec<(PieceKey, Place)>) {
         for (key, place) in places {
-            self.note(key, place.segment);
+            self.note(key, place);
             self.pieces.entry(key).or_insert(place);
+        }
+    }
+
+    pub fn lose(&mut self, key: PieceKey) {
+        self.pieces.remove(&key);
+        self.lost.insert(key);
+    }
+
+    /// Each segment with the least size that its file must have.
+    pub fn least_sizes(&self) -> Vec<(Name, u64)> {
+        self.segments.iter().map(|(name, contents)| (*name, contents.end)).collect()
+    }
+
+    /// The files of these segments have only so many bytes left.
+    pub fn lose_beyond(&mut self, sizes: &BTreeMap<Name, u64>) {
+        let is_lost = |place: &Place| sizes.get(&place.segment).is_some_and(|size| place.end() > *size);
+        self.lost.extend(self.pieces.extract_if(.., |_, place| is_lost(place)).map(|(key, _)| key));
+        for (name, size) in sizes {
+            self.segments.entry(*name).and_modify(|contents| contents.end = *size);
         }
     }
 

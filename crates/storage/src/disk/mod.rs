@@ -5,12 +5,14 @@ mod direct;
 mod end;
 mod hashes;
 mod index;
+mod kept;
 mod pins;
 mod reader;
 mod segment;
 mod slots;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Write};
 use std::os::unix::fs::FileExt;
@@ -82,6 +84,7 @@ pub struct Disk {
     format: Mutex<Format>,
     /// Each is held for a whole write, sync included.
     record: Mutex<Slots<Arc<CommitRecord>>>,
+    older_record: Mutex<Slots<Arc<CommitRecord>>>,
     promise: Mutex<Slots<Ballot>>,
     reserve: Mutex<Slots<KeptReserve>>,
 }
@@ -156,18 +159,16 @@ impl Disk {
         let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
         segments.sort();
         let (mut index, mut empty) = (Index::default(), Vec::new());
-        // The older kept steps may be a hundred times the state, and no step rests on them.
+        // The id is an empty file's name: that can't be torn, and needs no free block.
+        let id = names.iter().filter_map(|name| u32::from_str_radix(name.strip_prefix("id-")?, 16).ok()).min();
+        let id = id.unwrap_or_else(|| files::random() as u32);
         let newest = record.newest().filter(|_| sync).unwrap_or_default();
-        let kept = Vec::from_iter(newest.kept.ids().filter(|id| Some(*id) != newest.snapshot_id()));
-        let of_kept_step = |file: &File, name| {
-            let found = (!kept.is_empty()).then(|| segment::follow_headers(file, name))?;
-            found.pieces.first()?.0.is_slice_of(&kept).then_some(found)
-        };
+        let mut of_kept_steps = kept::find_by_headers(dir, &segments, &newest, id);
         for name in segments {
             let path = dir.join(&name.file());
             let salvage = match pins.open(dir, name) {
                 Ok(file) if opening == Opening::Unverified => segment::follow_headers(&file, name),
-                Ok(file) if let Some(found) = of_kept_step(&file, name) => found,
+                _ if let Some(found) = of_kept_steps.remove(&name) => found,
                 file => salvage(file, name, sync),
             };
             if salvage.damaged > 0 {
@@ -184,9 +185,6 @@ impl Disk {
             }
             index.add(salvage.pieces);
         }
-        // The id is an empty file's name: that can't be torn, and needs no free block.
-        let id = names.iter().filter_map(|name| u32::from_str_radix(name.strip_prefix("id-")?, 16).ok()).min();
-        let id = id.unwrap_or_else(|| files::random() as u32);
         let label = index.pieces.last_key_value().map(|(_, place)| place.segment.job).filter(|job| *job != NO_JOB);
         let disk = Self {
             dir: dir.clone(),
@@ -199,6 +197,7 @@ impl Disk {
             found_empty: Mutex::default(),
             pins,
             is_id_saved: Mutex::default(),
+            older_record: Mutex::new(Slots::load(dir, "older", RECORD_SLOT_BYTES, sync)?),
             promise: Mutex::new(promise),
             reserve: Mutex::new(Slots::load(dir, "reserve", RECORD_SLOT_BYTES, sync)?),
             format: Mutex::new(record.newest().map_or(Format::V4, |record| record.format)),
@@ -233,6 +232,19 @@ impl Disk {
         self.writable()?;
         *lock(&self.format) = record.format;
         self.with_all_space(|| lock(&self.record).save(record.format, record))
+    }
+
+    /// The record of an older state that the host keeps until the job is known to have a newer one.
+    pub fn older_record(&self) -> Option<Arc<CommitRecord>> {
+        lock(&self.older_record).newest().filter(|record| record.snapshot.is_some())
+    }
+
+    /// As [`Self::save_record`], for such a record. A blank one stands for none.
+    pub fn save_older_record(&self, record: Option<Arc<CommitRecord>>) -> Result<()> {
+        self.writable()?;
+        let record =
+            record.unwrap_or_else(|| Arc::new(CommitRecord { format: self.format(), ..CommitRecord::default() }));
+        self.with_all_space(|| lock(&self.older_record).save(record.format, &record))
     }
 
     /// The format of the newest commit record. A disk without one may be about to join a job of format 4.
@@ -320,12 +332,12 @@ impl Disk {
             }
             return match outcome {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    index.pieces.remove(&key);
+                    index.lose(key);
                     Ok(None)
                 }
                 Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error).doing("read", &path),
                 _ => {
-                    index.pieces.remove(&key);
+                    index.lose(key);
                     Err(Error::Corrupt { key, place: path.display().to_string() })
                 }
             };
@@ -355,6 +367,11 @@ impl Disk {
         *next = Instant::now() + RESCAN_PAUSE.max(start.elapsed() * RESCAN_PAUSE_FACTOR);
     }
 
+    /// The error of a file that could not be read in full, and so may hold pieces that are not known.
+    pub fn unread_error(&self) -> Option<String> {
+        lock(&self.index).unread.values().next().cloned()
+    }
+
     /// The size of a piece that is held.
     pub fn len_of(&self, key: PieceKey) -> Option<u64> {
         lock(&self.index).pieces.get(&key).map(|place| place.len)
@@ -368,7 +385,7 @@ impl Disk {
     /// Reads every piece, and returns those that pass their checksums, in order.
     pub fn verify(&self) -> PieceList {
         self.rescan(&mut lock(&self.next_rescan));
-        let mut list = PieceList { sound: Vec::new(), error: lock(&self.index).unread.values().next().cloned() };
+        let mut list = PieceList { sound: Vec::new(), error: self.unread_error() };
         for key in self.keys() {
             match self.read(key) {
                 Ok(Some(_)) => list.sound.push(key),
@@ -430,9 +447,42 @@ impl Disk {
         })
     }
 
+    /// The pieces that have been lost since the last call: their files were deleted or cut short, or a read found them corrupt.
+    /// An error is no loss.
+    pub fn take_lost(&self) -> Vec<PieceKey> {
+        let least_sizes = lock(&self.index).least_sizes();
+        let if_short = |(name, least): (Name, u64)| {
+            Some((name, self.dir.known_size_of(&name.file()).filter(|size| *size < least)?))
+        };
+        let short = BTreeMap::from_iter(least_sizes.into_iter().filter_map(if_short));
+        let mut index = lock(&self.index);
+        if !short.is_empty() {
+            index.lose_beyond(&short);
+        }
+        std::mem::take(&mut index.lost).into_iter().collect()
+    }
+
+    /// Writes the id, the commit records, the promise and the reserve's description again, if something else has deleted them.
+    pub fn restore_records(&self) -> Result<()> {
+        if !self.dir.may_have(&self.id_file()) {
+            *lock(&self.is_id_saved) = false;
+        }
+        self.writable()?;
+        lock(&self.record).restore(self.format())?;
+        lock(&self.promise).restore(self.format())?;
+        if let Some(older) = self.older_record() {
+            lock(&self.older_record).restore(older.format)?;
+        }
+        lock(&self.reserve).restore(self.format())
+    }
+
+    fn id_file(&self) -> String {
+        format!("id-{:08x}", self.id)
+    }
+
     fn prepare_slots(&self) -> Result<()> {
         let promise = lock(&self.promise).prepare();
-        lock(&self.record).prepare().and(promise)
+        lock(&self.record).prepare().and(promise).and(lock(&self.older_record).prepare())
     }
 
     fn writable(&self) -> Result<&[Writer; 2]> {
@@ -440,7 +490,7 @@ impl Disk {
         self.dir.claim()?;
         let mut is_id_saved = lock(&self.is_id_saved);
         if !*is_id_saved {
-            self.save_name(&format!("id-{:08x}", self.id))?;
+            self.save_name(&self.id_file())?;
             *is_id_saved = true;
         }
         Ok(writers)

@@ -79,6 +79,13 @@ pub struct Place {
     pub len: u64,
 }
 
+impl Place {
+    /// The offset after the body's last byte.
+    pub fn end(self) -> u64 {
+        self.offset + HEADER as u64 + self.len
+    }
+}
+
 /// The id of the snapshot that a piece is part of. No segment has slices of two, so each can be freed by itself.
 pub fn snapshot_of(key: PieceKey) -> Option<u64> {
     (key.kind == PieceKind::Slice).then_some(key.origin)

@@ -30,25 +30,43 @@ pub struct Slots<T> {
     /// for a while after the disk has filled.
     min_bytes: u64,
     newest: Option<T>,
+    is_newest_lost: bool,
 }
 
 struct Slot {
     name: String,
     /// Until it has been read, it may hold a higher write count than the one that we would use.
     is_read: bool,
+    /// A copy of its value has been read, even if the rest of the file could not be.
+    has_sound_copy: bool,
     /// Its name is synced.
     file: Option<File>,
 }
 
+impl Slot {
+    /// After a failed read: whether the slot may hold a value that was not seen. Only a regular file can.
+    fn may_hide_a_value(&self, dir: &LockedDir) -> bool {
+        !self.has_sound_copy && dir.join(&self.name).metadata().map_or(true, |it| it.is_file() && it.len() > 0)
+    }
+}
+
 impl<T: Clone + Saved> Slots<T> {
-    /// Reads the files `NAME-0` and `NAME-1`. A slot that can't be read is left out.
+    /// Reads the files `NAME-0` and `NAME-1`. A reader leaves out a slot that it can't read. A host, which opens with `sync`,
+    /// fails unless it can read one of that slot's copies, since it would otherwise offer an older value as its newest.
     pub fn load(dir: &Arc<LockedDir>, name: &str, min_bytes: u64, sync: bool) -> Result<Self> {
-        let slots = [0, 1].map(|index| Slot { name: format!("{name}-{index}"), is_read: false, file: None });
-        let mut slots = Self { dir: dir.clone(), slots, writes: 0, next: 0, min_bytes, newest: None };
+        let slots = [0, 1].map(|index| Slot {
+            name: format!("{name}-{index}"),
+            is_read: false,
+            has_sound_copy: false,
+            file: None,
+        });
+        let mut slots =
+            Self { dir: dir.clone(), slots, writes: 0, next: 0, min_bytes, newest: None, is_newest_lost: false };
         for index in 0..2 {
             match slots.read(index, sync) {
                 Ok(()) => {}
                 Err(error @ Error::Version(_)) => return Err(error),
+                Err(error) if sync && slots.slots[index].may_hide_a_value(dir) => return Err(error),
                 Err(error) => tracing::warn!("{error}"),
             }
         }
@@ -65,7 +83,9 @@ impl<T: Clone + Saved> Slots<T> {
         // One copy of the value may be whole although another can't be read.
         let outcome = read_file(&self.dir, name, sync, &mut bytes);
         for start in (0..bytes.len()).step_by(PAGE as usize) {
-            match envelope::decode(&bytes[start..]) {
+            let contents = envelope::decode(&bytes[start..]);
+            self.slots[index].has_sound_copy |= matches!(contents, Contents::Sound { .. });
+            match contents {
                 Contents::Sound { number, value } if number > self.writes => {
                     self.writes = number;
                     self.next = 1 - index;
@@ -87,7 +107,9 @@ impl<T: Clone + Saved> Slots<T> {
                 self.read(index, true)?;
             }
             let slot = &mut self.slots[index];
+            slot.file.take_if(|_| self.dir.is_shared(&slot.name));
             if slot.file.is_none() {
+                self.dir.unshare(&slot.name)?;
                 let file = self.dir.open_file(&slot.name, OFlags::WRONLY | OFlags::CREATE);
                 let file = file.doing("open", &self.dir.join(&slot.name))?;
                 reserve(&file, self.min_bytes);
@@ -96,6 +118,19 @@ impl<T: Clone + Saved> Slots<T> {
             }
         }
         Ok(())
+    }
+
+    /// Saves the newest value again if something else has deleted or emptied its file.
+    pub fn restore(&mut self, format: Format) -> Result<()> {
+        let is_lost = self.slots.each_ref().map(|slot| self.dir.known_size_of(&slot.name) == Some(0));
+        for (slot, is_lost) in self.slots.iter_mut().zip(is_lost) {
+            slot.file.take_if(|_| is_lost);
+        }
+        self.is_newest_lost |= is_lost[1 - self.next];
+        match self.newest.as_ref().filter(|_| self.is_newest_lost).cloned() {
+            Some(newest) => self.save(format, &newest),
+            None => Ok(()),
+        }
     }
 
     pub fn save(&mut self, format: Format, value: &T) -> Result<()> {
@@ -113,7 +148,7 @@ impl<T: Clone + Saved> Slots<T> {
         write_file(&file, &bytes).doing("write", &path)?;
         slot.file = Some(file);
         self.next = 1 - self.next;
-        self.newest = Some(value.clone());
+        (self.newest, self.is_newest_lost) = (Some(value.clone()), false);
         Ok(())
     }
 }

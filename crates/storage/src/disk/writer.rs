@@ -50,6 +50,21 @@ pub struct Writer {
     must_close: AtomicBool,
     /// Empty segments, oldest first, whose names are synced.
     spares: Mutex<VecDeque<Name>>,
+    last_written: Mutex<Written>,
+}
+
+/// How much of one snapshot has been written.
+#[derive(Default)]
+struct Written {
+    snapshot: Option<u64>,
+    bytes: u64,
+}
+
+impl Written {
+    fn add(&mut self, snapshot: Option<u64>, bytes: u64) {
+        let before = if self.snapshot == snapshot { self.bytes } else { 0 };
+        *self = Self { snapshot, bytes: before.saturating_add(bytes) };
+    }
 }
 
 struct OpenSegment {
@@ -75,6 +90,7 @@ impl Writer {
             open: Mutex::new((None, Buffer::new())),
             must_close: AtomicBool::new(false),
             spares: Mutex::default(),
+            last_written: Mutex::default(),
         }
     }
 
@@ -96,10 +112,11 @@ impl Writer {
             return self.write_shares(job, shares, meter).map(|places| lock(index).add(places));
         }
         let snapshot = pieces.iter().find_map(|(key, _)| segment::snapshot_of(*key));
+        lock(&self.last_written).add(snapshot, size);
         let is_fit = |open: &OpenSegment| (open.name.job, open.snapshot) == (job, snapshot) && open.has_room_for(size);
-        let segment = open.take().filter(is_fit);
+        let segment = open.take().filter(is_fit).filter(OpenSegment::is_whole);
         let must_close = self.must_close.swap(false, Ordering::Relaxed);
-        let segment = segment.filter(|_| !must_close);
+        let segment = segment.filter(|segment| !must_close && !self.dir.is_shared(&segment.name.file()));
         let start = || self.start_segment(job, snapshot, size, u64::MAX);
         let written = segment.map_or_else(start, Ok).and_then(|mut segment| {
             let places = self.append(&mut segment, buffer, pieces, meter)?;
@@ -177,7 +194,8 @@ impl Writer {
         let limit = most.min(room / SEGMENTS_PER_ROOM);
         let mut spare = lock(&self.spares).pop_front();
         let is_too_large = |spare: &Name| self.dir.size_of(&spare.file()) > limit.max(batch);
-        self.delete(spare.take_if(|spare| spare.job != job || is_too_large(spare)));
+        let is_shared = |spare: &Name| self.dir.is_shared(&spare.file());
+        self.delete(spare.take_if(|spare| spare.job != job || is_too_large(spare) || is_shared(spare)));
         let name = spare.unwrap_or_else(|| self.new_name(job));
         let path = self.dir.join(&name.file());
         let create = if spare.is_none() { OFlags::CREATE | OFlags::EXCL } else { OFlags::empty() };
@@ -196,16 +214,21 @@ impl Writer {
     }
 
     /// Empties segments that nothing refers to any more, and keeps them for later writes.
+    ///
+    /// Many snapshots may go at once, as after a lower `--keep-last`, and none may follow. So of those it keeps only as much as
+    /// the last one that was written has taken.
     pub fn recycle(&self, segments: &[Name]) {
         if segments.is_empty() {
             return;
         }
         let mut renamed = Vec::new();
+        let mut wanted = (self.lane == Lane::Snapshot).then(|| lock(&self.last_written).bytes);
         for old in segments {
-            if pins::is_pinned(&self.dir, *old) {
+            if wanted == Some(0) || pins::is_pinned(&self.dir, *old) {
                 self.delete([*old]);
                 continue;
             }
+            wanted = wanted.map(|bytes| bytes.saturating_sub(self.dir.size_of(&old.file())));
             let new = self.new_name(old.job);
             match self.dir.rename(&old.file(), &new.file()) {
                 Ok(()) => renamed.push(new),
@@ -242,6 +265,11 @@ impl Writer {
 }
 
 impl OpenSegment {
+    /// A write to a file that was cut short would restore its size, and so hide the loss.
+    fn is_whole(&self) -> bool {
+        self.file.metadata().is_ok_and(|metadata| metadata.len() >= self.end)
+    }
+
     fn zeros_after(&self, batch: u64) -> u64 {
         if self.end + batch > self.size && batch <= SMALL_BATCH { ZEROS_AHEAD as u64 } else { 0 }
     }

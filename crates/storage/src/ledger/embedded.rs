@@ -98,7 +98,7 @@ impl Embedded {
 
     fn with<T>(&self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> Result<T> {
         let mut slot = lock(&self.database);
-        let database = match slot.take() {
+        let database = match slot.take().filter(|_| !self.dir.is_shared(FILE)) {
             Some(database) => database,
             None => self.load()?,
         };
@@ -114,6 +114,7 @@ impl Embedded {
             file.sync_data().doing("sync", &self.path)?;
             files::drop_cache(&file);
         }
+        self.dir.unshare(FILE)?;
         // redb trusts parts of its file enough to panic on them.
         let checked = catch_unwind(AssertUnwindSafe(|| open_checked(&self.dir)))
             .unwrap_or_else(|_| Err(redb::Error::Corrupted("its structure is broken".into())));

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::transfer::{Failure, FailureKind};
@@ -29,6 +30,10 @@ pub fn classify(error: AnyError) -> Failure {
         Ok(error) => Failure::from(*error),
         Err(error) => Failure::new(bucket::kind_of(&error.to_string()), error.to_string()),
     }
+}
+
+pub fn cut_short(path: &str) -> AnyError {
+    format!("the put of {path} was confirmed, but not all of it is there").into()
 }
 
 /// A file in a listing.
@@ -124,6 +129,14 @@ impl Backend {
         match self {
             Self::Directory(directory) => directory.free_bytes().await,
             Self::Bucket(_) => Ok(None),
+        }
+    }
+
+    /// Deletes the unfinished puts of data that nobody has written to for so long. A bucket keeps none.
+    pub async fn delete_drafts(&self, idle: Duration) -> Answer<()> {
+        match self {
+            Self::Directory(directory) => directory.delete_drafts(idle).await,
+            Self::Bucket(_) => Ok(()),
         }
     }
 

@@ -8,16 +8,18 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use instep_protocol::transfer::FailureKind;
+use md5::{Digest, Md5};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, GetResult, ObjectMeta, PutMode, PutPayload};
+use object_store::{Error, GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
 use tokio::sync::Mutex;
 use url::Url;
 
-use super::backend::{Answer, AnyError, Created, Listed, Unsuitable};
+use super::backend::{Answer, AnyError, Created, Listed, Unsuitable, cut_short};
 use super::cloud::{Client, Settings, Signing};
 
-/// Keys that have expired are fetched again at most this often.
+/// Keys that are refused are fetched again at most this often.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(1);
+const MOST_REWRITES: usize = 3;
 
 pub const NO_BUCKET: &str = "its bucket doesn't exist";
 const MISSING_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
@@ -25,7 +27,7 @@ const MISSING_OBJECT: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
 
 pub struct Bucket {
     settings: Arc<Settings>,
-    current: Mutex<Built>,
+    current: Mutex<Option<Built>>,
     signing: Arc<Signing>,
     prefix: Path,
 }
@@ -40,30 +42,39 @@ struct Built {
 impl Built {
     fn new(settings: &Settings, signing: &Arc<Signing>) -> Answer<Self> {
         let region = signing.region();
-        Ok(Self { client: Arc::new(settings.build(signing)?), at: Instant::now(), region })
+        let client = Arc::new(settings.build(signing)?);
+        signing.handle_new_client();
+        Ok(Self { client, at: Instant::now(), region })
     }
 }
 
 impl Bucket {
-    pub fn open(url: &Url) -> Answer<Self> {
+    pub fn new(url: &Url) -> Answer<Self> {
         // An error means that the process has chosen its cryptography already, which is as good.
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds anywhere")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let (settings, signing) = (Arc::new(Settings::read(url)?), Arc::default());
-        let current = Mutex::new(Built::new(&settings, &signing)?);
-        Ok(Self { settings, current, signing, prefix: Path::from_url_path(url.path())? })
+        Ok(Self { settings, current: Mutex::default(), signing, prefix: Path::from_url_path(url.path())? })
     }
 
-    /// The client. It is built anew if its keys have expired or its region is wrong, since neither can be changed.
+    /// Builds the client at once, and not for the first request.
+    pub fn with_client(self) -> Answer<Self> {
+        Ok(Self { current: Mutex::new(Some(Built::new(&self.settings, &self.signing)?)), ..self })
+    }
+
+    /// The client. It is built anew if its keys are in doubt or its region is wrong, since neither can be changed.
     async fn client(&self) -> Answer<Arc<Client>> {
         let mut current = self.current.lock().await;
-        let needs_keys = self.signing.has_expired_keys() && current.at.elapsed() >= REBUILD_INTERVAL;
-        if needs_keys || current.region != self.signing.region() {
-            // Building reads the system's certificates, which takes too long for a thread of the runtime.
-            let (settings, signing) = (self.settings.clone(), self.signing.clone());
-            *current = tokio::task::spawn_blocking(move || Built::new(&settings, &signing)).await??;
+        if let Some(built) = &*current {
+            let needs_keys = self.signing.are_keys_in_doubt() && built.at.elapsed() >= REBUILD_INTERVAL;
+            if !needs_keys && built.region == self.signing.region() {
+                return Ok(built.client.clone());
+            }
         }
-        Ok(current.client.clone())
+        // Building reads the system's certificates, which takes too long for a thread of the runtime.
+        let (settings, signing) = (self.settings.clone(), self.signing.clone());
+        let built = tokio::task::spawn_blocking(move || Built::new(&settings, &signing)).await??;
+        Ok(current.insert(built).client.clone())
     }
 
     /// Sends a request, and sends it again if its refusal named another region.
@@ -78,11 +89,12 @@ impl Bucket {
         }
     }
 
-    async fn write(&self, path: &str, payload: PutPayload, mode: PutMode) -> Answer<()> {
+    async fn write(&self, path: &str, payload: PutPayload, mode: PutMode) -> Answer<PutResult> {
         let (path, payload, mode) = (&self.path(path), &payload, &mode);
         let put = |client: Arc<Client>| async move {
-            client.note_put(&client.objects().put_opts(path, payload.clone(), mode.clone().into()).await?);
-            Ok(())
+            let result = client.objects().put_opts(path, payload.clone(), mode.clone().into()).await?;
+            client.note_put(&result);
+            Ok(result)
         };
         self.call(put).await
     }
@@ -93,12 +105,18 @@ impl Bucket {
     }
 
     pub async fn put(&self, path: &str, parts: Vec<Bytes>) -> Answer<()> {
-        self.write(path, parts.into_iter().filter(|part| !part.is_empty()).collect(), PutMode::Overwrite).await
+        self.write(path, parts.into_iter().filter(|part| !part.is_empty()).collect(), PutMode::Overwrite)
+            .await
+            .map(drop)
     }
 
     /// A conditional put. The client retries a 409 or a 5xx by itself, so it may be refused by its own put.
     pub async fn create(&self, path: &str, bytes: Bytes) -> Answer<Created> {
-        let Err(error) = self.write(path, bytes.into(), PutMode::Create).await else { return Ok(Created::Yes) };
+        let error = match self.write(path, bytes.clone().into(), PutMode::Create).await {
+            Ok(result) if has_checksum_of(&result, &bytes) => return Ok(Created::Yes),
+            Ok(_) => return self.make_whole(path, bytes).await.map(|()| Created::Yes),
+            Err(error) => error,
+        };
         match error.downcast_ref() {
             Some(Error::AlreadyExists { .. }) => Ok(Created::Refused),
             _ if has_code(&error, &MISSING_BUCKET) => Err(Unsuitable(NO_BUCKET.into()).into()),
@@ -107,6 +125,20 @@ impl Bucket {
             }
             _ => Err(error),
         }
+    }
+
+    /// A store may confirm a put and keep only its beginning. The name is ours by then, so the object is written again.
+    async fn make_whole(&self, path: &str, bytes: Bytes) -> Answer<()> {
+        for _ in 0..MOST_REWRITES {
+            if self.size(path).await? == Some(bytes.len() as u64) {
+                return Ok(());
+            }
+            if !self.get(path, None).await?.is_some_and(|held| bytes.starts_with(&held)) {
+                break;
+            }
+            self.put(path, vec![bytes.clone()]).await?;
+        }
+        Err(cut_short(path))
     }
 
     pub async fn get(&self, path: &str, range: Option<Range<u64>>) -> Answer<Option<Bytes>> {
@@ -152,12 +184,13 @@ impl Bucket {
         let paths: Vec<_> = names.iter().map(|name| folder.clone().join(name.as_str())).collect();
         let is_s3 = match &*client {
             Client::Aws(s3) if s3.is_versioned() => return s3.delete_all_versions(&folder, &paths).await,
+            Client::Azure(azure) => return azure.delete_all(paths).await,
             client => matches!(client, Client::Aws(_)),
         };
         let mut outcomes = client.objects().delete_stream(stream::iter(paths).map(Ok).boxed());
         while let Some(outcome) = outcomes.next().await {
             match outcome {
-                // The answers within Google's and Azure's batches have only a status.
+                // The answers within Google's batches have only a status.
                 Err(error @ Error::NotFound { .. }) if !is_s3 && !has_code(&error, &MISSING_BUCKET) => {}
                 Err(error) if !has_code(&error, &MISSING_OBJECT) => return Err(error.into()),
                 _ => {}
@@ -173,6 +206,12 @@ impl Bucket {
     fn path(&self, path: &str) -> Path {
         path.split('/').fold(self.prefix.clone(), Path::join)
     }
+}
+
+/// S3 and Google answer a put with the MD5 of what they have kept, unless it is encrypted with a key of the user's.
+fn has_checksum_of(result: &PutResult, bytes: &[u8]) -> bool {
+    let tag = result.e_tag.as_ref().and_then(|tag| u128::from_str_radix(tag.trim_matches('"'), 16).ok());
+    tag.is_some_and(|tag| Md5::digest(bytes)[..] == tag.to_be_bytes())
 }
 
 /// Whether the answer to a read says that the object is missing. A missing bucket, or a proxy with nothing behind it, says

@@ -32,7 +32,7 @@ const MAX_THREADS: usize = 64;
 const MOST_DELETERS: usize = 32;
 const LEAST_FILES_PER_DELETER: usize = 16;
 const DRAFT_PREFIX: &str = "draft-";
-/// A draft that nobody has written to for this long is deleted. If its writer was only paused, that write fails.
+/// A draft that nobody has written to for this long is deleted even if room is not short. If its writer was only paused, that write fails.
 const DRAFT_LIFETIME: Duration = Duration::from_secs(600);
 /// A file beside the folders, whose contents change before any record is deleted. See [`list_records`].
 const DELETION_MARK: &str = "last-deletion";
@@ -49,6 +49,10 @@ pub struct Directory {
 impl Directory {
     pub fn new(root: PathBuf, delay: Duration) -> Self {
         Self { root, delay, threads: Arc::new(Semaphore::new(MAX_THREADS)), chunks: Chunks::new() }
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
     }
 
     pub async fn create_folders(&self) -> Answer<()> {
@@ -145,9 +149,17 @@ impl Directory {
                 if folder == RECORDS { list_records(root, || files::names(&dir))? } else { files::names(&dir)? };
             // A writer may have died before its sync, and the caller is about to rely on that file.
             sync_if_writable(&dir)?;
-            delete_old_drafts(&dir, &names);
-            delete_old_drafts(root, &files::names(root).unwrap_or_default());
+            delete_old_drafts(&dir, &names, DRAFT_LIFETIME);
+            delete_old_drafts(root, &files::names(root).unwrap_or_default(), DRAFT_LIFETIME);
             with_sizes(&dir, names, progress.as_ref()).map(Some)
+        })
+        .await
+    }
+
+    pub async fn delete_drafts(&self, idle: Duration) -> Answer<()> {
+        self.run(move |root| {
+            let dir = root.join(DATA);
+            files::names(&dir).map(|names| delete_old_drafts(&dir, &names, idle))
         })
         .await
     }
@@ -308,7 +320,7 @@ fn write_synced(file: &mut File, bytes: &[u8]) -> io::Result<()> {
     file.sync_data()
 }
 
-fn delete_old_drafts(dir: &Path, names: &[String]) {
+fn delete_old_drafts(dir: &Path, names: &[String], idle: Duration) {
     let is_draft = |name: &&String| {
         name.strip_prefix(DRAFT_PREFIX).is_some_and(|id| id.len() == 16 && id.bytes().all(|c| c.is_ascii_hexdigit()))
     };
@@ -319,7 +331,7 @@ fn delete_old_drafts(dir: &Path, names: &[String]) {
     let Ok(now) = time_of_share(dir) else { return };
     for path in drafts {
         let modified = fs::metadata(&path).and_then(|metadata| metadata.modified());
-        if modified.is_ok_and(|at| now.duration_since(at).is_ok_and(|age| age > DRAFT_LIFETIME)) {
+        if modified.is_ok_and(|at| now.duration_since(at).is_ok_and(|age| age > idle)) {
             // If it stays, the next listing tries again.
             let _ = fs::remove_file(&path);
         }

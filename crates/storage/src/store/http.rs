@@ -21,11 +21,13 @@ use object_store::client::{
 };
 use object_store::{ClientConfigKey, ClientOptions};
 use tokio::net::TcpStream;
+use tokio::sync::OnceCell;
 use tower::ServiceExt;
 use tower::util::MapResponse;
 
 use super::cloud::Signing;
 use super::progress::Progress;
+use super::resolver::Resolver;
 
 /// The most that waits to be sent in the socket, and again in the HTTP library. Bytes in flight are not limited.
 const UNSENT_BYTES: usize = 128 << 10;
@@ -36,7 +38,7 @@ const CHUNK_BYTES: usize = 64 << 10;
 const IDLE_CONNECTION: std::time::Duration = std::time::Duration::from_secs(15);
 
 type Socket = TokioIo<TcpStream>;
-type UploadClient = Client<HttpsConnector<MapResponse<connect::HttpConnector, fn(Socket) -> Socket>>, Upload>;
+type UploadClient = Client<HttpsConnector<MapResponse<connect::HttpConnector<Resolver>, fn(Socket) -> Socket>>, Upload>;
 
 #[derive(Clone, Debug)]
 pub struct Connector(Weak<Signing>);
@@ -50,10 +52,16 @@ impl Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        // A limit on the whole request would assume a speed.
-        let general = ReqwestConnector::default().connect(&options.clone().with_timeout_disabled())?;
-        let (uploads, signing) = (upload_client(options), self.0.clone());
-        Ok(HttpClient::new(Service { general, uploads, proxies: Matcher::from_env(), signing }))
+        // A limit on the whole request, or on connecting, would assume a speed. A limit that was chosen stays, such as the one
+        // by which a machine finds that it has no metadata service.
+        let mut general = options.clone().with_timeout_disabled().with_dns_resolver(Arc::new(Resolver));
+        let connect_limit = |options: &ClientOptions| options.get_config_value(&ClientConfigKey::ConnectTimeout);
+        if connect_limit(options) == connect_limit(&ClientOptions::new()) {
+            general = general.with_connect_timeout_disabled();
+        }
+        let general = ReqwestConnector::default().connect(&general)?;
+        let (options, uploads, signing) = (options.clone(), OnceCell::new(), self.0.clone());
+        Ok(HttpClient::new(Service { general, options, uploads, proxies: Matcher::from_env(), signing }))
     }
 }
 
@@ -64,7 +72,7 @@ fn upload_client(options: &ClientOptions) -> Option<UploadClient> {
     if [AllowInvalidCertificates, Http2Only, NoSystemCertificates, ProxyUrl].into_iter().any(is_set) {
         return None;
     }
-    let mut tcp = connect::HttpConnector::new();
+    let mut tcp = connect::HttpConnector::new_with_resolver(Resolver);
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     let limit_unsent: fn(Socket) -> Socket = |socket| {
@@ -87,15 +95,25 @@ fn upload_client(options: &ClientOptions) -> Option<UploadClient> {
 #[derive(Debug)]
 struct Service {
     general: HttpClient,
-    uploads: Option<UploadClient>,
+    options: ClientOptions,
+    uploads: OnceCell<Option<UploadClient>>,
     proxies: Matcher,
     signing: Weak<Signing>,
+}
+
+impl Service {
+    /// It is made on first use, since that reads all of the machine's certificates, and many clients never need it.
+    async fn uploads(&self) -> Option<&UploadClient> {
+        let options = self.options.clone();
+        let make = async { tokio::task::spawn_blocking(move || upload_client(&options)).await.ok()? };
+        self.uploads.get_or_init(|| make).await.as_ref()
+    }
 }
 
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        // Requests for credentials may be made outside any of ours.
+        // Requests for credentials are made outside any of ours.
         let (Some(progress), Some(signing)) = (Progress::current(), self.signing.upgrade()) else {
             return self.general.execute(request).await;
         };
@@ -103,7 +121,8 @@ impl HttpService for Service {
         signing.correct(&mut request).await.map_err(unsigned)?;
         let len = request.body().content_length() as u64;
         let is_upload = request.method() == Method::PUT && len > BUFFERED_BYTES;
-        let uploads = self.uploads.as_ref().filter(|_| is_upload && self.proxies.intercept(request.uri()).is_none());
+        let is_direct_upload = is_upload && self.proxies.intercept(request.uri()).is_none();
+        let uploads = if is_direct_upload { self.uploads().await } else { None };
         let (response, uncounted) = match uploads {
             Some(client) => (upload(client, request, progress.clone()).await?, BUFFERED_BYTES),
             None => {
@@ -142,6 +161,9 @@ async fn upload(client: &UploadClient, request: HttpRequest, progress: Progress)
 async fn read_refusal(response: HttpResponse, signing: &Signing) -> Result<HttpResponse, HttpError> {
     let status = response.status();
     signing.note_region(response.headers());
+    if status == StatusCode::UNAUTHORIZED {
+        signing.doubt_keys();
+    }
     let is_busy = [StatusCode::SERVICE_UNAVAILABLE, StatusCode::TOO_MANY_REQUESTS].contains(&status);
     if !is_busy && ![StatusCode::BAD_REQUEST, StatusCode::FORBIDDEN].contains(&status) {
         return Ok(response);

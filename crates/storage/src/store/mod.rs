@@ -17,17 +17,19 @@ mod progress;
 mod records;
 mod requests;
 mod reserve;
+mod resolver;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
-use backend::{Answer, AnyError, Backend, classify};
+use backend::{Answer, AnyError, Backend, classify, cut_short};
 use bucket::Bucket;
 use bytes::Bytes;
 use directory::Directory;
 use instep_protocol::commit::store_name;
 use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey, PieceKind};
-use instep_protocol::transfer::{FailureKind, Kind};
+use instep_protocol::transfer::{Failure, FailureKind, Kind};
 use progress::Meter;
 pub use records::NewestRecord;
 use requests::Requests;
@@ -35,7 +37,7 @@ use tokio::sync::{Mutex, Semaphore};
 use url::Url;
 
 use crate::record;
-use crate::{Error, Result, unblock};
+use crate::{Error, Result, files, unblock};
 
 /// Hashing more than this on a thread of the runtime would delay its other tasks by over 0.1 ms.
 const INLINE_HASH: usize = 1 << 20;
@@ -43,6 +45,8 @@ const INLINE_HASH: usize = 1 << 20;
 const UNHEDGED_SLICE: usize = 256 << 10;
 /// Each object is held in memory while it is checked. The leader's verification of the store asks for this many.
 const PARALLEL_WHOLE_READS: usize = 32;
+/// The last try then has 80 s.
+const STALL_REPEATS: u32 = 3;
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>, Option<Meter>);
@@ -50,12 +54,47 @@ pub struct Store(Arc<Inner>, Option<Meter>);
 struct Inner {
     url: String,
     backend: Backend,
+    /// How often a request that has stalled is sent again, each time with twice the patience.
+    stall_repeats: u32,
     requests: Requests,
     whole_reads: Semaphore,
     /// The stores that objects have been copied from, by URL.
     sources: Mutex<BTreeMap<String, Store>>,
     /// The job whose commit record this process has last put here.
     job: std::sync::Mutex<Option<instep_protocol::JobId>>,
+}
+
+/// What a store's URL names.
+enum Address {
+    Directory(Directory),
+    Bucket(Url),
+}
+
+impl Address {
+    fn parse(url: &str) -> Result<Self> {
+        Store::refuse_password(url)?;
+        let expected = || wrong_url(url, "expected file:///PATH or s3://BUCKET/PREFIX, or gs:// or az:// likewise");
+        let parsed = Url::parse(url).map_err(|_| expected())?;
+        // The parser would drop the rest, so that `run#1` and `run#2` were one store, and would read `file:run` as `/run`.
+        if parsed.fragment().is_some() {
+            return Err(wrong_url(url, "it has a `#`, which ends a URL. Write it as %23"));
+        }
+        if !url.split_once(':').is_some_and(|(_, rest)| rest.starts_with("//")) {
+            return Err(expected());
+        }
+        match parsed.scheme() {
+            "file" => {
+                let delay = directory::delay(&parsed).map_err(|why| wrong_url(url, why))?;
+                Ok(Self::Directory(Directory::new(parsed.to_file_path().map_err(|()| expected())?, delay)))
+            }
+            "s3" | "gs" | "az" => Ok(Self::Bucket(parsed)),
+            _ => Err(expected()),
+        }
+    }
+}
+
+fn wrong_url(url: &str, why: impl std::fmt::Display) -> Error {
+    Error::Config(format!("the store's URL {} is wrong: {why}", store_name(url)))
 }
 
 impl Store {
@@ -68,34 +107,51 @@ impl Store {
     /// It sends no request and creates nothing. A host that lacks the share must not make a directory of its own in its
     /// place, since commits would then be called stored.
     pub fn open(url: &str) -> Result<Self> {
-        Self::refuse_password(url)?;
-        let wrong = |why: String| Error::Config(format!("the store's URL {} is wrong: {why}", store_name(url)));
-        let expected = || wrong("expected file:///PATH or s3://BUCKET/PREFIX, or gs:// or az:// likewise".into());
-        let parsed = Url::parse(url).map_err(|_| expected())?;
-        // The parser would drop the rest, so that `run#1` and `run#2` were one store, and would read `file:run` as `/run`.
-        if parsed.fragment().is_some() {
-            return Err(wrong("it has a `#`, which ends a URL. Write it as %23".into()));
-        }
-        if !url.split_once(':').is_some_and(|(_, rest)| rest.starts_with("//")) {
-            return Err(expected());
-        }
-        let backend = match parsed.scheme() {
-            "file" => {
-                let delay = directory::delay(&parsed).map_err(wrong)?;
-                Backend::Directory(Directory::new(parsed.to_file_path().map_err(|()| expected())?, delay))
-            }
-            "s3" | "gs" | "az" => Backend::Bucket(Bucket::open(&parsed).map_err(|error| wrong(error.to_string()))?),
-            _ => return Err(expected()),
+        Self::open_with(url, |url| Bucket::new(url)?.with_client(), 0)
+    }
+
+    /// As [`Self::open`], for a command whose work no leader would order again. It waits for a store that is only slow.
+    pub fn open_patiently(url: &str) -> Result<Self> {
+        Self::open_with(url, |url| Bucket::new(url)?.with_client(), STALL_REPEATS)
+    }
+
+    /// As [`Self::open`], but it reads no file, so it fails only for what can't change. A file of keys or of certificates is
+    /// read by the first request, and by every later one until that has succeeded.
+    pub fn open_lazily(url: &str) -> Result<Self> {
+        Self::open_with(url, Bucket::new, 0)
+    }
+
+    fn open_with(url: &str, bucket: fn(&Url) -> Answer<Bucket>, stall_repeats: u32) -> Result<Self> {
+        let backend = match Address::parse(url)? {
+            Address::Directory(directory) => Backend::Directory(directory),
+            Address::Bucket(parsed) => Backend::Bucket(bucket(&parsed).map_err(|it| wrong_url(url, it))?),
         };
         let inner = Inner {
             url: store_name(url),
             backend,
+            stall_repeats,
             requests: Requests::new(),
             whole_reads: Semaphore::new(PARALLEL_WHOLE_READS),
             sources: Mutex::default(),
             job: Default::default(),
         };
         Ok(Self(Arc::new(inner), None))
+    }
+
+    /// Fails if `url` can't be that of a store. It needs no credentials, and doesn't touch the store.
+    pub fn check_url(url: &str) -> Result<()> {
+        Address::parse(url).map(drop)
+    }
+
+    /// The folder of a `file://` store.
+    pub fn folder(&self) -> Option<&Path> {
+        if let Backend::Directory(directory) = &self.0.backend { Some(directory.root()) } else { None }
+    }
+
+    /// Whether this folder is a store that has commit records. It changes nothing.
+    pub fn has_job_in(folder: &Path) -> bool {
+        files::names(&folder.join(name::RECORDS))
+            .is_ok_and(|names| names.iter().any(|it| name::parse_record(it).is_some()))
     }
 
     /// Fails if `url` has a user or a password before its host. Nothing would use them, and messages would show them.
@@ -119,6 +175,18 @@ impl Store {
         self.0.requests.throttled(put).await.map_err(|failure| self.unavailable(failure.into()))
     }
 
+    /// As [`Self::put`], for an object that no leader will look up before it is committed.
+    pub async fn put_and_find(&self, object: ObjectName, pieces: Vec<(PieceKey, Bytes)>) -> Result<()> {
+        let size = pieces.iter().map(|(_, body)| PIECE_HEADER_BYTES + body.len() as u64).sum();
+        self.put(object, pieces).await?;
+        self.expect_size(&object, size).await.map_err(|error| self.unavailable(error))
+    }
+
+    /// A store may confirm a put and keep only its beginning.
+    async fn expect_size(&self, object: &ObjectName, size: u64) -> Answer<()> {
+        if self.size_of(object).await? == Some(size) { Ok(()) } else { Err(cut_short(&object_path(object))) }
+    }
+
     /// Reads one piece by its range. `None` means that the store answered, and doesn't hold the object.
     pub async fn get(&self, location: &Location) -> Result<Option<Bytes>> {
         let Location { key, len, offset, .. } = *location;
@@ -138,7 +206,16 @@ impl Store {
 
     /// Every call to the backend goes through here. `copy` may be called several times at once.
     async fn send<T, F: Future<Output = Answer<T>>>(&self, kind: Kind, copy: impl Fn() -> F) -> Answer<T> {
-        self.0.requests.send(kind, self.1.clone(), copy).await
+        let has_stalled =
+            |error: &AnyError| error.downcast_ref().is_some_and(|it: &Failure| it.kind == FailureKind::Stalled);
+        // A listing has a minute from the start. It is a command's first request, and so shows that a store is down.
+        let mut repeats = if kind == Kind::Listing { 0 } else { self.0.stall_repeats };
+        loop {
+            match self.0.requests.send(kind, self.1.clone(), &copy).await {
+                Err(error) if repeats > 0 && has_stalled(&error) => repeats -= 1,
+                answer => return answer,
+            }
+        }
     }
 
     fn unavailable(&self, cause: AnyError) -> Error {

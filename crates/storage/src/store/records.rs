@@ -42,6 +42,9 @@ impl Store {
             StoreRequest::DeleteHolds(holds) => self.delete_holds(&holds).await.map(|()| StoreAnswer::Done),
             StoreRequest::FillReserve(bytes) => self.fill_reserve(bytes).await.map(|()| StoreAnswer::Done),
             StoreRequest::DrawOnReserve => self.draw_on_reserve().await.map(|()| StoreAnswer::Done),
+            StoreRequest::DeleteDrafts(idle) => {
+                self.send(Kind::Upkeep, || self.0.backend.delete_drafts(idle)).await.map(|()| StoreAnswer::Done)
+            }
             StoreRequest::FreeBytes => {
                 self.send(Kind::Upkeep, || self.0.backend.free_bytes()).await.map(StoreAnswer::FreeBytes)
             }
@@ -181,7 +184,7 @@ impl Store {
     }
 
     /// Repeats a lookup that fails. Among a thousand, some always do, so repeating all of them together would never end.
-    async fn size_of(&self, object: &ObjectName) -> Answer<Option<u64>> {
+    pub(super) async fn size_of(&self, object: &ObjectName) -> Answer<Option<u64>> {
         let (path, mut retries) = (object_path(object), Retries::default());
         loop {
             let failure = match self.send(Kind::get(0), || self.0.backend.size(&path)).await {

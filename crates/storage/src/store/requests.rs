@@ -78,6 +78,7 @@ impl Requests {
                 }
                 Some((Err(error), _)) if copies.is_empty() => return Err(error),
                 Some((Err(_), _)) => progress.transfer().handle_error(),
+                None if now >= transfer.stalls_at() && progress.transfer().wait_longer() => copies.push(timed()),
                 None if now >= transfer.stalls_at() => {
                     self.with_timing(kind, |timing| timing.handle_stalled(&transfer));
                     let message = format!("no answer in {} s", transfer.silence(now).as_secs());
@@ -155,5 +156,32 @@ mod tests {
         let start = Instant::now();
         assert_eq!(send(Kind::LargePut, ten_minutes, true).await.unwrap_err().kind, FailureKind::Stalled);
         assert_eq!(start.elapsed().as_secs(), (ten_minutes + STALL).as_secs());
+    }
+
+    /// Repeats a request that stalls, as a job does.
+    async fn wait_for_a_first_byte(delay: Duration) {
+        let requests = Requests::new();
+        let copy = async || {
+            sleep(delay).await;
+            Ok(())
+        };
+        for _ in 0..100 {
+            if requests.send(Kind::get(0), None, copy).await.is_ok() {
+                return;
+            }
+        }
+        panic!("every try was given up");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_byte_may_take_over_a_minute() {
+        wait_for_a_first_byte(Duration::from_secs(79)).await;
+    }
+
+    /// An open bug: journal/bugs/slow-first-byte.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "every try was given up")]
+    async fn a_first_byte_may_take_any_time() {
+        wait_for_a_first_byte(Duration::from_secs(81)).await;
     }
 }

@@ -93,6 +93,7 @@ impl Mock {
             Method::GET if file.is_dir() => self.list(&bucket, request.uri().query().unwrap()),
             Method::GET => self.get(&file, header(request, "range")),
             Method::PUT => self.put(&file, request, &body),
+            _ if !file.exists() => error(404, self.cloud.pick("NoSuchKey", "BlobNotFound")),
             _ => {
                 std::fs::remove_file(file)?;
                 let is_permanent = (self.deleted != Deleted::KeptForDays).to_string();

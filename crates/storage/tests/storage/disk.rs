@@ -147,6 +147,18 @@ fn a_snapshot_that_a_trim_spares_stays_readable_until_the_next_does_not() {
 }
 
 #[test]
+fn many_snapshots_that_are_let_go_at_once_give_their_space_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Disk::open(dir.path()).unwrap();
+    let slice = |step| instep_protocol::piece::PieceKey { origin: step, ..key(Slice, step) };
+    for step in 1..=10 {
+        disk.write(&[(slice(step), &body(step, 1_000_000))]).unwrap();
+    }
+    disk.trim(Step(10));
+    assert!(bytes_used(dir.path()) < 3_000_000, "one snapshot and one spare are enough");
+}
+
+#[test]
 fn a_failed_sync_is_not_confirmed_and_the_next_write_succeeds() {
     let dir = tempfile::tempdir().unwrap();
     drop(ten_shards(dir.path()));
@@ -243,4 +255,40 @@ fn pieces_name_their_job_although_every_other_file_is_lost() {
         let logs = files(dir.path(), "log-");
         files(dir.path(), "").iter().filter(|it| !logs.contains(it)).for_each(|it| std::fs::remove_file(it).unwrap());
     }
+}
+
+#[test]
+fn pieces_that_are_corrupt_cut_off_or_deleted_are_reported_once_and_the_id_is_put_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = ten_shards(dir.path());
+    disk.save_record(&Default::default()).unwrap();
+    assert_eq!(disk.take_lost(), []);
+
+    let log = files(dir.path(), "log-").remove(0);
+    edit(&log, |bytes| {
+        bytes[100] ^= 1;
+        bytes.truncate(8 * STRIDE + 100);
+    });
+    write(&disk, 10, 10_000).unwrap();
+    assert!(disk.read(shard(0)).is_err());
+    assert_eq!(disk.take_lost(), [0, 8, 9].map(shard));
+
+    files(dir.path(), "").iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    assert_eq!(disk.take_lost(), [1, 2, 3, 4, 5, 6, 7, 10].map(shard));
+    assert_eq!(disk.take_lost(), []);
+    disk.restore_records().unwrap();
+    let reopened = Disk::open_read_only(dir.path()).unwrap();
+    assert_eq!((reopened.id(), reopened.record()), (disk.id(), disk.record()));
+}
+
+#[test]
+fn the_record_of_an_older_state_is_written_again_after_its_files_are_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Disk::open(dir.path()).unwrap();
+    let mut older = crate::record(1, 0);
+    std::sync::Arc::make_mut(&mut older).snapshot = Some(Default::default());
+    disk.save_older_record(Some(older.clone())).unwrap();
+    files(dir.path(), "older").iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    disk.restore_records().unwrap();
+    assert_eq!(Disk::open_read_only(dir.path()).unwrap().older_record(), Some(older));
 }

@@ -12,6 +12,7 @@ use object_store::path::Path;
 use url::Url;
 
 use super::aws_profile::Profile;
+use super::renewal::Renewal;
 use super::{RETRIES, RawRequests, Signing, is_plain_http, parse_option};
 use crate::store::backend::Answer;
 use crate::store::http::Connector;
@@ -64,7 +65,7 @@ impl Settings {
             builder.build()?
         } else {
             let machines_role = builder.clone().build()?.credentials().clone();
-            builder.with_credentials(self.profile.keys_or(machines_role, &region)).build()?
+            builder.with_credentials(Renewal::wrap(self.profile.keys_or(machines_role, &region), signing)).build()?
         };
         signing.use_keys(objects.credentials().clone());
         let raw = RawRequests::new(signing, |key| self.get(Key::Client(key)));

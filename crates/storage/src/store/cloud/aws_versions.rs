@@ -8,11 +8,8 @@ use object_store::path::Path;
 use serde::Deserialize;
 
 use super::aws::Client;
-use super::successful;
+use super::{PARALLEL_DELETES, successful};
 use crate::store::backend::Answer;
-
-/// At 30 ms each that is 2,000 objects a second, and 512 hosts write 1,500.
-const PARALLEL_DELETES: usize = 64;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]

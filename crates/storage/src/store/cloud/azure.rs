@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
-use hyper::Request;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use hyper::{Request, Response};
 use object_store::ObjectStoreExt;
 use object_store::azure::{AzureAuthorizer, AzureConfigKey as Key, MicrosoftAzure, MicrosoftAzureBuilder};
 use object_store::client::HttpRequestBody;
 use object_store::path::Path;
 use url::Url;
 
+use super::renewal::Renewal;
 use super::{
-    RETRIES, RawRequests, Signing, is_on, is_plain_http, keeps_deleted_objects, locate, parse_option, successful,
+    PARALLEL_DELETES, RETRIES, RawRequests, Signing, is_on, is_plain_http, keeps_deleted_objects, locate, parse_option,
+    successful,
 };
 use crate::files;
 use crate::store::backend::Answer;
@@ -53,8 +57,10 @@ impl Settings {
 
     pub fn build(&self, signing: &Arc<Signing>) -> Answer<Client> {
         let get = |key| self.builder.get_config_value(&key);
+        let builder = self.builder.clone().with_http_connector(Connector::new(signing));
+        let keys = Renewal::wrap(builder.clone().build()?.credentials().clone(), signing);
         Ok(Client {
-            objects: self.builder.clone().with_http_connector(Connector::new(signing)).build()?,
+            objects: builder.with_credentials(keys).build()?,
             raw: RawRequests::new(signing, |key| get(Key::Client(key))),
             account: self.account.clone(),
             container_url: self.container_url.clone(),
@@ -64,17 +70,32 @@ impl Settings {
 }
 
 impl Client {
-    /// Puts and deletes an empty blob. The answers say whether it is kept, and reading the account's settings would take a
-    /// wider role.
-    pub(super) async fn check_deletion(&self, prefix: &Path) -> Answer<()> {
-        let path = prefix.clone().join(format!("deletion-check-{:016x}", files::random()));
-        let put = self.objects.put(&path, "".into()).await?;
+    /// Each blob takes a request of its own, since a batch needs the permission to change the container.
+    pub async fn delete_all(&self, paths: Vec<Path>) -> Answer<()> {
+        let deletions = stream::iter(paths).map(|path| self.delete(path)).buffer_unordered(PARALLEL_DELETES);
+        deletions.fold(Ok(()), |outcome: Answer<()>, next| async { outcome.and(next.map(drop)) }).await
+    }
+
+    /// A blob that is not there counts as deleted.
+    async fn delete(&self, path: Path) -> Answer<Response<Bytes>> {
         let mut request = Request::delete(locate(&self.container_url, &path, &[])?).body(HttpRequestBody::empty())?;
         if self.is_signed {
             let credential = self.objects.credentials().get_credential().await?;
             AzureAuthorizer::new(&credential, &self.account).try_authorize(&mut request)?;
         }
-        let deleted = successful(self.raw.send(request).await?, "delete a blob")?;
+        let response = self.raw.send(request).await?;
+        if String::from_utf8_lossy(response.body()).contains("<Code>BlobNotFound</Code>") {
+            return Ok(response);
+        }
+        successful(response, "delete a blob")
+    }
+
+    /// Puts and deletes an empty blob. The answers say whether it is kept, and reading the account's settings would take a
+    /// wider role.
+    pub(super) async fn check_deletion(&self, prefix: &Path) -> Answer<()> {
+        let path = prefix.clone().join(format!("deletion-check-{:016x}", files::random()));
+        let put = self.objects.put(&path, "".into()).await?;
+        let deleted = self.delete(path).await?;
         let remedy = format!(
             "use a storage account of its own, and run `az storage account blob-service-properties update \
              --account-name {} --enable-delete-retention false --enable-versioning false`",

@@ -10,6 +10,7 @@ use object_store::gcp::{GoogleCloudStorage, GoogleCloudStorageBuilder, GoogleCon
 use serde_json::Value;
 use url::Url;
 
+use super::renewal::Renewal;
 use super::{RETRIES, RawRequests, Signing, is_on, is_plain_http, keeps_deleted_objects, parse_option, successful};
 use crate::store::backend::{Answer, Unsuitable};
 use crate::store::http::Connector;
@@ -41,8 +42,10 @@ impl Settings {
 
     pub fn build(&self, signing: &Arc<Signing>) -> Answer<Client> {
         let get = |key| self.builder.get_config_value(&key);
+        let builder = self.builder.clone().with_http_connector(Connector::new(signing));
+        let keys = Renewal::wrap(builder.clone().build()?.credentials().clone(), signing);
         Ok(Client {
-            objects: self.builder.clone().with_http_connector(Connector::new(signing)).build()?,
+            objects: builder.with_credentials(keys).build()?,
             raw: RawRequests::new(signing, |key| get(Key::Client(key))),
             endpoint: get(Key::BaseUrl).unwrap_or_else(|| "https://storage.googleapis.com".into()),
             bucket: self.bucket.clone(),

@@ -5,6 +5,7 @@ mod aws_profile;
 mod aws_versions;
 mod azure;
 mod google;
+mod renewal;
 mod signing;
 
 use std::str::FromStr;
@@ -33,6 +34,9 @@ const RETRIES: RetryConfig = RetryConfig {
     max_retries: 3,
     retry_timeout: Duration::from_secs(10),
 };
+
+/// At 30 ms each that is 2,000 objects a second, and 512 hosts write 1,500.
+const PARALLEL_DELETES: usize = 64;
 
 /// What a store's URL and the environment say.
 pub enum Settings {

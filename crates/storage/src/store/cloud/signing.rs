@@ -1,9 +1,9 @@
-//! Keeps requests to S3 valid on a machine whose clock is wrong, or that doesn't know the bucket's region.
+//! Keeps requests valid on a machine whose clock is wrong, whose keys have changed, or that doesn't know the bucket's region.
 //!
 //! S3 refuses a signature whose time is 15 minutes off, and the S3 client can sign only with this machine's time. So
-//! after such a refusal, each request is signed again with the server's time. The client also judges by this machine's
-//! clock how long a role's keys last, so it is built anew when the server says that they have expired, and
-//! when it names another region.
+//! after such a refusal, each request is signed again with the server's time. Every cloud's client also judges by this
+//! machine's clock how long its keys last, and reads a file of keys only once. So it is built anew when the server refuses
+//! its keys, and when it names another region.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
@@ -24,13 +24,22 @@ use crate::store::backend::Answer;
 
 /// With a smaller difference between the clocks, the client's own signature is left alone.
 const HARMLESS_SKEW_S: i64 = 60;
+/// How the codes begin with which S3 and Azure refuse keys. A token is refused with the status 401.
+const BAD_KEYS: [&str; 6] = [
+    "ExpiredToken",
+    "TokenRefreshRequired",
+    "InvalidToken",
+    "InvalidAccessKeyId",
+    "SignatureDoesNotMatch",
+    "AuthenticationFailed",
+];
 const PAYLOAD_HASH: &str = "x-amz-content-sha256";
 
 #[derive(Debug, Default)]
 pub struct Signing {
     /// How far the server's clock is ahead of ours.
     skew_s: AtomicI64,
-    has_expired_keys: AtomicBool,
+    are_keys_in_doubt: AtomicBool,
     keys: Mutex<Option<AwsCredentialProvider>>,
     /// The bucket's region, if a refusal has named it.
     region: Mutex<Option<String>>,
@@ -39,11 +48,18 @@ pub struct Signing {
 impl Signing {
     pub fn use_keys(&self, keys: AwsCredentialProvider) {
         *self.keys.lock().expect("nothing panics under this lock") = Some(keys);
-        self.has_expired_keys.store(false, Relaxed);
     }
 
-    pub fn has_expired_keys(&self) -> bool {
-        self.has_expired_keys.load(Relaxed)
+    pub fn doubt_keys(&self) {
+        self.are_keys_in_doubt.store(true, Relaxed);
+    }
+
+    pub fn handle_new_client(&self) {
+        self.are_keys_in_doubt.store(false, Relaxed);
+    }
+
+    pub fn are_keys_in_doubt(&self) -> bool {
+        self.are_keys_in_doubt.load(Relaxed)
     }
 
     pub fn note_region(&self, refusal: &HeaderMap) {
@@ -61,8 +77,8 @@ impl Signing {
 
     /// Learns from a refusal, and says whether the same request may now succeed.
     pub fn note_refusal(&self, headers: &HeaderMap, answer: &str) -> bool {
-        if answer.contains("<Code>ExpiredToken") || answer.contains("<Code>TokenRefreshRequired") {
-            self.has_expired_keys.store(true, Relaxed);
+        if BAD_KEYS.iter().any(|code| answer.contains(&format!("<Code>{code}"))) {
+            self.doubt_keys();
         }
         let date = headers.get(DATE).and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
         let Some(date) = date.filter(|_| answer.contains("<Code>RequestTimeTooSkewed")) else { return false };
