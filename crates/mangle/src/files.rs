@@ -104,6 +104,7 @@ pub fn state_tree(input: &[u8]) {
     let tree = String::from_utf8_lossy(input);
     crate::weights::has_torch_tensors(&tree);
     for module in [None, Some("."), Some("b")] {
+        crate::weights::left_out(&tree, module);
         let weights = crate::weights::find(&tree, module).unwrap_or_default();
         assert!(weights.is_sorted_by(|one, next| one.1 < next.1));
     }

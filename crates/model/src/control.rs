@@ -135,7 +135,10 @@ impl Control {
         let end = self.now + LONGEST_WAIT;
         assert!(self.now < LONGEST_LIFE, "a timer keeps firing, so the search would have no end");
         // It is dropped unread, and so is a sign of life and nothing else.
-        let sign = ToLeader::Report(AttemptId::default(), Report::Vote { digest: 0, gradients: Vec::new() });
+        let sign = ToLeader::Report(
+            AttemptId::default(),
+            Report::Vote { digest: 0, gradients: Vec::new(), has_non_finite: false },
+        );
         let mut outputs = Vec::new();
         while outputs.is_empty() && self.now < end {
             self.now += TICK;

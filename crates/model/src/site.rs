@@ -100,6 +100,7 @@ impl Site {
     fn boot(id: HostId, disk: Disk, pace: Pace, flaw: Option<Flaw>) -> Self {
         let name = format!("host-{}", id.disk);
         let contents = DiskContents {
+            older_record: None,
             record: disk.record.clone(),
             promised: disk.promised,
             reserve: None,

@@ -9,14 +9,8 @@
 //!
 //! A step is agreed only if the two sums are equal, so a change that the loop makes in between never gets into the log.
 //!
-//! All hashers of a block may be lost before they report it. So a loop gets the result only once all of it has a hash
-//! that outlasts the other hosts. See journal/audit-off-the-path.md.
-//!
-//! | the job | who takes that hash |
-//! | --- | --- |
-//! | has up to seven members | each member |
-//! | has a small state | each member, but among twelve or more hosts only the first on each host to end `apply` |
-//! | is any other | the leader adds the shares up. If that takes long, each member |
+//! All hashers of a block may be lost. So each member also hashes all of a result before its loop gets it, by which any
+//! survivor can tell a drift from a change by its loop. See journal/bugs/drift-taken-for-a-change.md.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,8 +27,6 @@ use crate::{HostId, Step, WorkerId};
 pub const BLOCK_BYTES: u64 = 256 << 10;
 /// The window covers the whole state in at most this many steps.
 const WINDOWS: u64 = 256;
-/// With this few shares, a whole hash on top of a member's own costs no more than three members pay anyway.
-const FEW_SHARES: u32 = 3;
 /// Twelve members that drift in one step give this many. A sum that is left out can only cause a needless error.
 const MOST_POSSIBLE_SUMS: usize = 4096;
 /// Hashing this much takes about 4 ms.
@@ -43,22 +35,15 @@ pub const SMALL_STATE_BYTES: u64 = 32 << 20;
 const HASHED_BYTES_PER_MS: u64 = 8 << 20;
 /// How fast a member on a busy machine is taken to hash.
 const SLOWLY_HASHED_BYTES_PER_MS: u64 = HASHED_BYTES_PER_MS / 4;
-/// Members that share busy cores end `apply` at very different times, and hashing more would only widen that gap.
-const SHORTEST_WAIT: Duration = ms(250);
-/// Fewer hosts are too likely to leave a sole survivor, which needs a whole hash of its own to tell a drift from a change.
-const MANY_HOSTS: usize = 12;
+/// Among so many hosts, one more broadcast in every short step can starve a leader.
+pub const MANY_HOSTS: usize = 12;
 
 impl JobState {
-    /// Whether one member's hash of all of a small result serves the others on its host, and the leader announces no sum of it.
+    /// Whether hosts of several members report a whole hash of a small result, and the leader announces no sum of it.
     pub fn has_many_hosts(&self) -> bool {
         let largest_host = self.membership.hosts.iter().map(|host| host.members.len()).max().unwrap_or(0);
         largest_host > 0 && largest_host * MANY_HOSTS <= self.assignment.by_rank.len()
     }
-}
-
-/// A member waits for the others' hashes of a result about as long as it would take to hash all of it.
-pub fn wait_for_others(state_bytes: u64) -> Duration {
-    ms(state_bytes / HASHED_BYTES_PER_MS).max(SHORTEST_WAIT)
 }
 
 /// The time that is allowed for one hash of a whole state.
@@ -196,16 +181,6 @@ impl Hashes {
 
     pub fn state_bytes(&self) -> u64 {
         self.state_bytes
-    }
-
-    /// Whether a member with this share should also hash all of a result, by which it could later tell a drift from a
-    /// change by its loop. It needs that only if nearly all others are lost, which is likely only among a few.
-    pub fn is_whole_worthwhile(&self) -> bool {
-        self.is_one_of_few() || self.state_bytes <= SMALL_STATE_BYTES
-    }
-
-    pub fn is_one_of_few(&self) -> bool {
-        self.share.count <= FEW_SHARES
     }
 
     /// The hash of the whole state, if the member's share is all of it.

@@ -14,6 +14,8 @@ use crate::fork::Origin;
 use crate::format::Format;
 use crate::kept::{KeepPolicy, KeptPart, KeptSteps};
 use crate::lineage::{Ballot, Fence, Lineage, Shared};
+use crate::lost_copy::LostCopy;
+use crate::non_finite::NonFiniteHistory;
 use crate::piece::{Location, ObjectName, Owner, Replicas};
 use crate::saved::{AgreedStep, Manifest, Segment};
 use crate::{AttemptId, DiskId, Epoch, Generation, JobId, Step, Term, encode};
@@ -87,6 +89,9 @@ pub struct CommitRecord {
     /// The step of its initial state, which may be from a checkpoint. A fork counts the old job's steps as its own.
     #[serde(default)]
     pub began_at: Step,
+    /// The stores that the job has left without a closing record. Another run's store looks like one of those, but for its name.
+    #[serde(default)]
+    pub given_up_stores: BTreeSet<String>,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -105,6 +110,9 @@ pub struct Quorums {
     pub witnesses: Witnesses,
     /// The other sets that may be the last to have committed a record, if this one turns out not to be committed.
     pub earlier: Vec<Witnesses>,
+    /// Former witnesses that were dropped for a silence, and that still count towards the size of the job.
+    #[serde(default)]
+    pub silent: Witnesses,
 }
 
 impl Quorums {
@@ -132,7 +140,7 @@ impl Quorums {
     /// The quorums of a record with these witnesses, after records with the `before` sets.
     pub fn after<'a>(before: impl IntoIterator<Item = &'a Witnesses>, witnesses: Witnesses) -> Self {
         let earlier: BTreeSet<&Witnesses> = before.into_iter().filter(|set| **set != witnesses).collect();
-        Self { earlier: earlier.into_iter().cloned().collect(), witnesses }
+        Self { earlier: earlier.into_iter().cloned().collect(), witnesses, silent: Witnesses::new() }
     }
 }
 
@@ -156,6 +164,9 @@ pub struct CommitUpdate {
     /// `None` if they stay as they were.
     #[serde(default)]
     pub damaged: Option<BTreeSet<ObjectName>>,
+    /// See [`KeptSteps::are_moving_to_disks`]. `None` if it stays as it was.
+    #[serde(default)]
+    pub moves_kept_to_disks: Option<bool>,
     pub store: StoreChange,
     /// The hash in the next record's id. `None` while the job is of format 4.
     #[serde(default)]
@@ -168,6 +179,8 @@ pub struct CommitUpdate {
     /// Steps that were to be kept, and that the job goes on without.
     #[serde(default)]
     pub missed_steps: Vec<Step>,
+    #[serde(default)]
+    pub lost_copies: Vec<LostCopy>,
 }
 
 impl CommitUpdate {
@@ -307,6 +320,12 @@ impl CommitRecord {
         }
     }
 
+    /// Which of the newest committed steps had gradients that were not finite.
+    pub fn non_finite(&self) -> NonFiniteHistory {
+        let saved = self.snapshot.as_ref().map(|snapshot| snapshot.non_finite);
+        self.logged(self.step).map(|last| last.non_finite).or(saved).unwrap_or_default()
+    }
+
     /// How many samples the steps up to `step` have consumed, if the record still says so.
     pub fn samples_after(&self, step: Step) -> Option<u64> {
         match self.logged(step) {
@@ -338,6 +357,13 @@ impl CommitRecord {
         self.store.is_some() && self.snapshot.as_ref().is_some_and(is_inherited)
     }
 
+    /// Whether the snapshot is of `step`, and may have been saved in a store that the job has since left or given up for none.
+    pub fn has_left_store_after(&self, step: Step) -> bool {
+        let is_inherited = |it: &Arc<Manifest>| it.step == step && it.owner.generation != self.id.generation;
+        let has_left = self.last_loss < self.id.generation || !self.given_up_stores.is_empty();
+        self.store.is_none() && has_left && self.snapshot.as_ref().is_some_and(is_inherited)
+    }
+
     /// Whether this term began with an agreed step that workers have applied, on top of a snapshot from before a change of
     /// the store. What was checked when the step was agreed may then have been a store that the job no longer has.
     pub fn inherits_unchecked(&self, step: &AgreedStep) -> bool {
@@ -354,6 +380,13 @@ impl CommitRecord {
     pub fn contains(&self, other: &Self, step: Option<Step>) -> bool {
         let shared = self.lineage.shared_with(&other.lineage);
         step <= self.state() && (shared == Shared::Unknown || shared.includes(step))
+    }
+
+    /// Whether `other` has committed steps that this record lacks, and that no operator has given up. An initial state is no step.
+    pub fn lacks_steps_of(&self, other: &Self, committed: Option<Step>) -> bool {
+        let committed = committed.max(other.confirmed);
+        let still_counts = other.job == self.job && other.id.generation >= self.last_loss;
+        still_counts && committed > Some(Step(0)) && !self.contains(other, committed)
     }
 
     /// Whether a host that has followed this record may have told a worker that a step of `other` is refused. That takes
@@ -383,6 +416,9 @@ impl CommitRecord {
         if let Some(quorums) = &update.quorums {
             next.quorums.clone_from(quorums);
         }
+        if let Some(are_moving) = update.moves_kept_to_disks {
+            next.kept.are_moving_to_disks = are_moving;
+        }
         if let Some(damaged) = &update.damaged {
             next.damaged.clone_from(damaged);
         }
@@ -405,6 +441,12 @@ impl CommitRecord {
             next.log.retain(|segment| segment.last > next.keep_from);
         }
         next.update_kept(update);
+        if next.kept.policy.last < self.kept.policy.last {
+            let older = self.kept.iter().filter(|kept| Some(kept.id) != self.snapshot_id());
+            let dropped = older.filter(|kept| next.kept.of_step(kept.step).is_none()).map(|kept| kept.step);
+            next.kept.newest_dropped = dropped.max().max(self.kept.newest_dropped);
+        }
+        update.lost_copies.iter().for_each(|lost| lost.mark_in(&mut next));
         if let StoreChange::Move(store) = &update.store {
             next.store.clone_from(store);
             next.is_closing = true;

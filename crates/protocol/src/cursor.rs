@@ -111,6 +111,11 @@ impl Pace {
         quotas
     }
 
+    /// The most samples that one of so many members gets of a global batch.
+    pub fn largest_share(&self, members: usize) -> Option<u64> {
+        self.global_batch.and_then(|_| self.quotas(&vec![0; members], None).into_iter().max())
+    }
+
     fn even_quotas(&self, batches: &[u64], left: Option<u64>) -> Vec<u64> {
         let members = batches.len() as u64;
         let share = |total: u64, rank: u64| total / members + u64::from(rank < total % members);
@@ -243,12 +248,13 @@ pub struct SampleAssignment {
 impl SampleAssignment {
     /// Deals to members in rank order, each given as its batch and what it held in the attempt before, if that was
     /// at the same step. A member keeps a hand that is still the right size, so that its gradients can be carried.
-    /// With micro-batches it also keeps one that must grow, so that DiLoCo's survivors keep their local steps.
+    /// With micro-batches it also keeps whole ones in a hand that must grow, so that DiLoCo's survivors keep their local steps.
     pub fn new(cursor: &Cursor, pace: Pace, members: &[(u64, Option<&Samples>)]) -> Self {
         let batches: Vec<u64> = members.iter().map(|(batch, _)| *batch).collect();
         let quotas = pace.quotas(&batches, cursor.left(pace));
         let quota = |rank: usize| quotas[rank];
-        let fits = |held: u64, quota: u64| held == quota || (held < quota && pace.micro_batch.is_some());
+        let may_grow = |held: u64| pace.micro_batch.is_some_and(|size| held.is_multiple_of(size));
+        let fits = |held: u64, quota: u64| held == quota || (held < quota && may_grow(held));
         let kept = |rank: usize| members[rank].1.filter(|hand| fits(hand.len(), quota(rank)));
         let mut after = cursor.clone();
         after.consume(&(0..members.len()).filter_map(kept).flat_map(|hand| hand.0.iter().cloned()).collect());

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Step;
+use crate::{JobId, Step};
 
 /// Calls with the same id are one evaluation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,5 +72,12 @@ pub enum EvaluationReply {
     Compute(Share),
     /// Others are still computing. It is repeated, so that the wait doesn't count towards the worker's `timeout`.
     Wait,
-    Finished(Sums),
+    Finished(Sums, JobPosition),
+}
+
+/// Where the job stands as the leader replies. It tells a worker that was paused that the others have gone on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JobPosition {
+    pub job: JobId,
+    pub agreed: Step,
 }

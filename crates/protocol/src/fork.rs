@@ -11,7 +11,7 @@ use crate::kept::{KeepPolicy, KeptSteps};
 use crate::lineage::{Ballot, Fence};
 use crate::piece::{Owner, Replicas};
 use crate::saved::{MOST_PARTS, Manifest};
-use crate::{DiskId, Epoch, Generation, HostId, JobId, Step, Term};
+use crate::{AttemptId, DiskId, Epoch, Generation, HostId, JobId, Step, Term};
 
 const FIRST_GENERATION: Generation = Generation(1);
 const FIRST_TERM: Term = Term(1);
@@ -56,6 +56,7 @@ pub fn snapshot(source: &Manifest, job: JobId, cursor: Cursor, home: &Home) -> M
         replicas: vec![hosts; source.hashes.len().min(MOST_PARTS as usize)],
         rewritten: [].into(),
         farewell_hashes: Vec::new(),
+        epoch_ends: Default::default(),
         ..source.clone()
     }
 }
@@ -87,6 +88,17 @@ pub fn first_record(snapshot: Manifest, origin: Origin, policy: KeepPolicy, home
     // A nonce that equals the job's id marks a job whose initial state a later run may replace.
     let ballot = Ballot { term: FIRST_TERM, nonce: !job.0 };
     record.fenced(FIRST_GENERATION, Fence { ballot, sequence: FIRST_SEQUENCE, kept: Some(step) })
+}
+
+/// The saved error that a fork of `source` inherits: the one that the old job stands still for, if that is at the same step.
+/// A fork of an earlier step takes the later ones again, and so finds the mistake itself.
+pub fn inherited_error(old: &CommitRecord, source: &Manifest) -> Option<AttemptId> {
+    old.changed_after.filter(|attempt| *attempt == source.attempt && old.step == source.step)
+}
+
+/// Whether `instep fork` has written this snapshot of a fork.
+pub fn is_copy(snapshot: &Manifest) -> bool {
+    (snapshot.owner.generation, snapshot.owner.term) == (FIRST_GENERATION, FIRST_TERM)
 }
 
 /// Whether `instep fork` has written this record, so that it has no leader.

@@ -1,4 +1,4 @@
-//! The part of a store's log that is held for a learner, and that commit records have no room to describe.
+//! The part of the log that is held for a learner, and that commit records have no room to describe.
 //!
 //! The leader and the learner's host each remember it from earlier records: the one so as not to delete it, and the other to
 //! fetch it. It is saved nowhere, so the learner begins again from a newer snapshot if the leader changes.
@@ -35,7 +35,7 @@ impl HeldLog {
     pub fn may_take_over(&self, commit: &CommitRecord) -> bool {
         // A host may not have seen the last records before the release, so this begins well below the limit.
         let is_long = || commit.log.iter().map(encoded_len).sum::<usize>() > MOST_LOG_DESCRIPTION / 2;
-        commit.store.is_some() && (!self.0.is_empty() || is_long())
+        !self.0.is_empty() || is_long()
     }
 
     /// The committed record has changed. This keeps the log after the first of the `leases` that is within the bounds.

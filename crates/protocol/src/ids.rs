@@ -78,6 +78,20 @@ pub struct HostId {
     pub boot: u32,
 }
 
+impl HostId {
+    /// No process has this `boot`.
+    pub const LOST_BOOT: u32 = u32::MAX;
+
+    /// Stands among a part's replica hosts for one whose disk has [lost its copy](crate::lost_copy).
+    pub fn lost(disk: DiskId) -> Self {
+        Self { disk, boot: Self::LOST_BOOT }
+    }
+
+    pub fn is_lost(self) -> bool {
+        self.boot == Self::LOST_BOOT
+    }
+}
+
 impl fmt::Display for HostId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:08x}{:08x}", self.disk, self.boot)

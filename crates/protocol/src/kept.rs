@@ -7,7 +7,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::Step;
-use crate::local::Copied;
 use crate::piece::Replicas;
 use crate::saved::Manifest;
 
@@ -46,25 +45,22 @@ pub struct KeptPart {
     pub replicas: Replicas,
 }
 
-/// The slices of a step that is to be kept, which a host holds in memory until that step is saved.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct HeldSlices {
-    pub step: Step,
-    /// The snapshot that they were copied for, and how many slices it has in all.
-    pub snapshot: u64,
-    pub count: u32,
-    pub copied: Copied,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeptSteps {
     pub policy: KeepPolicy,
     /// Oldest first, and one for each step.
     snapshots: Vec<Arc<Manifest>>,
-    /// The steps that the policy wants and that the job has gone on without, oldest first.
+    /// The steps that an operator has given up with a store, or that release 0.2.0 failed to keep, oldest first.
     #[serde(default)]
     missed: Vec<Step>,
+    /// The job is leaving its store for none, so the hosts' copies are no longer a cache that they may trim.
+    #[serde(default)]
+    pub are_moving_to_disks: bool,
+    /// The newest step that a lower `--keep-last` has dropped, other than that of the job's snapshot at the time. Whichever
+    /// leader finds what is left of it, or of earlier steps, deletes that.
+    #[serde(default)]
+    pub newest_dropped: Option<Step>,
 }
 
 impl KeptSteps {
@@ -75,6 +71,10 @@ impl KeptSteps {
     /// Oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<Manifest>> {
         self.snapshots.iter()
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Arc<Manifest>> {
+        self.snapshots.iter_mut()
     }
 
     pub fn ids(&self) -> impl Iterator<Item = u64> {
@@ -89,8 +89,18 @@ impl KeptSteps {
         self.iter().rfind(|snapshot| snapshot.id == id)
     }
 
+    /// The replica hosts of every part.
+    pub fn replicas(&self) -> impl Iterator<Item = &Replicas> {
+        self.iter().flat_map(|snapshot| &snapshot.replicas)
+    }
+
     pub fn missed(&self) -> &[Step] {
         &self.missed
+    }
+
+    /// Whether the policy wants this step, and it is neither kept nor missed.
+    pub fn lacks(&self, step: Step) -> bool {
+        self.policy.wants(step) && self.of_step(step).is_none() && !self.missed.contains(&step)
     }
 
     pub fn miss(&mut self, step: Step) {
@@ -103,11 +113,19 @@ impl KeptSteps {
     /// Keeps the job's snapshot if the policy wants its step, or in place of an earlier snapshot of that step.
     pub fn add(&mut self, snapshot: &Manifest) {
         if self.policy.wants(snapshot.step) || self.of_step(snapshot.step).is_some() {
-            self.snapshots.retain(|kept| kept.step != snapshot.step);
-            self.missed.retain(|step| *step != snapshot.step);
-            let place = self.snapshots.partition_point(|kept| kept.step < snapshot.step);
-            self.snapshots.insert(place, Arc::new(Manifest { farewell_hashes: Vec::new(), ..snapshot.clone() }));
+            self.insert(snapshot);
         }
+    }
+
+    /// Keeps this snapshot, whatever the policy is now.
+    pub fn insert(&mut self, snapshot: &Manifest) {
+        self.snapshots.retain(|kept| kept.step != snapshot.step);
+        self.missed.retain(|step| *step != snapshot.step);
+        let place = self.snapshots.partition_point(|kept| kept.step < snapshot.step);
+        self.snapshots.insert(
+            place,
+            Arc::new(Manifest { farewell_hashes: Vec::new(), epoch_ends: Default::default(), ..snapshot.clone() }),
+        );
     }
 
     /// A missed step is forgotten when it would have been deleted.
@@ -123,6 +141,7 @@ impl KeptSteps {
     pub fn truncate(&mut self, last: Option<Step>) {
         self.snapshots.retain(|kept| Some(kept.step) <= last);
         self.missed.retain(|step| Some(*step) <= last);
+        self.newest_dropped.take_if(|step| Some(*step) >= last);
     }
 
     pub fn place(&mut self, placed: &KeptPart) {

@@ -11,7 +11,7 @@ use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest};
 use crate::format::Format;
 use crate::message::{Holdup, Rest};
 use crate::mismatch::Mismatch;
-use crate::non_finite::NonFiniteHistory;
+use crate::non_finite::{NonFiniteHistory, UndoRule};
 use crate::tensor::Key;
 use crate::{AttemptId, Epoch, HostId, Rank, Serial, Step};
 
@@ -45,6 +45,8 @@ pub enum ToAgent {
         last: bool,
         /// Its loop's `until` is this step.
         ends_loop: bool,
+        /// The results of the step before were not finite, and the job's history doesn't say so.
+        skipped_previous: bool,
         finish: Finish,
     },
     /// It has gone on without `commit`. The other members may carry their submissions into the next attempt.
@@ -81,7 +83,7 @@ pub enum ToAgent {
         attempt: AttemptId,
         hashes: Hashes,
     },
-    /// It has then hashed all of that result, which is small, before its loop got it.
+    /// It is one of many members, and has then hashed all of that result, which is small.
     HashedWhole {
         attempt: AttemptId,
         hashes: Hashes,
@@ -209,6 +211,7 @@ pub enum ToWorker<B> {
         epoch: Epoch,
         format: Format,
         non_finite: NonFiniteHistory,
+        undo: UndoRule,
         saved: SavedHash,
         /// A worker that replays the step compares its state with `saved`.
         hash_now: bool,
@@ -270,10 +273,8 @@ pub enum ToWorker<B> {
     },
     /// It is to say whether its own initial state has this hash.
     CompareInitialState(u64),
-    /// The job has a hash of all of this attempt's result, so the loop may have the state.
+    /// The job has a hash of all of this attempt's result, so the worker need compare only its share.
     ResultCovered(AttemptId),
-    /// This host has another member's [`ToAgent::HashedWhole`], so the worker needn't take such a hash itself.
-    HashedOnHost(AttemptId),
     /// See [`crate::message::ToHost::SnapshotFailed`].
     SnapshotFailed {
         is_unproved: bool,
@@ -345,9 +346,9 @@ impl<B> ToWorker<B> {
             Self::Load { step, model, image, healing, non_finite } => {
                 ToWorker::Load { step, model, image: find(image)?, healing, non_finite }
             }
-            Self::Apply { attempt, step, epoch, format, non_finite, saved, hash_now, reports, rounds } => {
+            Self::Apply { attempt, step, epoch, format, non_finite, undo, saved, hash_now, reports, rounds } => {
                 let rounds = rounds.into_iter().map(find).collect::<Option<_>>()?;
-                ToWorker::Apply { attempt, step, epoch, format, non_finite, saved, hash_now, reports, rounds }
+                ToWorker::Apply { attempt, step, epoch, format, non_finite, undo, saved, hash_now, reports, rounds }
             }
             Self::Result { attempt, round } => ToWorker::Result { attempt, round: find(round)? },
             Self::Open(opening) => ToWorker::Open(opening),
@@ -370,7 +371,6 @@ impl<B> ToWorker<B> {
             Self::CompareInitialState(hash) => ToWorker::CompareInitialState(hash),
             Self::FailingSamples(samples) => ToWorker::FailingSamples(samples),
             Self::ResultCovered(attempt) => ToWorker::ResultCovered(attempt),
-            Self::HashedOnHost(attempt) => ToWorker::HashedOnHost(attempt),
             Self::Drifted => ToWorker::Drifted,
             Self::HashResult { attempt, step } => ToWorker::HashResult { attempt, step },
             Self::Unconfirmed => ToWorker::Unconfirmed,

@@ -8,6 +8,18 @@ use crate::Step;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NonFiniteHistory(u64);
 
+/// How a worker decides whether to undo a step. A step names its rule, since every replay must decide as its members did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum UndoRule {
+    /// That of 0.2.0: only a step in which some member's own gradients were not finite is checked.
+    #[default]
+    ByMembers,
+    /// Every step is checked whose averaged gradients are not finite.
+    ByResults,
+    /// The same, for a step whose sums and means the hosts have found finite as they made them. Nobody reads those again.
+    KnownFinite,
+}
+
 /// Whether a loss scale that is too high can explain such steps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LossScale {
@@ -22,6 +34,15 @@ impl NonFiniteHistory {
     /// The history after one more step.
     pub fn then(self, is_non_finite: bool) -> Self {
         Self(self.0 << 1 | u64::from(is_non_finite))
+    }
+
+    /// The steps that either history has. Both must end at the same step.
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn with_newest(self) -> Self {
+        Self(self.0 | 1)
     }
 
     pub fn includes_newest(self) -> bool {

@@ -21,6 +21,11 @@ pub fn is_on_disk(writers: &[HostId], disk: DiskId) -> bool {
     writers.iter().any(|host| host.disk == disk)
 }
 
+/// The same, and that copy is not known to be lost.
+pub fn is_still_on_disk(writers: &[HostId], disk: DiskId) -> bool {
+    writers.iter().any(|host| host.disk == disk && !host.is_lost())
+}
+
 /// Whether the copies that these hosts wrote would survive the loss of one disk.
 pub fn is_on_several_disks(writers: &[HostId]) -> bool {
     writers.iter().any(|host| host.disk != writers[0].disk)

@@ -10,10 +10,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::audit::BLOCK_BYTES;
 use crate::commit::ResultHash;
 use crate::cursor::{Cursor, Pace};
+use crate::epoch_ends::EpochEnds;
 use crate::format::Format;
 use crate::job_state::JobState;
 use crate::local::Finish;
-use crate::non_finite::NonFiniteHistory;
+use crate::non_finite::{NonFiniteHistory, UndoRule};
 use crate::piece::{
     Buffer, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey, PieceKind, Replicas, SHARD_BYTES,
 };
@@ -112,9 +113,11 @@ pub struct AgreedStep {
     /// That of the release which agreed it. The layout of the state after it, and so its hash, may depend on that.
     #[serde(default)]
     pub format: Format,
-    /// Up to and including this step. Only the leader knows it, so a step that a host has merely voted for lacks it.
+    /// Up to and including this step. A step that a host has merely voted for lacks its own bit, which only the leader knows.
     #[serde(default)]
     pub non_finite: NonFiniteHistory,
+    #[serde(default)]
+    pub undo: UndoRule,
 }
 
 /// How the members of an attempt have ended it.
@@ -297,6 +300,11 @@ pub struct Manifest {
     pub rewritten: BTreeMap<u32, u32>,
     /// The newest of [`JobState::farewell_hashes`], so that they outlast the ledger.
     pub farewell_hashes: Vec<ResultHash>,
+    /// Up to and including `step`.
+    #[serde(default)]
+    pub non_finite: NonFiniteHistory,
+    #[serde(default)]
+    pub epoch_ends: EpochEnds,
 }
 
 /// A manifest is part of every commit record, so it has fewer hashes than the ledger: about 6 KB.
@@ -305,18 +313,31 @@ const HASHES_IN_MANIFEST: usize = 256;
 impl Manifest {
     /// What is known of a snapshot of `step` before its slices are copied.
     pub fn begin(job: &JobState, id: u64, step: Step) -> Self {
-        let (attempt, cursor) = match (job.step(step), &job.commit.snapshot) {
-            (Some(earlier), _) if step < job.agreed => (earlier.attempt, earlier.cursor.clone()),
+        let (attempt, cursor, non_finite) = match (job.step(step), &job.commit.snapshot) {
+            (Some(earlier), _) if step < job.agreed => (earlier.attempt, earlier.cursor.clone(), earlier.non_finite),
             // The log no longer has the step of the present snapshot.
             (None, Some(present)) if step < job.agreed && present.step == step => {
-                (present.attempt, present.cursor.clone())
+                (present.attempt, present.cursor.clone(), present.non_finite)
             }
-            _ => (job.last_agreed, job.cursor.clone()),
+            _ if step < job.agreed => (job.last_agreed, job.cursor.clone(), NonFiniteHistory::default()),
+            _ => (job.last_agreed, job.cursor.clone(), job.non_finite),
         };
         let too_old = job.farewell_hashes.len().saturating_sub(HASHES_IN_MANIFEST);
         let kept = job.farewell_hashes.iter().skip(too_old).filter(|_| job.commit.store.is_none());
         let (owner, farewell_hashes) = (job.commit.owner(), kept.copied().collect());
-        Self { owner, id, step, attempt, cursor, pace: job.pace, farewell_hashes, ..Self::default() }
+        let epoch_ends = EpochEnds::up_to(job, step, attempt).unwrap_or_default();
+        Self {
+            owner,
+            id,
+            step,
+            attempt,
+            cursor,
+            pace: job.pace,
+            farewell_hashes,
+            non_finite,
+            epoch_ends,
+            ..Self::default()
+        }
     }
 
     /// The id of a new snapshot. It shows the generation, since a disk knows no more of a snapshot than its id and step.

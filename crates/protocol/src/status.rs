@@ -50,6 +50,8 @@ pub struct Status {
     pub stored: bool,
     pub data_lost: bool,
     pub finished: bool,
+    /// `instep stop` has ended every loop before the job had finished.
+    pub stopped: bool,
     pub phase: Phase,
     /// How steps are committed. Only a leader knows.
     pub saving: Option<Saving>,

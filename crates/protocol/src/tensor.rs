@@ -63,6 +63,14 @@ pub enum Op {
     Gather,
 }
 
+impl Op {
+    /// Whether a member may no longer set its weight once it has submitted such a tensor. An adapter may gather
+    /// something before the loop has the step, so the other operations leave the weight open.
+    pub fn fixes_weight(self) -> bool {
+        matches!(self, Self::Mean | Self::SampleMean)
+    }
+}
+
 impl fmt::Display for Op {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -117,11 +125,11 @@ pub enum GradientSign {
     Name,
 }
 
-impl Signature {
+impl<Name: AsRef<str>> Signature<Name> {
     pub fn gradient_sign(&self) -> Option<GradientSign> {
         if self.dtype.is_integer() || !matches!(self.op, Op::Mean | Op::SampleMean | Op::Sum) {
             None
-        } else if self.name.starts_with("grad/") || self.name.contains("/grad/") {
+        } else if self.name.as_ref().starts_with("grad/") || self.name.as_ref().contains("/grad/") {
             Some(GradientSign::Name)
         } else if self.bytes() > self.dtype.size() as u64 {
             Some(GradientSign::SeveralElements)

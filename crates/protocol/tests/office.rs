@@ -54,7 +54,7 @@ fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
 #[test]
 fn a_standby_whose_ledger_has_its_length_but_another_history_reads_it_anew() {
     let history = |nonce| {
-        let term = Body::Term { leader: String::new(), nonce, limits: Default::default() };
+        let term = Body::Term { leader: String::new(), nonce, limits: Default::default(), keeps_stop: false };
         Item::Entry(JobState::default().entry(term))
     };
     let mut coordinator = Coordinator::new(Config { address: "a".into(), shared_ledger: true, ..Config::default() });

@@ -1,6 +1,6 @@
 //! The least that keeps a host's machine going: workers that answer at once, and a disk that never fails.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use instep_protocol::local::{
 };
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{PieceList, Rest, Sink, ToLeader};
-use instep_protocol::piece::{Buffer, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::piece::{Buffer, PIECE_HEADER_BYTES, PieceKey, SHARD_BYTES};
 use instep_protocol::scalars::Scalars;
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, HostId, JobId, Rank, Serial, Step, Time, encode};
@@ -44,8 +44,6 @@ pub struct Agent {
     computing: Vec<(Serial, AttemptStart)>,
     said: VecDeque<(Serial, ToAgent)>,
     was_wrong: bool,
-    /// The size of each slice that the host keeps in its memory.
-    kept_bytes: BTreeMap<PieceKey, u64>,
     attempt: AttemptId,
     disk: Disk,
 }
@@ -79,6 +77,7 @@ impl Agent {
         };
         let contents = DiskContents {
             record: disk.record.clone(),
+            older_record: None,
             promised: disk.promised,
             reserve: None,
             archived_hashes: Vec::new(),
@@ -96,7 +95,6 @@ impl Agent {
             computing,
             said,
             was_wrong: true,
-            kept_bytes: Default::default(),
             attempt,
             disk,
         }
@@ -143,7 +141,10 @@ impl Agent {
         self.said.push_back((serial, ToAgent::Wait(attempt, tensors[0].key())));
         let finish = if step.0 % 2 == 0 { Finish::Advance } else { Finish::Commit };
         let last = step >= LAST_STEP;
-        self.said.push_back((serial, ToAgent::Close { attempt, hashes, last, ends_loop: last, finish }));
+        self.said.push_back((
+            serial,
+            ToAgent::Close { attempt, hashes, last, ends_loop: last, skipped_previous: false, finish },
+        ));
     }
 
     /// Does what the machine asks, and returns what it has for the leader.
@@ -160,7 +161,6 @@ impl Agent {
                 Action::Tell(serial, message) => self.tell(serial, message),
                 Action::Begin(attempt, _) => self.attempt = attempt,
                 Action::Reduce(round) => self.reduce(&round),
-                Action::KeepSlice(key, source) => _ = self.kept_bytes.insert(key, self.slice_bytes(&source)),
                 Action::Write(write) => self.write(write, store),
                 Action::SaveRecord(record) => {
                     self.machine.handle_record_saved(record.id, true);
@@ -189,7 +189,6 @@ impl Agent {
     fn slice_bytes(&self, source: &Source) -> u64 {
         match source {
             Source::Slice { len, .. } => *len,
-            Source::Kept(key) => self.kept_bytes.get(key).copied().unwrap_or(0),
             Source::Shard { .. } | Source::Fetched => 0,
         }
     }
@@ -201,8 +200,11 @@ impl Agent {
             self.machine.handle_written(write.id, Sink::Disk, Ok(()));
         }
         if let Some(object) = write.to_store {
-            // Only slices have their sizes compared with a listing.
-            let len = |(_, source): &(PieceKey, Source)| PIECE_HEADER_BYTES.saturating_add(self.slice_bytes(source));
+            // No shard's length is known here, so each has the greatest. The leader only looks for objects that are too short.
+            let len = |(_, source): &(PieceKey, Source)| match source {
+                Source::Shard { .. } => PIECE_HEADER_BYTES + SHARD_BYTES,
+                _ => PIECE_HEADER_BYTES.saturating_add(self.slice_bytes(source)),
+            };
             store.objects.insert(object, (keys, write.pieces.iter().map(len).fold(0, u64::saturating_add)));
             self.machine.handle_written(write.id, Sink::Store, Ok(()));
         }
@@ -224,7 +226,7 @@ impl Agent {
                 let sums = [("right".into(), Number::Integer(1)), ("loss".into(), Number::Float(2))].into();
                 ToAgent::Evaluate(Some(EvaluationRequest { id, done: Some((share, sums)) }))
             }
-            ToWorker::Evaluation(_, EvaluationReply::Finished(_)) => ToAgent::Evaluate(None),
+            ToWorker::Evaluation(_, EvaluationReply::Finished(..)) => ToAgent::Evaluate(None),
             ToWorker::Apply { step, .. } if step >= LAST_STEP => ToAgent::Rest(Rest::Ended, step),
             ToWorker::Load { step, .. } | ToWorker::Apply { step, .. } => ToAgent::Reached(step),
             ToWorker::Open(opening) if opening.step <= LAST_STEP => return self.computing.push((serial, opening)),

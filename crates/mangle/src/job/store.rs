@@ -42,9 +42,10 @@ impl Store {
                 mangler.pass(Channel::Saved, &pieces).map(StoreAnswer::Pieces)
             }
             StoreRequest::ListHolds => Some(StoreAnswer::Holds(Vec::new())),
-            StoreRequest::DeleteHolds(_) | StoreRequest::FillReserve(_) | StoreRequest::DrawOnReserve => {
-                Some(StoreAnswer::Done)
-            }
+            StoreRequest::DeleteHolds(_)
+            | StoreRequest::DeleteDrafts(_)
+            | StoreRequest::FillReserve(_)
+            | StoreRequest::DrawOnReserve => Some(StoreAnswer::Done),
             StoreRequest::FreeBytes => Some(StoreAnswer::FreeBytes(None)),
             StoreRequest::Delete { records, objects } => {
                 self.records.retain(|sequence, _| !records.contains(sequence));

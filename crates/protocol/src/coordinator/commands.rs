@@ -30,19 +30,19 @@ impl Coordinator {
             (_, Command::Status) => Answer::Status(Box::new(self.status())),
             (_, Command::Decide(decision)) => self.handle_decision(decision),
             (_, Command::FinalSnapshot) => self.final_snapshot(),
-            (Role::Leading(_), Command::Snapshot) if finish::lacks_last_snapshot(&self.cx) => Answer::Refused(format!(
-                "the job has ended at step {} without a snapshot of that step. To save one, run the job again",
-                record.agreed
-            )),
-            (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => {
-                Answer::Snapshot { record: committed.clone(), hosts: fleet.directory(), store: config.store.clone() }
-            }
+            (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => Answer::Snapshot {
+                record: committed.clone(),
+                hosts: fleet.directory(),
+                store: config.store.clone(),
+                ended_at: finish::last_step(&self.cx, committed),
+            },
             (Role::Leading(_), Command::Snapshot) if record.commit.snapshot.is_some() => {
                 Answer::Waiting("its first commit record, to be saved".into())
             }
             (Role::Leading(_), Command::Snapshot) => Answer::Refused("the job has no committed state yet".into()),
             (Role::Recovering(recovery), Command::Snapshot) if let Some(record) = recovery.exportable.clone() => {
-                Answer::Snapshot { record, hosts: fleet.directory(), store: config.store.clone() }
+                let ended_at = finish::last_step(&self.cx, &record);
+                Answer::Snapshot { record, hosts: fleet.directory(), store: config.store.clone(), ended_at }
             }
             (Role::Leading(_) | Role::Recovering(_), Command::Hold(hold)) => {
                 durability::retention::handle_export(&mut self.cx, hold);

@@ -177,6 +177,7 @@ impl Coordinator {
         match (&mut self.role, message) {
             (Role::Recovering(recovery), ToLeader::Inventory(it)) => recovery.handle_inventory(&mut self.cx, host, *it),
             (Role::Recovering(recovery), ToLeader::Pieces(pieces)) => recovery.handle_pieces(host, pieces),
+            (Role::Recovering(recovery), ToLeader::Records(records)) => recovery.handle_records(records),
             (Role::Recovering(recovery), ToLeader::Copied { id, error }) => {
                 recovery.handle_copied(&mut self.cx, host, id, error)
             }

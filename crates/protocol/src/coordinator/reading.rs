@@ -7,6 +7,7 @@ use super::election::leader_change::Office;
 use super::{Action, Context, Coordinator, Page, READ_EVERY, Role, Watch};
 use crate::Time;
 use crate::job_state::{Body, Item};
+use crate::message::Awaited;
 
 impl Coordinator {
     /// Reads the ledger if the last read began at least this long ago.
@@ -74,6 +75,9 @@ impl Coordinator {
         let office = match &self.role {
             Role::Leading(leader) if leader.detector.is_cut_off(&self.cx) => Office::CutOff,
             Role::Leading(leader) => Office::Leading { last_agreed: leader.timing.last_agreed },
+            Role::Recovering(recovery) if recovery.holdup.awaited == Awaited::OtherLeader => {
+                Office::AwaitingOtherLeader
+            }
             Role::Recovering(recovery) if !recovery.is_misconfigured => {
                 Office::Recovering { is_hindered: recovery.is_hindered() }
             }
@@ -125,7 +129,8 @@ impl Coordinator {
         if watch.handle_page(&self.cx, &page) {
             // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
             let is_this_run = watch.has_seen_live_leader() || !was_stopped;
-            self.cx.has_seen_stop |= from > 0 && is_this_run && self.cx.job.stopped && !self.cx.job.recovering;
+            let may_be_lifted = self.cx.job.recovering && !self.cx.job.keeps_stop;
+            self.cx.has_seen_stop |= from > 0 && is_this_run && self.cx.job.stopped && !may_be_lifted;
             self.cx.has_seen_job_led |= is_fresh && self.cx.job.job.is_some() && !self.cx.job.recovering;
         }
         let is_better_placed = self.handover.poll_better_placed(&self.cx);
@@ -133,11 +138,12 @@ impl Coordinator {
         if watch.wants_office(&self.cx, self.own_claim, is_better_placed) {
             let note = watch.describe_takeover(&self.cx, page.leader_lacks_hosts || is_better_placed);
             let (leader, limits) = (config.address.clone(), config.limits.unwrap_or(job.configured));
+            let keeps_stop = job.stopped && self.cx.has_seen_stop;
             let nonce = *self.own_claim.insert(self.cx.random());
-            let claim = Body::Term { leader, nonce, limits };
+            let claim = Body::Term { leader, nonce, limits, keeps_stop };
             note.into_iter().for_each(|note| self.cx.note(note));
             self.role = Role::Claiming;
-            self.handover.handle_claim();
+            self.handover.handle_claim(&self.cx);
             self.append(Item::Entry(self.cx.job.entry(claim)));
         }
     }

@@ -5,6 +5,7 @@
 //! | change to a saved type | what to do |
 //! | --- | --- |
 //! | a new field | mark it `#[serde(default)]`, where the default means what earlier releases did |
+//! | a new field in an entry that a dry run writes | also list it in `later_fields.rs` |
 //! | a new variant | nothing |
 //! | a new type | mark it `#[serde(deny_unknown_fields)]` |
 //! | a new name | keep the saved name with `#[serde(rename)]` |
@@ -14,6 +15,7 @@
 //!
 //! A job of format 4 goes on being saved in that format until its first worker is admitted: see [`Format::of_entry`].
 
+mod later_fields;
 mod tagged;
 #[cfg(test)]
 mod tests;
@@ -158,6 +160,9 @@ impl Item {
     pub fn to_saved(&self) -> Vec<u8> {
         let (format, bytes) = match self {
             Self::Entry(entry) if let Some(bytes) = entry.to_v4() => return [&V4_ENTRY[..], &bytes].concat(),
+            Self::Entry(entry) if later_fields::may_precede_fence(&entry.body) => {
+                (Format::V5, tagged::compress(&later_fields::encode_without_defaults(self)))
+            }
             Self::Entry(_) => Format::NEWEST.encode(self),
             Self::Checkpoint(job) => job.format.encode(self),
         };

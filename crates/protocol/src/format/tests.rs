@@ -45,6 +45,23 @@ fn each_case_gets_its_format() {
 }
 
 #[test]
+fn what_a_dry_run_writes_has_a_later_field_only_if_that_is_set() {
+    let claim = |keeps_stop| Body::Term { leader: String::new(), nonce: 0, limits: Default::default(), keeps_stop };
+    let forecast = crate::loss::Forecast { job: JobId(1), loss: Default::default() };
+    let reserve = tagged::decode(&tagged::encode(&(crate::saved::Manifest::default(), [0u8; 0], false))).unwrap();
+    let later = ["keeps_stop", "risks_kept_steps", "kept_steps_at_risk", "kept_of_other", "non_finite", "epoch_ends"];
+    for (body, count) in
+        [(claim(false), 0), (claim(true), 1), (Body::Forecast(forecast), 0), (Body::Reserve(reserve), 0)]
+    {
+        let item = Item::Entry(JobState { format: Format::V5, ..released_job() }.entry(body));
+        let bytes = item.to_saved();
+        let text = String::from_utf8_lossy(&tagged::decompress(&bytes[1..]).unwrap()).into_owned();
+        assert_eq!(later.iter().filter(|name| text.contains(*name)).count(), count, "{item:?}");
+        assert_eq!(Item::from_saved(&bytes), Some(item));
+    }
+}
+
+#[test]
 fn an_entry_that_lacks_a_later_field_keeps_its_id_and_its_mark() {
     #[derive(Serialize)]
     enum Earlier {

@@ -10,10 +10,11 @@ use super::integrity::archive::UncomparedReserve;
 use super::persist::disk::DiskHealth;
 use super::persist::disk_snapshots::DiskSnapshots;
 use super::persist::kept_slices::KeptSnapshot;
+use super::persist::lost_pieces::LostPieces;
+use super::persist::shared_reserve::SharedReserve;
 use crate::budget::{Budget, Sizes};
 use crate::commit::CommitRecord;
 use crate::job_state::JobState;
-use crate::kept::HeldSlices;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{Cadence, LastStep, Sink, ToLeader};
@@ -44,11 +45,12 @@ pub struct Context {
     /// See [`super::persist::own_reserve`].
     pub kept_reserve: Option<KeptReserve>,
     pub uncompared_reserve: Option<UncomparedReserve>,
+    pub shared_reserve: Option<SharedReserve>,
     pub budget: Budget,
     pub disk: DiskHealth,
     pub disk_snapshots: DiskSnapshots,
+    pub lost_pieces: LostPieces,
     pub kept_snapshots: Vec<KeptSnapshot>,
-    pub held_slices: Option<Arc<HeldSlices>>,
     /// When this host last moved bytes.
     pub activity: Activity,
     /// The writes that are under way.
@@ -92,7 +94,7 @@ impl Context {
     /// The snapshots of the ledger's reserve and of this host's own.
     pub fn reserves(&self) -> impl Iterator<Item = &Manifest> {
         let own = self.kept_reserve.iter().chain(self.uncompared_reserve.iter().map(|it| &it.kept));
-        let own = own.map(|kept| &kept.reserve);
+        let own = own.chain(self.shared_reserve.iter().map(|it| &it.kept)).map(|kept| &kept.reserve);
         self.job.reserve.iter().chain(own).map(|reserve| &*reserve.snapshot)
     }
 
@@ -110,6 +112,7 @@ impl Context {
     pub fn write(&mut self, write: Write, bytes: u64) {
         if write.to_disk {
             self.disk_snapshots.add(write.pieces.iter().map(|(key, _)| *key));
+            self.lost_pieces.handle_writing(write.pieces.iter().map(|(key, _)| *key));
             self.disk.write_started(self.now, write.id, bytes);
             self.disk_backlog.handle_begun(bytes, self.activity.moved()[Flow::Disk]);
         }

@@ -193,7 +193,8 @@ impl Host {
             let is_unchecked = has_ended && commit.snapshot.is_some();
             return self.unsaved_end().or(is_unchecked.then_some(KeepReason::StoreUnchecked));
         }
-        let has_a_piece = commit.needed_replicas().flatten().any(|host| host.disk == self.cx.id().disk);
+        let has_a_piece =
+            commit.needed_replicas().chain(commit.kept.replicas()).flatten().any(|host| host.disk == self.cx.id().disk);
         (has_a_piece || self.has_reserve()).then_some(KeepReason::LastCopy)
     }
 

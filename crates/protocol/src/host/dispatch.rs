@@ -32,7 +32,7 @@ impl Host {
                 self.handle_welcome(link, *record, store);
             }
             ToHost::Inquiry(inquiry) => self.handle_inquiry(link, inquiry),
-            ToHost::ListPieces => self.cx.out.push_back(Action::ListPieces(link)),
+            ToHost::ListPieces(known) => self.list_pieces(link, known),
             // A stray coordinator's troubles are not the job's.
             ToHost::Holdup(holdup) if leads || !self.has_live_leader() => {
                 self.last_holdup = self.cx.now;
@@ -120,6 +120,8 @@ impl Host {
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
             ToHost::ResultHash(result) => self.check_learners(result),
+            ToHost::ReleaseOlderState => self.release_older_state(),
+            ToHost::HoldFrom(step) => self.hold_from(step),
             ToHost::KeepSnapshots(ids) => self.exported = Some((ids, self.cx.now)),
             ToHost::Trace(trace) => self.traces.push_copy(trace, self.cx.job.membership.clone()),
             ToHost::ArchivePage(page, hashes) => self.handle_archive_page(page, hashes),

@@ -40,7 +40,8 @@ impl Evaluations {
         self.excused_until.retain(|serial, _| is_attached(serial));
     }
 
-    pub fn is_any_excused(&self, cx: &Context, members: &[Serial]) -> bool {
-        self.excused_until.iter().any(|(serial, until)| cx.now < *until && members.contains(serial))
+    pub fn excused(&self, cx: &Context, members: &[Serial]) -> Vec<Serial> {
+        let is_excused = |serial: &Serial| self.excused_until.get(serial).is_some_and(|until| cx.now < *until);
+        members.iter().copied().filter(is_excused).collect()
     }
 }

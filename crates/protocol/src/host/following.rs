@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::attempt::Attempt;
+use super::persist::kept_slices;
 use super::persist::own_reserve::OwnReserve;
-use super::persist::{held_slices, kept_slices};
 use super::workers::Worker;
 use super::{Action, Exit, Host, Link};
 use crate::AttemptId;
 use crate::clock::ms;
+use crate::commit::RecordId;
 use crate::job_state::JobState;
 use crate::lineage::Ballot;
 use crate::message::{Inquiry, Inventory, LastStep, ToLeader};
@@ -63,17 +64,28 @@ impl Host {
             held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
             applied: self.workers.values().filter_map(Worker::applied).max(),
             has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
-            has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.is_given_up()),
+            has_workers: (self.starting > 0 && !self.is_attached_to)
+                || self.workers.values().any(|worker| !worker.is_given_up()),
             is_resuming: self.workers.values().any(Worker::is_resuming),
             reserve: self.reserve_status(),
             archived_hashes: inquiry.sought_hashes.iter().map(|it| (*it, self.archive.hashes_of(*it))).collect(),
             descents: inquiry.sought_descents.iter().map(|it| (*it, self.archive.proves(*it))).collect(),
             old_reserve: self.old_reserve(inquiry),
+            shared_reserve: self.cx.shared_reserve.as_ref().map(|shared| shared.kept.clone()),
             moved: self.cx.activity.moved(),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             ..self.witness.inventory(&self.cx, inquiry)
         };
         self.cx.out.push_back(Action::Send(link, ToLeader::Inventory(Box::new(inventory))));
+    }
+
+    /// `instep recover` searches the disk. The pieces are of use to it only with the records that name them.
+    pub(super) fn list_pieces(&mut self, link: Link, known: RecordId) {
+        let records = Vec::from_iter(self.witness.records().filter(|record| record.id != known).cloned());
+        if !records.is_empty() {
+            self.cx.out.push_back(Action::Send(link, ToLeader::Records(records)));
+        }
+        self.cx.out.push_back(Action::ListPieces(link));
     }
 
     /// The open attempt, if this host has its results. The last leader may have agreed it without telling us.
@@ -108,6 +120,7 @@ impl Host {
         self.result_hashes.handle_new_link();
         self.release_frozen_states();
         self.cx.out.push_back(Action::UseStore(store));
+        self.witness.keep_older_state(&mut self.cx);
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.job.epoch());
         self.are_digests_due = true;
@@ -158,7 +171,6 @@ impl Host {
         self.witness.handle_committed();
         let before = std::mem::replace(&mut self.cx.committed, self.cx.job.commit.clone());
         self.supply.handle_committed(&self.cx, &before);
-        held_slices::release_unneeded(&mut self.cx);
         self.trim();
         self.archive_hashes();
         self.tend_workers();
@@ -166,8 +178,8 @@ impl Host {
 
     pub(super) fn follow_record(&mut self) {
         self.follow_reserve();
+        self.follow_shared_reserve();
         kept_slices::release_unneeded(&mut self.cx);
-        held_slices::release_unneeded(&mut self.cx);
         if self.cx.job.can_step() {
             self.cx.seen_running_at = Some(self.cx.job.agreed);
         }

@@ -17,12 +17,10 @@ impl Host {
     pub(super) fn send_heartbeat(&mut self) {
         self.last_heartbeat = self.cx.now;
         let silent = self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.silence(self.cx.now)?)));
-        let flushing = self.workers.iter().filter(|(serial, worker)| {
-            worker.is_held_by_saving() || self.result_hashes.may_hash_for_others(&self.cx, **serial)
-        });
+        let flushing = self.workers.iter().filter(|(_, worker)| worker.is_held_by_saving());
         self.evaluations.retain(|serial| self.workers.contains_key(serial));
         let mut beat = Heartbeat {
-            is_excused: self.evaluations.is_any_excused(&self.cx, &self.crew.0),
+            excused: self.evaluations.excused(&self.cx, &self.crew.0),
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),
             archive_digests: std::mem::take(&mut self.are_digests_due).then(|| self.archive.digests()),
@@ -33,6 +31,7 @@ impl Host {
             applied: self.workers.values().filter_map(Worker::applied).max(),
             hashed_result: self.result_hashes.hashed_result(&self.cx, &self.workers),
             unrecorded_snapshots: disk_snapshots::unrecorded(&self.cx, self.witness.synced_snapshot()),
+            keeps_older_state: self.witness.keeps_older_state(),
             has_earlier_copies: self.earlier_copies.confirm(self.cx.id(), &self.cx.job.commit),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             disk_room: self.cx.disk.room,

@@ -42,6 +42,7 @@ use self::learning::supply::Supply;
 use self::learning::trial_read::TrialRead;
 use self::persist::copying::Copying;
 use self::persist::earlier_copies::EarlierCopies;
+use self::persist::lost_pieces;
 use self::persist::own_reserve;
 use self::persist::own_reserve::OwnReserve;
 use self::persist::saving::Saving;
@@ -81,6 +82,8 @@ pub struct Host {
     crew: (Vec<Serial>, Epoch),
     /// Workers that have been launched and have not attached yet.
     starting: u32,
+    /// Others start its workers, so those may never come.
+    is_attached_to: bool,
     /// The latest launch of the worker with `LOCAL_RANK` 0, if this host starts its workers.
     first_slot: Option<u32>,
     /// When a worker last dropped out with an error that says that its loop changed the state.
@@ -112,6 +115,8 @@ pub struct Host {
     trimmed: (Step, Vec<u64>),
     /// The snapshots that exports are reading, and when the leader last said so.
     exported: Option<(Vec<u64>, Time)>,
+    /// The step from which a slow learner reads, and when the leader last said so.
+    held_from: Option<(Step, Time)>,
     /// Copies of the leader's newest traces.
     traces: Traces,
     /// The inquiry that was last given a promise, until that promise is written.
@@ -145,6 +150,8 @@ impl Host {
         let seen_running_at = disk.record.as_ref().and_then(|record| record.state());
         let mut cx = Context { info, seen_running_at, kept_reserve: own_reserve::kept_on(&disk), ..Context::default() };
         cx.uncompared_reserve = archive::UncomparedReserve::on(&disk);
+        cx.shared_reserve = persist::shared_reserve::SharedReserve::on(&disk);
+        cx.lost_pieces.handle_writing(disk.pieces.iter().copied());
         cx.disk_snapshots.add(disk.pieces.iter().copied());
         Self {
             clock: AwakeClock::default(),
@@ -158,6 +165,7 @@ impl Host {
             last_tenures: BTreeMap::new(),
             crew: Default::default(),
             starting: 0,
+            is_attached_to: false,
             first_slot: None,
             changed_state_at: None,
             changed_state_after: None,
@@ -180,6 +188,7 @@ impl Host {
             witness: Witness::new(disk),
             trimmed: Default::default(),
             exported: None,
+            held_from: None,
             traces: Traces::default(),
             inquiry: None,
             must_reach: Vec::new(),
@@ -267,6 +276,11 @@ impl Host {
         self.starting = count;
     }
 
+    /// This host launches no workers, and waits for those that others start.
+    pub fn handle_attach_only(&mut self) {
+        self.is_attached_to = true;
+    }
+
     pub fn handle_tick(&mut self, now: Time) {
         self.cx.now = self.clock.advance(now);
         if let Some(attempt) = &mut self.attempt {
@@ -290,6 +304,7 @@ impl Host {
         self.line_tests.do_chores(&mut self.cx);
         self.copying.do_chores(&mut self.cx);
         self.tend_disk();
+        lost_pieces::report(&mut self.cx);
         let alone = self.cx.since(self.last_heard.max(self.last_holdup));
         if alone > LINGER_ALONE / 2 {
             let reason = "a leader, since no coordinator answers this host as one";

@@ -35,7 +35,7 @@ impl JobState {
         self.head = entry.id();
         self.format = self.format.max(entry.format);
         match &entry.body {
-            Body::Term { leader, nonce, limits } => {
+            Body::Term { leader, nonce, limits, keeps_stop } => {
                 self.term = self.term.next();
                 self.leader.clone_from(leader);
                 self.claims.push_back(*nonce);
@@ -43,7 +43,7 @@ impl JobState {
                 if std::mem::replace(&mut self.configured, *limits) != *limits {
                     self.limits = *limits;
                 }
-                self.recovering = true;
+                (self.recovering, self.keeps_stop) = (true, *keeps_stop);
             }
             Body::Propose(proposal) => self.open(Some(proposal), None),
             Body::Retry { cause, proposal } => self.open(proposal.as_ref(), Some(cause.clone())),
@@ -118,7 +118,10 @@ impl JobState {
         let members = crews.flat_map(|crew| crew.members.iter().zip(crew.workers()));
         let members: Vec<_> = members.map(|(member, id)| (member.batch, held.get(&id).copied())).collect();
         self.assignment = SampleAssignment::new(&self.cursor, self.pace, &members);
-        self.deserted &= !(self.can_step() && proposal.is_some_and(|proposal| !proposal.join.is_empty()));
+        // Joiners that are too few for a step, such as a spare that has outlived the members, don't start the job again.
+        if self.can_step() && proposal.is_some_and(|proposal| !proposal.join.is_empty()) {
+            (self.finished, self.closed, self.deserted) = (false, false, false);
+        }
         self.attempt = self.head;
         self.note_opened(self.agreed.next(), self.attempt.hash);
         match cause {
@@ -162,11 +165,9 @@ impl JobState {
         self.pace = proposal.pace.unwrap_or(self.pace);
         self.limits = proposal.limits.unwrap_or(self.limits);
         self.stopped |= proposal.stop;
-        self.finished &= proposal.join.is_empty();
         if !proposal.join.is_empty() {
             (self.undecided_attempt, self.undecided_term) = (None, None);
         }
-        self.closed &= self.finished;
 
         let (step, reason) = (self.agreed.next(), proposal.reason.clone());
         self.history.push_back(EpochNote { epoch: next.epoch, step, members: next.len() as u32, reason });

@@ -47,6 +47,8 @@ pub enum Body {
         leader: String,
         nonce: u64,
         limits: Limits,
+        #[serde(default)]
+        keeps_stop: bool,
     },
     Propose(Proposal),
     /// With the joins and departures that waited for it, and the hosts that follow the next attempt to catch up.

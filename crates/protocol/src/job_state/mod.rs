@@ -22,7 +22,7 @@ use crate::format::Format;
 use crate::lineage::Ballot;
 use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership};
-use crate::non_finite::NonFiniteHistory;
+use crate::non_finite::{NonFiniteHistory, UndoRule};
 use crate::piece::ObjectName;
 use crate::reserve::Reserve;
 use crate::saved::{AgreedStep, Extent, Finishes};
@@ -72,6 +72,9 @@ pub struct JobState {
     pub claims: VecDeque<u64>,
     /// The leader has claimed the office, and has yet to find out where the job stands.
     pub recovering: bool,
+    /// That leader has seen the operator's stop in force, and will not lift it.
+    #[serde(default)]
+    pub keeps_stop: bool,
     /// The limits on the coordinators' command line, which replace an operator's only when they change.
     pub configured: Limits,
     pub limits: Limits,
@@ -176,9 +179,15 @@ impl JobState {
         self.finished && self.commit.store.is_none()
     }
 
-    /// The members have ended or left their loops, and their hosts may have exited since.
+    /// The members have ended or left their loops, and their hosts may have exited since. That is also so between two
+    /// loops: see [`Self::is_run_complete`].
     pub fn has_ended(&self) -> bool {
         self.finished || self.deserted
+    }
+
+    /// No further loop of this run follows.
+    pub fn is_run_complete(&self) -> bool {
+        self.closed || self.is_over()
     }
 
     /// Whether a loop has changed the state after the newest step, so that a worker which loads it would miss the change.
@@ -233,9 +242,11 @@ impl JobState {
     /// The attempt after which a job with a store has ended without a snapshot, if `commit` has that step and doesn't say so.
     /// An export that has only the store would take an older snapshot for the result.
     pub fn unsaved_end(&self, commit: &CommitRecord) -> Option<AttemptId> {
-        let has_ended = (self.has_ended() || self.is_over()) && commit.store.is_some() && commit.step == self.agreed;
+        let has_ended = (self.has_ended() || self.is_over()) && commit.store.is_some();
+        // The hosts that had the last agreed steps of a stopped job may be gone.
+        let has_ended = has_ended && (commit.step == self.agreed || self.stopped);
         let lacks_snapshot = commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < commit.step);
-        (has_ended && lacks_snapshot && commit.ended_after != Some(self.last_agreed)).then_some(self.last_agreed)
+        (has_ended && lacks_snapshot && !commit.is_of_an_end()).then(|| commit.position().attempt)
     }
 
     /// What became of an attempt at `step` in which `host` had members.
@@ -247,6 +258,9 @@ impl JobState {
             decided(self.last_agreed)
         } else if let Some(agreed) = self.step(step) {
             decided(agreed.attempt)
+        } else if let Some(verdict) = self.commit.snapshot.as_ref().and_then(|it| it.epoch_ends.verdict(attempt, step))
+        {
+            verdict
         } else {
             // Nothing is agreed without the vote of every host, so a host's attempt is either the last one that was
             // agreed before its removal, or void.
@@ -268,7 +282,8 @@ impl JobState {
             digest,
             finishes,
             format: Format::NEWEST,
-            non_finite: NonFiniteHistory::default(),
+            non_finite: self.non_finite.then(false),
+            undo: UndoRule::ByResults,
         }
     }
 

@@ -73,6 +73,16 @@ impl JobState {
         self.veteran_count() >= if self.commit.is_unlogged { 1 } else { 2 }
     }
 
+    /// Whether the job waits to keep its newest step, which is committed with the hash of its result. That hash proves a copy
+    /// of any member's state, as it will prove the snapshot.
+    pub fn stands_at_kept_step(&self) -> bool {
+        let commit = &self.commit;
+        commit.step == self.agreed
+            && commit.kept.lacks(self.agreed)
+            && commit.hash_after(self.agreed, self.last_agreed).is_some()
+            && self.can_step()
+    }
+
     /// Whether a worker that has computed the last agreed step must load the state again. Its result is disputed, and
     /// neither a saved hash nor a comparison of veterans can say who was right, so only a replay is believed.
     pub fn must_replay(&self) -> bool {

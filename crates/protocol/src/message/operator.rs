@@ -101,6 +101,8 @@ pub enum Answer {
         record: Arc<CommitRecord>,
         hosts: Vec<HostInfo>,
         store: Option<String>,
+        /// The job's last step, if it has ended.
+        ended_at: Option<crate::Step>,
     },
     /// The demand is in the ledger.
     Met(Demand),

@@ -10,7 +10,7 @@ use crate::hash_archive::Descent;
 use crate::job_state::JobState;
 use crate::lineage::{Ballot, Fence};
 use crate::piece::PieceKey;
-use crate::reserve::Reserve;
+use crate::reserve::{KeptReserve, Reserve};
 use crate::transfer::Moved;
 use crate::{AttemptId, JobId, Step};
 
@@ -89,6 +89,8 @@ pub struct Inventory {
     pub descents: BTreeMap<Descent, bool>,
     /// Its own reserve and the fence of that one's term, if the inquirer may have forgotten that term.
     pub old_reserve: Option<(Reserve, Fence)>,
+    /// A reserve of which its disk has only some slices.
+    pub shared_reserve: Option<KeptReserve>,
     /// As in `Heartbeat`. A starting leader judges the copies of the reserve by these two.
     pub moved: Moved,
     pub disk_failing: bool,

@@ -1,14 +1,12 @@
 //! The roster: what the leader is told of a host's workers.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::JoinRequests;
 use crate::cursor::{Beginning, Pace};
-use crate::kept::HeldSlices;
 use crate::loss::ReplayLimit;
 use crate::membership::Member;
 use crate::reserve::{AppliedStep, Reserve};
@@ -36,14 +34,14 @@ pub struct Roster {
     pub is_end_overdue: bool,
     /// The shortest `timeout` of the members that have left their loops early.
     pub timeout_of_leavers: Option<Duration>,
+    /// The shortest `timeout` of any worker.
+    pub shortest_timeout: Option<Duration>,
     /// While no attempt can run: members that have stayed in their own code since the last one was aborted.
     pub away: Vec<Serial>,
     /// Members that are to leave at the next boundary.
     pub going: Vec<Serial>,
     /// The host, or every one of its workers, has had a notice. Its disk may be about to go.
     pub has_notice: bool,
-    /// Its slices of a kept step that is not saved yet, once the workers have gone past that step.
-    pub held_slices: Option<Arc<HeldSlices>>,
     /// Members that are behind, while the host keeps failing to fetch what they lack.
     pub stranded: Vec<Serial>,
     /// A worker must replay the newest step, and keeps its state until the host has read the saved data.

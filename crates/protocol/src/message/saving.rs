@@ -47,6 +47,8 @@ pub struct Order {
     pub owner: Owner,
     pub snapshot: u64,
     pub step: Step,
+    /// How many other orders for this snapshot the host has had. Each replaces the one before it.
+    pub revision: u32,
     /// How many slices the state is cut in.
     pub count: u32,
     /// The slices to copy and keep.
@@ -55,8 +57,6 @@ pub struct Order {
     pub puts: Vec<u32>,
     /// The workers to copy the slices from.
     pub from: Vec<Serial>,
-    /// In their place, the earlier snapshot whose [slices the host holds](crate::kept::HeldSlices).
-    pub from_held: Option<u64>,
     /// The workers that hash the state, to prove the snapshot.
     pub hashers: Vec<(Serial, Duty)>,
     /// The user's loop waits until the slices are copied.

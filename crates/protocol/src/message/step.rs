@@ -21,6 +21,8 @@ pub enum Report {
         digest: u64,
         /// Members that are not listed have added finite gradients.
         gradients: Vec<(Serial, Gradients)>,
+        /// Some sum or mean may not be finite, whether or not a member is to blame.
+        has_non_finite: bool,
     },
     Trouble(Trouble),
     Links(LinkReport),
@@ -31,8 +33,12 @@ pub enum Report {
 /// Why a member has not added finite gradients to a step. [`crate::tensor::GradientSign`] says which tensors count.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Gradients {
-    NonFinite { tensor: String },
+    NonFinite {
+        tensor: String,
+    },
     Weightless,
+    /// They are finite, and so were its last, but the results of that step were not.
+    AfterSkip,
 }
 
 /// What changed on a host since its last report.

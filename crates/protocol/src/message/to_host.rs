@@ -136,8 +136,10 @@ pub enum ToHost {
     Directory(Vec<HostInfo>),
     Join(super::JoinMessage),
     Inquiry(Inquiry),
-    /// Answered with `ToLeader::Pieces`.
-    ListPieces,
+    /// Answered with `ToLeader::Pieces`, and before that with `ToLeader::Records` if the host has any but this one.
+    ListPieces(RecordId),
+    /// The job has a newer state than the one that the host has kept through an absence, so it may trim its disk again.
+    ReleaseOlderState,
     Holdup(Holdup),
     /// Bytes that the whole job waits for have moved.
     Progress,
@@ -176,4 +178,6 @@ pub enum ToHost {
     OverBudget(String),
     /// For this worker.
     Evaluation(Serial, EvaluationId, EvaluationReply),
+    /// A learner reads the pieces from this step on, although a record may release them. Repeated while that holds.
+    HoldFrom(Option<Step>),
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{CopyError, CopyId, Heartbeat, Inventory, PieceList, Reachable, Report, Roster, Sink, SnapshotReport};
 use crate::AttemptId;
 use crate::audit::Audit;
-use crate::commit::{RecordId, ResultHash};
+use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::evaluation::EvaluationRequest;
 use crate::job_state::Replay;
 use crate::piece::ObjectName;
@@ -59,6 +59,8 @@ pub enum ToLeader {
     Inventory(Box<Inventory>),
     /// The answer to `ToHost::ListPieces`.
     Pieces(PieceList),
+    /// The commit records that name those pieces.
+    Records(Vec<Arc<CommitRecord>>),
     /// The host refuses this leader: it has promised a later term, or knows of committed steps that the leader lacks.
     Ahead,
     /// The store has refused one of the host's writes for lack of room.
@@ -93,4 +95,6 @@ pub enum ToLeader {
     LacksResults(AttemptId),
     /// What this worker has last said in `ToAgent::Evaluate`.
     Evaluate(crate::Serial, Option<EvaluationRequest>),
+    /// The newest commit record counts on these copies, and the host's disk lacks them. It is repeated while that holds.
+    LostCopies(Vec<crate::lost_copy::LostCopy>),
 }

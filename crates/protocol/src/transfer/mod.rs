@@ -10,12 +10,14 @@
 //! | When does the leader give a put to a second host? | [`PutWatch`], [`is_straggler`] |
 //! | When is another source asked for a piece? | [`Asked`], [`SilentSources`] |
 //! | What does a failed download show? | [`FetchFailure`] |
+//! | When does a silent disk count as hung? | [`Patience`] |
 //! | How much is written between two signs of progress? | [`next_chunk`] |
 
 mod activity;
 mod failure;
 mod latency;
 mod lingering;
+mod patience;
 mod puts;
 mod rate;
 mod slowing;
@@ -28,6 +30,7 @@ pub use self::activity::{Activity, Backlog, Flow, Moved, Progress};
 pub use self::failure::{Failure, FailureKind, FetchFailure};
 pub use self::latency::Latency;
 pub use self::lingering::{MOST_LINGERING_BYTES, time_to_linger};
+pub use self::patience::Patience;
 pub use self::puts::{PutWatch, Puts, is_straggler};
 pub use self::rate::{CatchingUp, RateMeter};
 pub use self::slowing::{Retries, Throttle, backoff};

@@ -8,6 +8,8 @@ use crate::clock::ms;
 
 /// The limit on silence doubles up to this many times, to a week. A transfer that needs longer unseen could never end.
 const MOST_DOUBLINGS: u32 = 16;
+/// The wait for a first byte doubles up to this many times. It is lower, since every copy that is sent meanwhile stays open.
+const MOST_FIRST_BYTE_DOUBLINGS: u32 = 3;
 /// Each further copy of a request waits this many times as long as the last, up to [`STALL`].
 const HEDGE_GROWTH: u32 = 3;
 /// A request that has been moving for some time is on a slow line, where its last bytes may still be in buffers. It is
@@ -57,6 +59,7 @@ pub struct Timing {
     usual: Option<Latency>,
     least_limit: Duration,
     doublings: u32,
+    first_byte_doublings: u32,
 }
 
 impl Timing {
@@ -69,7 +72,7 @@ impl Timing {
             Kind::LargePut | Kind::LargeGet => (None, STALL),
             Kind::FromHost => (None, ms(3_000)),
         };
-        Self { kind, usual, least_limit, doublings: 0 }
+        Self { kind, usual, least_limit, doublings: 0, first_byte_doublings: 0 }
     }
 
     /// Begins to time a request.
@@ -78,6 +81,8 @@ impl Timing {
             kind: self.kind,
             is_sending: false,
             limit: self.limit(),
+            first_byte_limit: self.first_byte_limit(),
+            waited: Duration::ZERO,
             hedge_after: self.usual.as_ref().map(Latency::patience),
             newest_copy: now,
             first_moved: None,
@@ -90,6 +95,10 @@ impl Timing {
         self.least_limit * (1 << self.doublings)
     }
 
+    fn first_byte_limit(&self) -> Duration {
+        self.least_limit * (1 << self.first_byte_doublings)
+    }
+
     /// The request was answered, `took` after the copy that won was sent.
     pub fn handle_done(&mut self, now: Time, transfer: &Transfer, took: Duration) {
         let silence = transfer.longest_silence.max(transfer.silence(now)).min(took);
@@ -99,13 +108,20 @@ impl Timing {
         if silence < self.limit() / 4 {
             self.doublings = self.doublings.saturating_sub(1);
         }
+        if silence < self.first_byte_limit() / 4 {
+            self.first_byte_doublings = self.first_byte_doublings.saturating_sub(1);
+        }
     }
 
     /// A request that had moved and then fell silent may have gone on unseen, in a proxy's buffer or a file system's
     /// sync. So the next is given twice as long, and even such a store makes progress in the end.
+    /// After one that never moved, only the wait for a first byte grows: see [`Transfer::wait_longer`].
     pub fn handle_stalled(&mut self, transfer: &Transfer) {
         if transfer.first_moved.is_some() && transfer.limit == self.limit() {
             self.doublings = (self.doublings + 1).min(MOST_DOUBLINGS);
+        }
+        if transfer.first_moved.is_none() && transfer.first_byte_limit == self.first_byte_limit() {
+            self.first_byte_doublings = (self.first_byte_doublings + 1).min(MOST_FIRST_BYTE_DOUBLINGS);
         }
     }
 }
@@ -117,6 +133,9 @@ pub struct Transfer {
     /// The connection has taken some of its body, and has yet to take the rest.
     is_sending: bool,
     limit: Duration,
+    first_byte_limit: Duration,
+    /// How much of the silence before its first byte doesn't count towards `limit`.
+    waited: Duration,
     hedge_after: Option<Duration>,
     newest_copy: Time,
     first_moved: Option<Time>,
@@ -129,6 +148,7 @@ impl Transfer {
     pub fn handle_moved(&mut self, now: Time) {
         self.longest_silence = self.longest_silence.max(self.silence(now));
         self.first_moved.get_or_insert(now);
+        self.waited = Duration::ZERO;
         self.last_moved = self.last_moved.max(now);
     }
 
@@ -143,7 +163,18 @@ impl Transfer {
 
     /// When it is given up, unless it moves before.
     pub fn stalls_at(&self) -> Time {
-        self.last_moved + self.limit
+        self.last_moved + self.waited + self.limit
+    }
+
+    /// Returns whether a request that has stalled gets another copy, in place of being given up. Before the first byte, a slow
+    /// store looks like an outage. The earlier copies stay open for the one, and the new copy notices the end of the other.
+    pub fn wait_longer(&mut self) -> bool {
+        let may_wait = self.first_moved.is_none() && self.waited + self.limit < self.first_byte_limit;
+        if may_wait {
+            self.waited += self.limit;
+            self.hedge_after = self.hedge_after.filter(|_| self.limit > STALL);
+        }
+        may_wait
     }
 
     /// When another copy is sent, unless it moves before.
@@ -251,6 +282,18 @@ mod tests {
             timing.handle_done(silence, &timing.begin(Time::ZERO), silence);
             assert_eq!(timing.begin(Time::ZERO).stalls_at(), limit);
         }
+    }
+
+    #[test]
+    fn the_wait_for_a_first_byte_grows_too() {
+        let mut timing = Timing::new(Kind::LargeGet);
+        let waits = [(); 5].map(|()| {
+            let mut transfer = timing.begin(Time::ZERO);
+            while transfer.wait_longer() {}
+            timing.handle_stalled(&transfer);
+            transfer.stalls_at().as_secs()
+        });
+        assert_eq!(waits, [10, 20, 40, 80, 80]);
     }
 
     #[test]

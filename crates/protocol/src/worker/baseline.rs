@@ -29,10 +29,6 @@ impl Baseline {
         self.of(Duty::Whole).or(self.all().next().map(|(_, hashes)| hashes))
     }
 
-    pub fn first(&self) -> Option<Hashes> {
-        self.first.map(|(_, hashes)| hashes)
-    }
-
     pub fn is_first_of(&self, duty: Duty) -> bool {
         self.first.is_some_and(|(first, _)| first == duty)
     }

@@ -41,14 +41,14 @@ pub enum Error {
     Incompatible(String),
     /// The job has given this worker up, since it computes wrongly.
     Faulty(String),
-    /// The step's weight was set after its first submission.
+    /// The step's weight was set after a mean was submitted.
     LateWeight,
     /// The loop has changed the state since this step was applied, and not put it back.
     StateChanged { after: Step },
     /// The program has changed the state between two loops, of which the second had no step left.
     ChangedBetweenLoops { after: Step },
-    /// The worker has given up this many attempts in a row.
-    KeptGivingUp { times: u32 },
+    /// The worker has given up this many attempts in a row, the last with these samples.
+    KeptGivingUp { times: u32, samples: Samples },
     /// Whoever is dealt these samples gives its step up.
     FailingSamples(Samples),
     /// The call needs an attempt, and the worker is in none.
@@ -90,13 +90,15 @@ impl fmt::Display for Error {
                 "the state was changed outside `apply` after step {after}, where a replay would miss it, so step {} is \
                  refused\nhint: make the change in `apply` (with PyTorch, in `on_apply=`). A loop that only borrows the \
                  state must put the same bits back before `advance` or `commit`. If the first worker to fail had \
-                 another `UsageError`, mend that instead. Then resume with `instep run --mended {after}`",
+                 another error, such as one for gradients that are not finite, mend that instead. Then resume with `instep run --mended {after}`",
                 after.next()
             ),
-            Self::KeptGivingUp { times } => write!(
+            Self::KeptGivingUp { times, samples } => write!(
                 f,
                 "this worker has given its step up {times} times in a row, by `abort` or by going on without `advance` or \
-                 `commit`\nhint: a step that is given up comes again with the same samples. To skip those, submit zeros"
+                 `commit`. It had the samples {:?}\nhint: a step that is given up comes again with the same samples. To skip \
+                 those, submit zeros",
+                samples.ranges()
             ),
             Self::FailingSamples(samples) => write!(
                 f,

@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use super::{Process, Worker};
-use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, Share, Sums};
+use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, JobPosition, Share, Sums};
 use crate::local::ToAgent;
 
 /// What the user's call does next.
@@ -26,11 +26,12 @@ pub(super) struct Evaluating {
     share: Option<Share>,
     /// A share is dealt again by a new leader, or after a broken link.
     computed: Vec<(Range<u64>, Sums)>,
+    position: Option<JobPosition>,
 }
 
 impl Evaluating {
     pub fn handle_reply(&mut self, id: EvaluationId, reply: EvaluationReply) {
-        let is_finished = matches!(self.reply, Some(EvaluationReply::Finished(_)));
+        let is_finished = matches!(self.reply, Some(EvaluationReply::Finished(..)));
         if self.calls.last() == Some(&id) && reply != EvaluationReply::Wait && !is_finished {
             self.reply = Some(reply);
         }
@@ -71,7 +72,10 @@ impl<B> Worker<B> {
                 self.finish_share(process, sums.clone())?;
                 Ok(Poll::Pending)
             }
-            Some(EvaluationReply::Finished(sums)) => Ok(Poll::Ready(EvaluationTask::Return(sums))),
+            Some(EvaluationReply::Finished(sums, position)) => {
+                self.evaluating.position = Some(position);
+                Ok(Poll::Ready(EvaluationTask::Return(sums)))
+            }
             Some(EvaluationReply::Wait) | None => Ok(Poll::Pending),
         }
     }
@@ -80,6 +84,11 @@ impl<B> Worker<B> {
         let Some((&id, share)) = self.evaluating.calls.last().zip(self.evaluating.share.take()) else { return Ok(()) };
         self.evaluating.computed.push((share.items.clone(), sums.clone()));
         process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, done: Some((share, sums)) })))
+    }
+
+    /// Where the job stood when the last evaluation returned. `None` if this worker computed that one alone.
+    pub fn position_at_evaluation(&self) -> Option<JobPosition> {
+        self.evaluating.position
     }
 
     pub fn end_evaluation<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {

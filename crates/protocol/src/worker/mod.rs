@@ -21,7 +21,6 @@ mod timeout;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 pub use self::attempt::{LocalAttempt, Outcome};
 pub use self::error::{Error, Refusal};
@@ -32,6 +31,7 @@ pub use self::receipts::Receipt;
 use self::receipts::Receipts;
 use self::replica::Replica;
 pub use self::timeout::{ProgressMark, TimeWaited};
+use crate::cursor::Samples;
 use crate::local::{AttemptStart, Ending, JobEnd, ToAgent, ToWorker};
 use crate::message::Rest;
 use crate::{Step, WorkerId};
@@ -84,6 +84,8 @@ pub struct Worker<B> {
     flush_reported: Option<Step>,
     /// The job has found the state wrong, and no other has been loaded since.
     has_drifted: bool,
+    /// The samples of the last attempt that the user gave up.
+    last_given_up: Samples,
     presence: Presence,
     /// The members of the newest epoch that the worker has been told of, in rank order.
     members: Arc<[WorkerId]>,
@@ -118,6 +120,7 @@ impl<B> Default for Worker<B> {
             receipts: Receipts::default(),
             flush_reported: None,
             has_drifted: false,
+            last_given_up: Samples::default(),
             presence: Presence::Unconfirmed,
             members: Arc::default(),
             offer: None,
@@ -149,7 +152,6 @@ impl<B> Worker<B> {
             }
             ToWorker::Progress => self.transfer_reports += 1,
             ToWorker::ResultCovered(attempt) => self.replica.handle_covered(attempt),
-            ToWorker::HashedOnHost(attempt) => self.replica.handle_hashed_on_host(attempt),
             ToWorker::Unconfirmed => self.replica.handle_unconfirmed(),
             ToWorker::StopWaiting => self.has_stopped_waiting = true,
             message => self.inbox.push_back(message),
@@ -177,18 +179,6 @@ impl<B> Worker<B> {
             }
             _ => true,
         });
-    }
-
-    /// How long to wait for [`ToWorker::ResultCovered`], if a step has just been applied and that has not come yet. The
-    /// loop must not get the state before it has, or before [`Self::hash_uncovered_result`] is called. With a small state it is
-    /// zero, so only the messages that have arrived already count.
-    pub fn wait_for_coverage(&self) -> Option<Duration> {
-        self.replica.wait_for_coverage()
-    }
-
-    /// Ends that wait. The other members may have died with their hashes, so this one hashes all of the result.
-    pub fn hash_uncovered_result<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
-        self.replica.hash_uncovered_result(process)
     }
 
     /// The last step that the worker knows to be committed.
@@ -502,11 +492,11 @@ impl<B> Worker<B> {
                 self.receipts.handle_loaded();
                 self.has_drifted = false;
             }
-            ToWorker::Apply { attempt, step, epoch, format, non_finite, saved, hash_now, reports, rounds }
+            ToWorker::Apply { attempt, step, epoch, format, non_finite, undo, saved, hash_now, reports, rounds }
                 if !self.replica.is_wrong() =>
             {
                 self.offer = None;
-                let results = StepResults { attempt, step, epoch, format, non_finite, rounds, replayed: true };
+                let results = StepResults { attempt, step, epoch, format, non_finite, undo, rounds, replayed: true };
                 // The state at the end of the loop is the user's result, whatever steps the job has taken since.
                 let compares = hash_now || self.until == Some(step) || self.catch_up_to == Some(step);
                 let is_beyond_loop = self.until.is_some_and(|until| until < step);
@@ -578,7 +568,9 @@ impl<B> Worker<B> {
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
             ToWorker::Drifted => (self.has_drifted, self.offer) = (true, None),
             ToWorker::StateChanged { after } => return Err(Error::StateChanged { after }.into()),
-            ToWorker::KeptGivingUp { times } => return Err(Error::KeptGivingUp { times }.into()),
+            ToWorker::KeptGivingUp { times } => {
+                return Err(Error::KeptGivingUp { times, samples: self.last_given_up.clone() }.into());
+            }
             ToWorker::FailingSamples(samples) => return Err(Error::FailingSamples(samples).into()),
             // The rest concern an attempt that is over, or a state that is wrong.
             _ => {}

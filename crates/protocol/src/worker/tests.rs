@@ -234,6 +234,7 @@ fn apply_with(attempt: u64, step: u64, saved: SavedHash, hash_now: bool) -> ToWo
         epoch: Epoch(1),
         format: crate::format::Format::NEWEST,
         non_finite: Default::default(),
+        undo: Default::default(),
         saved,
         hash_now,
         reports: false,

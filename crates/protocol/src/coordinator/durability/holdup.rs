@@ -1,7 +1,7 @@
 //! What saving waits for, as an operator is told.
 
 use super::replication::lone_disk;
-use super::{Durability, kept, retention, why_unprotected};
+use super::{Durability, retention, why_unprotected};
 use crate::HostId;
 use crate::coordinator::Context;
 use crate::coordinator::shared::moving;
@@ -33,6 +33,8 @@ impl Durability {
             (Awaited::Room, room)
         } else if let Some(reason) = moving::own_store_holdup(cx) {
             (Awaited::Store, reason)
+        } else if self.deleter.is_far_behind(cx) {
+            (Awaited::Store, "the store, to delete old data: it does that more slowly than the job writes".into())
         } else if let Some(set) = &self.records.missing {
             let reason = format!(
                 "one of the last {} hosts that committed a step, with a disk that works. If they are gone for good, run \
@@ -63,9 +65,6 @@ impl Durability {
                 (None, Sink::Disk) => format!("a host that has step {step} and a disk that works{error}"),
             };
             (if cx.sink() == Sink::Store { Awaited::Store } else { Awaited::Disk }, reason)
-        } else if let Some(step) = kept::overtaken(cx).filter(|_| self.records.is_idle()) {
-            let reason = format!("a snapshot of step {step}, to keep it{}", moving::writes(cx));
-            (self.by_snapshot.is_blocking(cx) || !is_writing()).then_some((Awaited::Snapshot, reason))?
         } else {
             let awaited = self.records.blamed(cx)?;
             let hosts = named(&mut cx.fleet.ids().filter(|host| awaited.contains(&host.disk)));

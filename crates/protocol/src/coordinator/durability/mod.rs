@@ -22,7 +22,6 @@ use std::time::Duration;
 use self::budgets::Budgets;
 use self::by_snapshot::BySnapshot;
 use self::kept::copies::KeptCopies;
-use self::kept::missing::MissingSlices;
 use self::log::segments::Intake;
 pub use self::log::segments::SegmentWriter;
 use self::log::stranded::StrandedSteps;
@@ -38,6 +37,8 @@ use self::replication::lone_disk;
 pub use self::replication::reserve_copies::ReserveCopies;
 use self::replication::snapshot_copies::SnapshotCopies;
 use self::retention::Deleter;
+use self::retention::disk_holds::DiskHolds;
+use self::retention::second_tries::SecondTries;
 pub use self::snapshots::{ReportedHashes, Snapshots};
 use self::store::change::PendingChange;
 use self::store::checks;
@@ -49,17 +50,18 @@ use super::shared::members;
 use super::shared::moving;
 use super::shared::start::Start;
 use super::shared::store_calls::Answered;
-use super::{Context, Restart, StoreRequest};
+use super::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
 use crate::departure::{KeepReason, Verdict};
 use crate::job_state::Body;
+use crate::lost_copy::LostCopy;
 use crate::message::{Answer, ToLeader};
 use crate::piece::PieceKind;
 use crate::saved::AgreedStep;
 use crate::status::Saving;
 use crate::transfer::Flow;
-use crate::{AttemptId, Epoch, HostId, Step, Time};
+use crate::{AttemptId, DiskId, Epoch, HostId, Step, Time};
 
 /// How often things are looked at that no message announces.
 const CHORES_EVERY: Duration = ms(50);
@@ -77,11 +79,14 @@ pub struct Durability {
     handover: Handover,
     pub reserve_copies: ReserveCopies,
     last_copies: LastCopies,
+    /// Those that hosts have reported, until a commit record marks them.
+    lost_copies: BTreeSet<LostCopy>,
     kept_copies: KeptCopies,
-    missing_slices: MissingSlices,
     records: RecordWriter,
     scrub: Scrub,
     deleter: Deleter,
+    second_tries: SecondTries,
+    disk_holds: DiskHolds,
     store_change: Option<PendingChange>,
     /// The operator's decision that this term's fence carries out, and its report.
     outcome: Option<(u64, String)>,
@@ -116,11 +121,13 @@ impl Durability {
             handover: Handover::default(),
             reserve_copies: ReserveCopies::default(),
             last_copies: LastCopies::new(cx),
+            lost_copies: BTreeSet::new(),
             kept_copies: KeptCopies::default(),
-            missing_slices: MissingSlices::default(),
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
+            disk_holds: DiskHolds::default(),
+            second_tries: SecondTries::default(),
             store_change: None,
             outcome: start.outcome.clone(),
             result_hash: None,
@@ -133,7 +140,8 @@ impl Durability {
 
     /// Whether a step that every member host has voted for may be agreed now.
     pub fn may_agree(&mut self, cx: &mut Context, step: &Arc<AgreedStep>) -> bool {
-        if self.pauses_steps() || !(retention::has_room_for_step(cx) || self.segments.has_saved(step.step)) {
+        let has_room = retention::has_room_for_step(cx) && !self.deleter.is_far_behind(cx);
+        if self.pauses_steps() || !(has_room || self.segments.has_saved(step.step)) {
             return false;
         }
         let is_new = self.segments.push(step, cx.job.membership.hosts.iter().map(|crew| crew.host.id));
@@ -208,6 +216,10 @@ impl Durability {
     /// Whether the store has yet to get a second record that names the newest snapshot.
     pub fn is_snapshot_named_once(&self) -> bool {
         self.records.is_snapshot_named_once()
+    }
+
+    pub fn is_deleting_dropped_steps(&self, cx: &Context) -> bool {
+        self.deleter.is_deleting_dropped_steps(cx)
     }
 
     pub fn verification(&self) -> &Verification {
@@ -296,6 +308,11 @@ impl Durability {
                 self.snapshot_copies.handle_copied(cx, host, id, error);
             }
             ToLeader::LacksResults(attempt) => self.segments.remove_holder(host, attempt),
+            ToLeader::LostCopies(copies) => {
+                self.lost_copies
+                    .extend(copies.into_iter().filter(|it| it.disk == host.disk && it.is_news_to(&cx.job.commit)));
+                self.is_stale = true;
+            }
             ToLeader::Flush => {
                 self.segments.await_step(cx.job.agreed);
                 self.segments.advance(cx);
@@ -319,6 +336,11 @@ impl Durability {
             (StoreRequest::ReadObject(probe), answer, _) if checks::handle_read(cx, *probe, answer) => {}
             (request, answer, _) if self.segments.has_asked(request) => self.segments.handle_found(cx, answer),
             (.., Some(change)) if Some(&answered.url) != cx.config.store.as_ref() => {
+                if let (StoreRequest::CopyObject { object, .. }, StoreAnswer::Pieces(found)) =
+                    (&answered.request, &answered.answer)
+                {
+                    self.scrub.kept.handle_moved(cx, *object, found);
+                }
                 change.handle_store(cx, answered);
             }
             _ if Some(&answered.url) != cx.config.store.as_ref() => {}
@@ -341,12 +363,12 @@ impl Durability {
     /// Has the host delete the snapshots in its last heartbeat that were given up.
     pub fn discard_abandoned(&self, cx: &mut Context, host: HostId, snapshots: &Snapshots) {
         if self.is_sure() {
-            self.deleter.discard_abandoned(cx, host, snapshots.taking_id().as_slice());
+            self.deleter.discard_abandoned(cx, host, snapshots.unfinished_id().as_slice());
         }
     }
 
     fn ids_being_saved(&self, snapshots: &Snapshots) -> Vec<u64> {
-        self.segments.ids().chain(snapshots.taking_id()).collect()
+        self.segments.ids().chain(snapshots.unfinished_id()).collect()
     }
 
     /// The ledger has a new commit record, and the hosts have been sent it.
@@ -370,6 +392,9 @@ impl Durability {
             cx.store_health.forget_unneeded(&cx.committed);
         }
         let committed = cx.committed.clone();
+        if let Some(replaced) = kept::older(&committed).find(|kept| Some(kept.id) == snapshot_before) {
+            self.scrub.kept.inherit(cx, replaced);
+        }
         for step in committed.kept.missed().iter().filter(|step| !before.kept.missed().contains(step)) {
             cx.note(format!("warning: step {step} is not kept, since every copy of one of its slices was lost"));
         }
@@ -405,11 +430,12 @@ impl Durability {
         checks::start_due(cx, self.scrub.fence().id);
         self.scrub.restoring.advance(cx, snapshots.is_taking());
         self.scrub.handle_tick(cx, self.segments.is_paused());
+        self.second_tries.handle_tick(cx);
         self.deleter.handle_tick(cx, &self.ids_being_saved(snapshots));
+        self.disk_holds.announce(cx);
         self.budgets.review(cx, snapshots.state_bytes);
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
-        self.save_overtaken_step(cx, snapshots, elapsed);
         self.snapshot_copies.advance(cx, snapshots);
         if self.snapshot_copies.awaited().iter().filter_map(|host| cx.fleet.get(*host)).any(|peer| is_copying(cx, peer))
         {
@@ -423,13 +449,6 @@ impl Durability {
         self.advance_log_handover(cx);
     }
 
-    fn save_overtaken_step(&mut self, cx: &mut Context, snapshots: &mut Snapshots, elapsed: Duration) {
-        snapshots.order_overtaken(cx);
-        let are_steps_here = || self.segments.first_stranded(true, |host| cx.fleet.is_heard(cx.now, *host)).is_none();
-        let step = kept::overtaken(cx).filter(|_| !snapshots.is_taking() && are_steps_here());
-        self.missing_slices.handle_tick(cx, step, elapsed);
-    }
-
     fn advance_log_handover(&mut self, cx: &mut Context) {
         self.handover.advance_log(cx, !self.segments.awaited().is_empty() || self.store_change.is_some());
     }
@@ -439,15 +458,37 @@ impl Durability {
         let new = self.snapshot_copies.awaited_snapshot().filter(|_| !members::has_state(cx));
         let mut verdicts =
             self.last_copies.judge(cx, snapshots, new.or(self.reserve_copies.copies().awaited_snapshot()));
-        for (host, verdict) in verdicts.iter_mut().filter(|(_, verdict)| **verdict == Verdict::Free) {
-            let fills_store = cx.job.has_ended() && cx.decisions.is_about_store() && self.awaits_kept_steps(cx);
-            if fills_store || self.kept_copies.needs(cx, &self.scrub.kept, *host) {
-                let is_putting = |peer| fills_store && moving::is_moving(cx, peer, Flow::Store);
-                let is_moving = cx.fleet.heard(cx.now).any(|peer| is_copying(cx, peer) || is_putting(peer));
-                *verdict = Verdict::Hold { why: KeepReason::LastCopy, is_moving };
+        let departing = Vec::from_iter(cx.fleet.iter().filter(|it| it.goodbye.is_some()).map(|it| it.info().id));
+        if departing.is_empty() {
+            return verdicts;
+        }
+        let of_kept_steps = self.judge_for_kept_steps(cx);
+        for host in departing {
+            if let Some(verdict) = of_kept_steps.get(&host.disk)
+                && !matches!(verdicts.get(&host), Some(Verdict::Hold { .. }))
+            {
+                verdicts.insert(host, *verdict);
             }
         }
         verdicts
+    }
+
+    /// The disks that the kept steps can't do without.
+    fn judge_for_kept_steps(&self, cx: &Context) -> BTreeMap<DiskId, Verdict> {
+        if cx.job.commit.store.is_some() {
+            let is_moving = self
+                .scrub
+                .kept
+                .awaited()
+                .filter_map(|host| cx.fleet.get(host))
+                .any(|peer| is_copying(cx, peer) || moving::is_moving(cx, peer, Flow::Store));
+            let hold = Verdict::Hold { why: KeepReason::StoreUnchecked, is_moving };
+            self.scrub.kept.needed_disks(cx).into_iter().map(|disk| (disk, hold)).collect()
+        } else if cx.config.embedded {
+            BTreeMap::new()
+        } else {
+            self.kept_copies.judge(cx, &self.scrub.kept, !self.lacks_witnesses())
+        }
     }
 
     /// What the last hosts stay for, if that is a silent host.
@@ -462,13 +503,18 @@ impl Durability {
 
     /// Whether the hosts may have kept steps left to put in the store.
     pub fn awaits_kept_steps(&self, cx: &Context) -> bool {
-        let is_inherited = |step| Some(step) < cx.job.commit.lineage.current().kept;
-        self.scrub.kept.is_filling_store(cx, self.scrub.fence()) || kept::overtaken(cx).is_some_and(is_inherited)
+        let is_inherited = Some(cx.job.agreed) <= cx.job.commit.lineage.current().kept;
+        let is_being_saved = is_inherited && kept::is_owed(cx) && cx.job.can_step() && members::has_state(cx);
+        self.scrub.kept.is_filling_store(cx, self.scrub.fence()) || is_being_saved
+    }
+
+    pub fn does_store_drop_kept_slices(&self) -> bool {
+        self.scrub.kept.does_store_drop_puts()
     }
 
     /// The kept steps of which some part can't be had.
     pub fn damaged_kept_steps(&self, cx: &Context) -> Vec<Step> {
-        [self.scrub.kept.damaged_steps(cx), kept::copies::steps_out_of_reach(cx)].concat()
+        [self.scrub.kept.damaged_steps(cx), self.kept_copies.steps_out_of_reach(cx)].concat()
     }
 
     /// Whether a snapshot of the newest step would wait for a host that can't copy it, although the disks that are here
@@ -491,23 +537,21 @@ impl Durability {
     }
 
     fn give_up_if_stranded(&mut self, cx: &mut Context) {
-        let awaits_snapshot = self.is_held_back || kept::overtaken(cx).is_some();
-        if let Some(restart) = self.stranded.handle_tick(cx, &self.segments, awaits_snapshot) {
+        if let Some(restart) = self.stranded.handle_tick(cx, &self.segments, self.is_held_back) {
             cx.restart = Some(restart);
         }
     }
 
     /// The entry of the next commit record, or of damage in the store, if one is due.
     pub fn decide(&mut self, cx: &mut Context, snapshots: &Snapshots) -> Option<Body> {
-        if let Some(body) = store::scrub::record_faults(cx) {
+        if let Some(body) = store::scrub::record_faults(cx, &self.scrub.kept) {
             return Some(body);
         }
         if !self.records.has_read_back(cx) || cx.now < cx.earliest_record {
             return None;
         }
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
-        let awaits_kept = snapshots.saved().is_none() && kept::overtaken(cx).is_some();
-        let is_stuck = self.is_held_back || awaits_kept || self.lacks_witnesses() || !self.records.is_idle();
+        let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
         let may_have_news = self.segments.has_saved(cx.job.commit.step.next())
             || snapshots.is_ready(self.newest_for_snapshot(cx, cx.job.commit.step))
             || self.new_result_hash(cx, cx.job.commit.step).is_some()
@@ -555,15 +599,14 @@ impl Durability {
     fn next_update(&mut self, cx: &Context, snapshots: &Snapshots) -> CommitUpdate {
         let mut update = CommitUpdate::default();
         if self.records.may_have_data(cx) && !cx.job.commit.is_closing {
+            // They go first and alone, so that nothing is committed on top of them.
+            self.lost_copies.retain(|lost| lost.is_news_to(&cx.job.commit));
+            if !self.lost_copies.is_empty() {
+                return CommitUpdate { lost_copies: self.lost_copies.iter().copied().collect(), ..update };
+            }
             update.segments = self.segments.ready(cx);
             let snapshot = snapshots.ready(cx, self.newest_for_snapshot(cx, update.last_step(&cx.job.commit)));
             update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
-            match kept::overtaken(cx).filter(|step| update.snapshot.as_ref().is_none_or(|it| it.manifest.step != *step))
-            {
-                Some(step) if self.missing_slices.is_missed(step) => update.missed_steps.push(step),
-                Some(step) => update.segments.retain(|segment| segment.last <= step),
-                None => {}
-            }
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
             let was_checked = |step: &Arc<AgreedStep>| !cx.job.commit.inherits_unchecked(step);
             let is_checked = cx.job.pending.iter().any(|step| step.finishes.commit && was_checked(step));
@@ -582,7 +625,8 @@ impl Durability {
             update.damaged = (cx.job.damaged != cx.job.commit.damaged).then(|| cx.job.damaged.clone());
             update.ended_after = cx.job.unsaved_end(&cx.job.commit);
             update.kept_parts = self.kept_copies.unrecorded(cx);
-            update.keep_policy = kept::policy_to_record(cx, update.last_step(&cx.job.commit));
+            update.moves_kept_to_disks = self.kept_copies.unrecorded_move(cx);
+            update.keep_policy = kept::policy_to_record(cx);
         }
         update
     }

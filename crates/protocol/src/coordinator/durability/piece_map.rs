@@ -17,6 +17,8 @@
 //! | `Writers` | is heard | doesn't | doesn't | counts |
 //! | `Protecting` | is heard, or is a member | once it has found its copies | doesn't | not after its goodbye |
 //! | `Lasting` | is heard | once it has found its copies | doesn't | not after its notice or goodbye |
+//!
+//! A copy that the record [marks as lost](crate::lost_copy) counts only in the first six rows, since some of its pieces may be left.
 
 use std::time::Duration;
 
@@ -67,7 +69,7 @@ pub enum Counting {
 impl Counting {
     /// Every process whose copy of one part counts. For a few parts this is cheaper than a [`PieceMap`].
     pub fn hosts_with<'a>(self, cx: &'a Context, writers: &[HostId]) -> impl Iterator<Item = &'a Peer> {
-        writers.iter().flat_map(move |writer| {
+        writers.iter().filter(move |writer| self.counts_writer(**writer)).flat_map(move |writer| {
             let has_copy = move |peer: &Peer| peer.info().id == *writer || self.counts_earlier_copies(cx, peer);
             cx.fleet.on_disk_of(*writer).filter(move |peer| self.counts_host(cx, peer) && has_copy(peer))
         })
@@ -86,6 +88,11 @@ impl Counting {
     /// Whether some copy of each part counts.
     pub fn has_snapshot(self, cx: &Context, snapshot: &Manifest) -> bool {
         snapshot.replicas.iter().all(|writers| self.has_part(cx, writers))
+    }
+
+    fn counts_writer(self, writer: HostId) -> bool {
+        use Counting::*;
+        !writer.is_lost() || matches!(self, Connected | Departing | Recent | Sources | Heard | HeardAndStaying)
     }
 
     fn counts_host(self, cx: &Context, peer: &Peer) -> bool {
@@ -127,7 +134,10 @@ struct Holder {
 
 /// The hosts whose copies count, by disk. Making one takes a look at every host.
 #[derive(Debug)]
-pub struct PieceMap(FxHashMap<DiskId, SmallVec<[Holder; 1]>>);
+pub struct PieceMap {
+    counting: Counting,
+    disks: FxHashMap<DiskId, SmallVec<[Holder; 1]>>,
+}
 
 impl PieceMap {
     pub fn of(cx: &Context, counting: Counting) -> Self {
@@ -136,12 +146,12 @@ impl PieceMap {
             let holder = Holder { host: peer.info().id, has_earlier_copies: counting.counts_earlier_copies(cx, peer) };
             disks.entry(holder.host.disk).or_default().push(holder);
         }
-        Self(disks)
+        Self { counting, disks }
     }
 
     /// The writer itself, or else a later process on its disk.
     fn holder(&self, writer: HostId) -> Option<HostId> {
-        let on_disk = self.0.get(&writer.disk)?;
+        let on_disk = self.disks.get(&writer.disk).filter(|_| self.counting.counts_writer(writer))?;
         let itself = on_disk.iter().find(|holder| holder.host == writer);
         itself.or_else(|| on_disk.iter().find(|holder| holder.has_earlier_copies)).map(|holder| holder.host)
     }
@@ -247,6 +257,14 @@ mod tests {
             assert_eq!(Vec::from_iter(states.into_iter().filter(is_left_out)), expected, "{counting:?}");
             let lacks_part = |state: &Host| !counting.has_part(&fleet_of(*state), &[WRITER]);
             assert_eq!(Vec::from_iter(states.into_iter().filter(lacks_part)), expected, "{counting:?} without a map");
+        }
+    }
+
+    #[test]
+    fn a_lost_copy_is_a_source_and_protects_nothing() {
+        let (cx, writers) = (fleet_of(Host::RestartedWithCopies), vec![HostId::lost(WRITER.disk)].into());
+        for (counting, counts) in [(Counting::Heard, true), (Counting::Working, false), (Counting::Protecting, false)] {
+            assert_eq!([PieceMap::of(&cx, counting).has_part(&writers), counting.has_part(&cx, &writers)], [counts; 2]);
         }
     }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::replication::copies::takes_part;
-use super::replication::{handover, lone_disk};
+use super::replication::{handover, lone_disk, silent_hosts};
 use super::store::read_back::ReadBack;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, Quorums, RecordId, StoreChange, Witnesses};
@@ -247,11 +247,12 @@ impl RecordWriter {
         }
         // A record with one witness would drop the absent hosts, and with them the reason to wait for a second copy.
         let is_alone = witnesses.len() == 1 && witnesses.iter().all(|disk| !lone_disk::is_enough(cx, *disk));
-        if self.may_be_replaced(cx, &witnesses) || is_alone {
+        if self.may_be_replaced(cx, &witnesses) || is_alone || silent_hosts::are_too_few(cx, witnesses.len()) {
             return false;
         }
         self.is_proving |= std::mem::take(&mut self.was_out_of_touch);
         let mut quorums = Quorums::after(&self.last_sets, witnesses);
+        quorums.silent = silent_hosts::to_record(cx, &quorums);
         // See `CommitRecord::announces_store`.
         let is_closing = commit.is_closing || matches!(update.store, StoreChange::Move(_));
         if is_closing && quorums.earlier.is_empty() {

@@ -169,7 +169,8 @@ fn a_host_that_is_welcomed_again_is_asked_again_to_check_the_store() {
 fn nothing_is_committed_in_a_first_store_until_the_hosts_have_synced_its_fence() {
     let (mut cx, _) = job();
     cx.config.store = Some("s3://new".into());
-    let quorums = crate::commit::Quorums { witnesses: [1, 2].into(), earlier: vec![[1, 2].into()] };
+    let quorums =
+        crate::commit::Quorums { witnesses: [1, 2].into(), earlier: vec![[1, 2].into()], ..Default::default() };
     let fence = Arc::make_mut(&mut cx.job.commit);
     (fence.store, fence.quorums) = (cx.config.store.clone(), quorums);
     let id = fence.id;

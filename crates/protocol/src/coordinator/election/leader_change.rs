@@ -35,6 +35,8 @@ pub struct Handover {
     hindered_since: Option<Time>,
     /// Terms in a row that ended while this coordinator was hindered.
     turns: u32,
+    /// The last committed step when it last was.
+    hindered_at: Step,
     /// When this term's turn ended with the store out of reach.
     making_way_since: Option<Time>,
     /// The job's term and last committed step, and since when this standby has been better placed than the leader at those.
@@ -48,10 +50,14 @@ impl Handover {
         self.making_way_since.is_some_and(|since| now.saturating_sub(since) < MAKE_WAY)
     }
 
-    pub fn handle_claim(&mut self) {
+    pub fn handle_claim(&mut self, cx: &Context) {
         (self.making_way_since, self.better_placed) = (None, None);
         if self.hindered_since.take().is_some() {
             self.turns = (self.turns + 1).min(MOST_DOUBLINGS);
+        }
+        // Another leader has committed steps, so the fault is not everyone's.
+        if cx.job.commit.step > self.hindered_at {
+            self.turns = 0;
         }
     }
 
@@ -74,7 +80,8 @@ impl Handover {
 /// A member that the standby doesn't hear counts for the leader, which would remove it if it were silent.
 fn is_better_placed(cx: &Context) -> bool {
     let record = &cx.job;
-    if record.job.is_none() || record.recovering || record.is_over() || record.has_ended() {
+    // The end of a loop is no reason to stay out, since another loop or another run may follow.
+    if record.job.is_none() || record.recovering || record.is_over() {
         return false;
     }
     // The leader may be of the earlier release, and the job must not migrate while that one is alive.
@@ -103,7 +110,8 @@ fn has_quorum(cx: &Context, hosts: &BTreeMap<DiskId, Reachable>) -> bool {
     let promised: BTreeSet<DiskId> = hosts.keys().copied().collect();
     let uninterrupted = hosts.iter().filter(|(_, host)| host.has_followed).map(|(disk, _)| *disk).collect();
     let heard = Heard { synced: promised.clone(), promised, uninterrupted, is_ledger_behind: false };
-    cx.job.commit.quorums.sets().all(|set| quorum::shortfall(set, cx.config.copies, &heard) == 0)
+    let quorums = &cx.job.commit.quorums;
+    quorums.sets().all(|set| quorum::shortfall(set, cx.config.copies, &heard) == 0)
 }
 
 /// What the holder of the office is doing.
@@ -112,6 +120,8 @@ pub enum Office {
     Recovering {
         is_hindered: bool,
     },
+    /// It waits for the store to stand still. A standby would have to begin that wait anew.
+    AwaitingOtherLeader,
     Leading {
         last_agreed: Time,
     },
@@ -126,12 +136,16 @@ impl Handover {
             return true;
         }
         if !office.is_hindered(cx) {
+            if matches!(office, Office::AwaitingOtherLeader) {
+                self.hindered_since = None;
+            }
             if matches!(office, Office::Leading { .. }) && cx.fleet.heard(cx.now).next().is_some() {
                 *self = Handover { takeovers: self.takeovers, ..Handover::default() };
             }
             return false;
         }
         let since = *self.hindered_since.get_or_insert(cx.now);
+        self.hindered_at = cx.job.commit.step;
         let turn = FIRST_TURN * (1 << self.turns);
         let is_over = cx.decisions.current().is_none() && cx.since(since) >= turn;
         // Workers that use `advance` go on without the store, and each of their steps is an entry.
@@ -156,6 +170,7 @@ impl Office {
         let has_store_trouble = cx.store_calls.trouble(cx.now).is_some();
         match self {
             Self::CutOff => true,
+            Self::AwaitingOtherLeader => has_store_trouble,
             Self::Recovering { is_hindered } => has_no_hosts || has_store_trouble || is_hindered,
             Self::Leading { last_agreed } => {
                 // Without a store, a successor would need a quorum, where this leader needs only one host.

@@ -68,6 +68,7 @@ impl Dismissal<'_> {
             is_committing || finish::is_finished_without_members(cx) || finish::is_closed_by_a_worker(cx);
         // On one machine the leader exits with the host.
         let is_committing = is_committing || self.durability.is_snapshot_named_once();
+        let is_committing = is_committing || (cx.config.embedded && self.durability.is_deleting_dropped_steps(cx));
         let is_committing = is_committing || finish::unsaved_initial_result(cx).is_some();
         let is_committing = is_committing || finish::is_deserted_without_members(cx);
         let is_committing = is_committing || cx.job.unsaved_end(&cx.committed).is_some();
@@ -85,8 +86,6 @@ impl Dismissal<'_> {
             };
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
             let saving = saving || self.durability.reserve_copies.is_under_way();
-            let roster = cx.fleet.get(host).and_then(|peer| peer.roster.as_ref());
-            let saving = saving || roster.is_some_and(|it| it.held_slices.is_some());
             // Its roster may be the only sign that a loop has reached its end.
             let saving = saving || finish::awaits_only_silent_members(cx);
             // After a crash, a starting leader would wait for a witness that has left.
@@ -108,7 +107,7 @@ impl Dismissal<'_> {
     fn can_store_spare(&self, cx: &mut Context, host: HostId, goodbye: Time) -> bool {
         // The host then lingers by its own clock, which has also run under earlier leaders.
         let may_go = cx.since(goodbye) > LINGER || self.durability.has_restoring_failed(cx);
-        match store_verdict::judge(cx, self.durability, self.snapshots, goodbye) {
+        match store_verdict::judge(cx, self.durability, self.snapshots, host, goodbye) {
             Verdict::Free => return true,
             Verdict::Hold { why, is_moving } => cx.hold(host, why, is_moving),
             Verdict::Release(why) if may_go => cx.send(host, ToHost::Dismissed { keep: Some(why) }),

@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::finish;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::durability::{Snapshots, kept};
+use crate::coordinator::durability::Snapshots;
 use crate::coordinator::shared::lateness::wait_at_end;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::members::Census;
@@ -66,7 +66,7 @@ impl EarlyLeavers {
         }
         let since = *self.waiting_since.get_or_insert(cx.now);
         let is_saving = snapshots.is_taking() || cx.job.commit.snapshot_id() != cx.committed.snapshot_id();
-        if cx.since(since) < wait_at_end(cx) || is_saving || kept::overtaken(cx).is_some() {
+        if cx.since(since) < wait_at_end(cx) || is_saving {
             return None;
         }
         let is_saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.job.agreed);

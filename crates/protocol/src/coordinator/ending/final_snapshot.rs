@@ -24,8 +24,9 @@ pub fn answer(cx: &Context, snapshots: Option<&Snapshots>) -> Answer {
     let is_saving = snapshots.is_some_and(Snapshots::is_taking);
     let has_workers = cx.fleet.iter().any(|peer| peer.roster.as_ref().is_none_or(|it| !it.alive.is_empty()));
     let is_recorded = snapshots.is_some() && cx.job.commit.snapshot.as_ref().is_some_and(|it| it.step == last);
-    if has_workers || is_saving || is_recorded || cx.now < HOSTS_CONNECT {
+    let is_end_unsaved = snapshots.is_some() && cx.job.unsaved_end(&cx.committed).is_some();
+    if has_workers || is_saving || is_end_unsaved || is_recorded || cx.now < HOSTS_CONNECT {
         return Answer::Waiting(format!("the snapshot of step {last}"));
     }
-    Answer::Done("no worker is left to save a final snapshot, so an export may lack the last steps".into())
+    Answer::Done("no worker is left to save a final snapshot, so an export may lack the last steps, and then needs --allow-older".into())
 }

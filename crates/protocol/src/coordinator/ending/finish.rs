@@ -1,6 +1,7 @@
 //! When a job has finished, and when its members have only left it. See journal/end-of-a-loop.md.
 
-use crate::commit::ResultHash;
+use crate::Step;
+use crate::commit::{CommitRecord, ResultHash};
 use crate::coordinator::Context;
 use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::shared::fleet::GONE;
@@ -87,7 +88,7 @@ pub fn is_at_an_end(cx: &Context) -> bool {
         && cx.fleet.awake(cx.now).all(|(_, roster)| roster.candidates.is_empty())
 }
 
-/// Whether `status` calls the job finished. While samples are left, another loop may follow, until a worker has closed
+/// Whether `status` calls the job finished or stopped. While samples are left, another loop may follow, until a worker has closed
 /// the job and the members have gone.
 pub fn has_finished(cx: &Context) -> bool {
     // If all members are silent, none is removed, since nobody waits for them.
@@ -96,10 +97,17 @@ pub fn has_finished(cx: &Context) -> bool {
         || (cx.job.closed && is_at_an_end(cx) && cx.job.membership.hosts.iter().all(is_gone))
 }
 
-/// Whether the job has finished or its members have left it, and it has its last steps only as a log.
-pub fn lacks_last_snapshot(cx: &Context) -> bool {
-    let has_ended = has_finished(cx) || (cx.job.deserted && cx.job.membership.is_empty());
-    has_ended && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.job.agreed)
+/// Whether an operator has stopped the job before its program or its samples came to an end.
+pub fn is_stopped_early(job: &JobState) -> bool {
+    job.stopped && !job.closed && !job.cursor.is_exhausted(job.pace)
+}
+
+/// The step of the job's result, if the job has finished or was stopped, or its members have left it.
+pub fn last_step(cx: &Context, committed: &CommitRecord) -> Option<Step> {
+    if has_finished(cx) || (cx.job.deserted && cx.job.membership.is_empty()) {
+        return Some(cx.job.agreed);
+    }
+    (cx.job.stopped || committed.is_of_an_end()).then_some(committed.step)
 }
 
 /// A job that has finished waits for nothing when its hosts take their disks away, until a worker wants further steps.

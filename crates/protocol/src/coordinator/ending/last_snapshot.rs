@@ -9,8 +9,10 @@ use crate::Time;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Snapshots;
+use crate::coordinator::durability::store::gathering::Gathering;
 use crate::coordinator::shared::members::awaits_last_snapshot;
 use crate::message::ToHost;
+use crate::piece::is_on_several_disks;
 
 /// It outlasts a pause of half a minute, and a snapshot's own wait for a host that has the older one.
 const LONGEST_WAIT: Duration = ms(35_000);
@@ -20,18 +22,20 @@ const LONGEST_WAIT: Duration = ms(35_000);
 pub struct LastSnapshot {
     held_since: Option<Time>,
     is_waived: bool,
+    /// The wait for workers on several hosts, after a store was given up. The first alone would replace several copies by one.
+    gathering: Gathering,
 }
 
 impl LastSnapshot {
     /// `is_awaited`: workers whose loops have ended stay for it. `is_dispensable`: it lacks a copy that no host can
     /// make now, and the disks that are here have every committed step without it.
     pub fn handle_tick(&mut self, cx: &mut Context, is_awaited: bool, is_dispensable: bool) {
-        if is_awaited && is_snapshot_needless(cx) {
+        if is_awaited && is_snapshot_needless(cx) && !cx.decisions.asks_for_no_store() {
             cx.send_to_all(ToHost::SkipSnapshot(cx.job.agreed));
         }
         let is_saved = cx.committed.snapshot.as_ref().is_none_or(|snapshot| snapshot.step == cx.job.agreed);
         if !is_awaited || is_saved || cx.committed.step < cx.job.agreed {
-            *self = Self::default();
+            (self.held_since, self.is_waived) = (None, false);
             return;
         }
         self.held_since = self.held_since.or(is_dispensable.then_some(cx.now));
@@ -47,6 +51,23 @@ impl LastSnapshot {
         if self.is_waived {
             cx.send_to_all(ToHost::SkipSnapshot(cx.job.agreed));
         }
+    }
+
+    /// Returns whether workers outside the membership wait to save it, and may. A lone host is let go if the job has more copies.
+    pub fn poll_workers(&mut self, cx: &mut Context) -> bool {
+        let commit = &cx.job.commit;
+        let has_given_up_store = commit.has_left_store_after(cx.job.agreed) && commit.last_loss == commit.id.generation;
+        let are_waiting = awaits_last_snapshot(cx);
+        if !are_waiting || !has_given_up_store {
+            self.gathering = Gathering::default();
+            return are_waiting;
+        }
+        let Some(outcome) = self.gathering.poll(cx) else { return false };
+        let would_lose_copies = outcome.is_err() && commit.needed_replicas().all(|hosts| is_on_several_disks(hosts));
+        if would_lose_copies {
+            cx.send_to_all(ToHost::SkipSnapshot(cx.job.agreed));
+        }
+        !would_lose_copies
     }
 
     pub fn is_waived(&self) -> bool {

@@ -17,6 +17,7 @@ use crate::coordinator::step::negotiation::Negotiation;
 use crate::coordinator::step::non_finite::{self, Objection};
 use crate::job_state::{Body, Cause};
 use crate::membership::Proposal;
+use crate::message::ToHost;
 use crate::mismatch::Mismatch;
 use crate::removal::RemovalCause;
 
@@ -82,6 +83,9 @@ impl Leader {
         if let Some(proposal) = self.detector.losses(cx, self.census) {
             self.retry_policy.handle_losses(cx, &proposal, &self.culprits);
             early_leavers::keep_offer(cx, &proposal);
+            if failure_detector::is_takeover(cx, &proposal) {
+                cx.send_to_all(ToHost::Progress);
+            }
             return Some(Body::Propose(proposal));
         }
         let body = self.retry_policy.decide(cx, &mut self.detector).or_else(|| self.wind_down(cx));
@@ -91,11 +95,14 @@ impl Leader {
             self.early_leavers.decide(cx, self.census, &mut self.snapshots, is_hash_known)
         });
         let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.retry_policy.is_broken());
-        let is_keeping = self.snapshots.awaited_for_keeping(cx).is_some() && !self.snapshots.is_failing(cx);
+        let keeping = self.snapshots.wait_for_keeping(cx);
+        let is_keeping = keeping.is_some() && !self.snapshots.is_failing(cx);
+        let keeping = keeping.filter(|_| self.negotiation.as_ref().is_some_and(Negotiation::is_voted));
         let is_data_lost = !cx.job.can_step() && self.failed_downloads.shows_loss(cx);
         let mut proposal = || {
             let proposal = self.admission.between_commits(cx, &self.detector, is_data_lost);
-            proposal.or_else(|| self.admission.release(cx, saving, is_keeping))
+            let proposal = proposal.or_else(|| self.admission.release(cx, saving, is_keeping));
+            proposal.or_else(|| self.admission.while_keeping(cx, &self.detector, keeping?))
         };
         body.or_else(|| proposal().map(Body::Propose)).or_else(|| self.snapshots.due_entry(cx))
     }
@@ -169,8 +176,7 @@ impl Leader {
         cx.room.handle_state_size(self.snapshots.state_bytes);
         // When all leave together they stay members, to save the last snapshot.
         let ending = negotiation.leaving.len() == cx.job.assignment.by_rank.len();
-        let is_last = ending || self.admission.is_stopping() || step.cursor.is_exhausted(cx.job.pace);
-        if self.snapshots.await_kept(cx, &step, is_last) {
+        if self.snapshots.await_kept(cx) {
             return None;
         }
         if self.snapshots.needs_remaining_room(cx) {

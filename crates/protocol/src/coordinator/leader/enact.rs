@@ -39,7 +39,7 @@ impl Leader {
                 }
                 self.culprits.handle_commit();
                 let has_room = self.durability.reserve_for_frozen_states(cx, self.joining.bytes_per_donor(cx));
-                self.joining.handle_agreed(cx, has_room);
+                self.joining.freeze_if_wanted(cx, has_room);
                 // Those who leave are still listed only if all do.
                 let do_all_leave = self.negotiation.as_ref().is_some_and(|it| !it.leaving.is_empty());
                 if do_all_leave || cx.job.is_over() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Context;
 use super::durability::replication::lone_disk;
-use super::durability::{Durability, Protection, Snapshots};
+use super::durability::{Durability, Protection, Snapshots, retention};
 use super::ending::dismissal::Dismissal;
 use super::ending::early_leavers::EarlyLeavers;
 use super::ending::finish;
@@ -201,13 +201,15 @@ impl Leader {
             ToLeader::PartSaved { .. }
             | ToLeader::Copied { .. }
             | ToLeader::LacksResults(_)
+            | ToLeader::LostCopies(_)
             | ToLeader::Flush
             | ToLeader::Witnessed(_)
             | ToLeader::StoreChecked { .. } => {
                 self.durability.handle_message(cx, host, message);
             }
             ToLeader::Ping | ToLeader::Reachable(_) | ToLeader::Delegation(_) => {}
-            ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
+            ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) => {}
+            ToLeader::Pieces(_) | ToLeader::Records(_) => {}
             ToLeader::TrialReadDone(attempt) => self.result_hashes.handle_trial_read_done(host, attempt),
             ToLeader::HashedAll(attempt) => peer.handle_hashed_result(attempt),
             ToLeader::HashedLater(attempt, audit) => self.result_hashes.handle_hashed_later(&cx.job, attempt, &audit),
@@ -230,7 +232,9 @@ impl Leader {
             Report::Submissions(submissions) => {
                 self.mismatch_check.handle_submissions(cx, &self.catalogue, host, submissions)
             }
-            Report::Vote { digest, gradients } => negotiation.handle_vote(cx.now, host, digest, gradients),
+            Report::Vote { digest, gradients, has_non_finite } => {
+                negotiation.handle_vote(cx.now, host, digest, gradients, has_non_finite)
+            }
             Report::Trouble(trouble) => self.retry_policy.handle(cx, host, trouble),
             Report::Links(report) => self.retry_policy.handle_links(cx, host, report),
             Report::Overflow(tensor) => self.mismatch_check.handle_overflow(cx, &tensor),
@@ -252,7 +256,10 @@ impl Leader {
             }
         }
         self.joining.handle_tick(cx);
-        self.durability.reserve_for_frozen_states(cx, self.joining.bytes_per_donor(cx));
+        let has_room = self.durability.reserve_for_frozen_states(cx, self.joining.bytes_per_donor(cx));
+        if self.snapshots.awaited_for_keeping(cx).is_some() && cx.job.stands_at_kept_step() {
+            self.joining.freeze_if_wanted(cx, has_room);
+        }
         self.durability.handle_tick(cx, &mut self.snapshots);
         if self.result_hashes.withdraw_belief(cx) && self.is_saving_newest(cx) {
             self.snapshots.cancel(cx);
@@ -276,8 +283,10 @@ impl Leader {
             // snapshot for that, unless members have begun another loop.
             let no_commit_soon = !cx.job.can_step()
                 || cx.since(self.timing.last_agreed) > 2 * lateness(cx)
+                || retention::is_only_room_for_snapshot(cx)
                 || lone_disk::Wait::of(cx).is_some();
             let is_final_due = !cx.job.can_step() && awaits_last_snapshot(cx);
+            let have_gathered = self.last_snapshot.poll_workers(cx);
             if !cx.job.membership.is_empty()
                 && (!cx.job.finished || members::has_member_in_a_loop(cx))
                 && no_commit_soon
@@ -286,7 +295,7 @@ impl Leader {
                 self.snapshots.order_from_members(cx);
             } else if self.durability.is_held_back {
                 self.snapshots.order_repair(cx, Protection::of(cx));
-            } else if is_final_due {
+            } else if is_final_due && have_gathered {
                 self.snapshots.order_final(cx);
             }
             // A repair finds nobody to ask if the newest state is gone. The final snapshot may wait for further replays.
@@ -331,7 +340,7 @@ impl Leader {
             }
         }
         census.is_excused =
-            self.evaluations.holds_members(cx) || cx.fleet.heard(cx.now).any(|peer| peer.beat.is_excused);
+            self.evaluations.holds_members(cx) || cx.fleet.heard(cx.now).any(|peer| !peer.beat.excused.is_empty());
         let is_long_silent = |host| cx.fleet.get(host).is_none_or(|peer| cx.since(peer.heard) > 3 * lateness(cx));
         let is_pool_lost = cx.job.membership.hosts.iter().all(|crew| is_long_silent(crew.host.id));
         let long_ready = |since: Time| {

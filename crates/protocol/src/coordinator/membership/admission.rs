@@ -25,6 +25,8 @@ const JOIN_EVERY: Duration = ms(500);
 const OPERATOR_WAIT: Duration = ms(2_000);
 /// How long no member's host may be able to save anything before a learner is admitted for that alone.
 const WRITER_WAIT: Duration = ms(2_000);
+/// The least that learners wait for the step after a kept one, before they are admitted without it.
+const KEEPING_WAIT: Duration = ms(1_000);
 /// A member's host passes a step on to a few listeners, or to as many as so many bytes allow. More would hold its own sums up.
 const FEW_LISTENERS: u64 = 4;
 const PASSED_BYTES: u64 = 32 << 20;
@@ -46,11 +48,6 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// Whether a stop takes effect with the next step.
-    pub fn is_stopping(&self) -> bool {
-        self.stop
-    }
-
     pub fn handle_command(&mut self, cx: &mut Context, command: Command) -> Answer {
         let change = match command {
             Command::Resize { min_workers, max_workers } => Change::Resize(NewLimits { min_workers, max_workers }),
@@ -150,6 +147,18 @@ impl Admission {
             return proposal.or_else(|| self.relieve_stall(cx, detector));
         }
         Some(proposal)
+    }
+
+    /// Admits learners while the next step has `waited` for the snapshot of a kept step, which may outlast every member.
+    /// That step has been voted for, and runs again. So a wait that is no longer than a step is sat out.
+    pub fn while_keeping(&mut self, cx: &Context, detector: &FailureDetector, waited: Duration) -> Option<Proposal> {
+        let pause = KEEPING_WAIT.max(ms(cx.job.typical_ms.into()));
+        if waited < pause || self.last_join.is_some_and(|at| cx.since(at) < JOIN_EVERY) {
+            return None;
+        }
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+        self.add_joins(cx, detector, &mut proposal, |_| true);
+        (!proposal.join.is_empty()).then_some(proposal)
     }
 
     /// A learner may be admitted a step or two behind, and then find those steps lost. It leaves if a learner can take its
@@ -301,7 +310,7 @@ impl Admission {
         let mut count = job.membership.len() - proposal.leave.len();
         let most = proposal.limits.unwrap_or(job.limits).max_workers as usize;
         let mut pace = binding_pace(cx);
-        if cx.migration.holdup(cx.now, &cx.job).is_some() {
+        if cx.migration.holdup(cx).is_some() {
             return;
         }
         let is_for_exempt_only = changed_state::is_blocking(cx);

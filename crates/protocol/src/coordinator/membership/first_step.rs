@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | at least half | removes the rest once they have taken 4 times as long, and at least 5 s more |
 //! | fewer, who may just have had a warm cache | the same, but at least 30 s more |
+//! | only members without samples, who say nothing of a step's time | the same, but at least 60 s more, as for a spare, unless their `timeout` ends sooner |
 //! | nobody, and learners are ready | admits the learners after 5 s, so that there is someone to compare with |
 //! | nobody, and only spares are ready | swaps a spare in after 60 s, and waits twice as long before each further swap |
 //! | nobody, and nobody else is ready | waits |
@@ -41,6 +42,8 @@ pub enum Activity {
     Computing,
     /// It has called `commit`, or waits for a result.
     Waiting,
+    /// It waits too, but has had no samples to compute.
+    Idle,
     /// Its host has yet to report on the open attempt.
     Unknown,
 }
@@ -95,9 +98,14 @@ impl FirstStep {
 
     /// The members that are still computing while others wait.
     pub fn stragglers(&self) -> Vec<Straggler> {
-        let Some(others) = self.times(Activity::Waiting).map(|(_, computed)| computed).max() else { return Vec::new() };
-        let most_wait = 2 * self.times(Activity::Waiting).count() >= self.timers.len();
-        let grace = (others * GRACE_FACTOR).max(if most_wait { GRACE_OF_MAJORITY } else { GRACE_OF_MINORITY });
+        let done = self.times(Activity::Waiting).chain(self.times(Activity::Idle));
+        let Some(others) = done.map(|(_, computed)| computed).max() else { return Vec::new() };
+        let least_grace = match self.times(Activity::Waiting).count() {
+            0 => SWAP_AFTER,
+            waiting if 2 * waiting + self.times(Activity::Idle).count() >= self.timers.len() => GRACE_OF_MAJORITY,
+            _ => GRACE_OF_MINORITY,
+        };
+        let grace = (others * GRACE_FACTOR).max(least_grace);
         let computing = self.times(Activity::Computing);
         computing
             .map(|(worker, computed)| Straggler { worker, excess: computed.saturating_sub(others), grace })
@@ -166,6 +174,14 @@ mod tests {
     fn a_step_that_is_slow_for_everyone_makes_nobody_overdue() {
         assert_eq!(first_overdue_if_they_take(&[300, 400, 500, 900]), None);
         assert_eq!(first_overdue_if_they_take(&[NEVER, NEVER]), None);
+    }
+
+    #[test]
+    fn members_without_samples_take_over_as_late_as_a_spare_would() {
+        assert_eq!(
+            first_overdue(4, |member, _| if member < 2 { Activity::Computing } else { Activity::Idle }),
+            Some(60)
+        );
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::WorkerId;
 use crate::clock::ms;
+use crate::cursor::Pace;
 
 /// A small job may have members with different duties, and can spare none.
 const LEAST_MEMBERS: usize = 16;
@@ -69,7 +70,7 @@ impl Stragglers {
 
     /// Ends a step, in which most of `members` (by rank) were done after `most`. Returns those to let go, and
     /// for how long they must stay out for that to cost as much as one more step with them.
-    pub fn judge(&mut self, members: &[Runner], most: Duration) -> Option<(Vec<WorkerId>, Duration)> {
+    pub fn judge(&mut self, members: &[Runner], most: Duration, pace: Pace) -> Option<(Vec<WorkerId>, Duration)> {
         let (at_work, habits) = (std::mem::take(&mut self.at_work), std::mem::take(&mut self.habits));
         for (worker, until) in at_work.iter().filter(|(_, until)| lags(**until, most)) {
             self.habits.insert(*worker, habits.get(worker).copied().unwrap_or_default().with(*until - most));
@@ -89,7 +90,12 @@ impl Stragglers {
             (runners.iter().map(|runner| runner.samples as f64).sum::<f64>(), slowest.unwrap_or(most).max(most))
         };
         let ((ours, our_time), (theirs, their_time)) = (effort(&rest), effort(&slow));
-        let pays = ours / our_time.as_secs_f64() > GAIN * (ours + theirs) / their_time.as_secs_f64();
+        let samples_in_our_time = match pace.largest_share(rest.len()) {
+            // The rest would get the samples of those who leave, and the step would last as long as its largest hand.
+            Some(share) => (ours + theirs) * rest.iter().map(|runner| runner.samples).max()? as f64 / share as f64,
+            None => ours,
+        };
+        let pays = samples_in_our_time / our_time.as_secs_f64() > GAIN * (ours + theirs) / their_time.as_secs_f64();
         pays.then(|| {
             let absence = (their_time - our_time).saturating_mul(((ours + theirs) / theirs.max(1.0)) as u32);
             (slow.iter().map(|runner| runner.worker).collect(), absence)
@@ -111,7 +117,7 @@ mod tests {
         let mut stragglers = Stragglers::default();
         (1..100).find_map(|step| {
             slow(step).into_iter().for_each(|(rank, time)| stragglers.handle_at_work(worker(rank), ms(time)));
-            let (gone, _) = stragglers.judge(&members, ms(300))?;
+            let (gone, _) = stragglers.judge(&members, ms(300), Pace::default())?;
             Some((step, gone.iter().map(|worker| worker.serial).collect()))
         })
     }
@@ -119,6 +125,21 @@ mod tests {
     #[test]
     fn members_at_half_speed_go_once_they_have_cost_a_second() {
         assert_eq!(run(32, |_| vec![(4, 600), (5, 590), (6, 330)]), Some((4, vec![4, 5])));
+    }
+
+    #[test]
+    fn under_a_global_batch_a_member_goes_only_if_the_step_would_be_shorter() {
+        let goes = |samples: u64, time: u64| {
+            let pace = Pace { global_batch: Some(23 * 4 + samples), micro_batch: Some(4), limit: None };
+            let worker = |serial| WorkerId { host: HostId::default(), serial };
+            let mut members =
+                Vec::from_iter((0..24).map(|rank| Runner { worker: worker(rank), samples: 4, known: true }));
+            members[1].samples = samples;
+            let mut stragglers = Stragglers::default();
+            stragglers.handle_at_work(worker(1), ms(time));
+            stragglers.judge(&members, ms(300), pace).is_some()
+        };
+        assert_eq!([goes(8, 600), goes(4, 600), goes(4, 900)], [false, false, true]);
     }
 
     #[test]

@@ -190,7 +190,13 @@ impl ThinLines {
         let unasked = membership.hosts.len().saturating_sub(SURVEYED);
         // The slowest lines of a wide fleet lie close together, and the next would set the pace.
         let next_rate = tested.iter().map(|(rate, _)| *rate).find(|rate| *rate > limit && unasked > 0);
-        let pays = staying as f64 / (step.work + step.time_at(next_rate.unwrap_or(median))).as_secs_f64()
+        // Under a global batch the rest get more work, and otherwise the step gets fewer samples.
+        let (work, samples) = match cx.job.pace.largest_share(staying).zip(cx.job.pace.largest_share(staying + leaving))
+        {
+            Some((after, before)) => (step.work.mul_f64(after as f64 / before.max(1) as f64), staying + leaving),
+            None => (step.work, staying),
+        };
+        let pays = samples as f64 / (work + step.time_at(next_rate.unwrap_or(median))).as_secs_f64()
             > GAIN * (staying + leaving) as f64 / (step.work + step.all_reduce).as_secs_f64();
         let can_spare = thin.len() <= (tested.len() + unasked) / 4 && staying >= cx.job.min_members();
         if !pays || !can_spare || cx.config.patience.is_some() {

@@ -4,11 +4,12 @@ use super::explain::holdup;
 use super::view::{LeaderView, RoleView, View};
 use crate::commit::store_name;
 use crate::coordinator::durability::replication::lone_disk;
+use crate::coordinator::durability::store::change::how_to_give_up;
 use crate::coordinator::durability::{Protection, retention};
 use crate::coordinator::shared::decisions::describe_earlier_loss;
 use crate::coordinator::shared::members;
 use crate::coordinator::{Context, Restart};
-use crate::loss::{Forecast, Loss};
+use crate::loss::Forecast;
 use crate::message::{Answer, Decision, DecisionKind};
 
 const NEW_SNAPSHOT: &str = "running members, to save a snapshot in the new place";
@@ -24,14 +25,17 @@ pub fn due_forecast(cx: &Context, leader: &LeaderView) -> Option<Forecast> {
     } else {
         leader.has_all_it_needs(cx)
     };
-    let state = cx.committed.state();
-    is_safe.then(|| Forecast { job: cx.job.commit.job, loss: Loss { had: state, kept: state, ..Loss::default() } })
+    let damaged = if dry_run.may_give_up_store() { leader.durability.damaged_kept_steps(cx) } else { Vec::new() };
+    // The record before a term's fence is blank.
+    is_safe.then(|| Forecast { job: cx.job.commit.job, ..Forecast::of_kept_steps(&cx.committed, &damaged) })
 }
 
 /// The ledger has that forecast.
 pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
     if let Some(dry_run) = cx.decisions.current().filter(|it| it.is_dry_run) {
-        let report = if dry_run.may_give_up_store() {
+        let report = if !forecast.loss.kept_steps_at_risk.is_empty() {
+            format!("The job's newest state can be reached where it is.{}", forecast.loss.describe_kept_steps())
+        } else if dry_run.may_give_up_store() {
             "Nothing would be given up, since the job's data can be reached where it is.".into()
         } else {
             nothing_is_lost(cx)
@@ -47,19 +51,22 @@ fn is_new_place_filled(cx: &Context) -> bool {
 
 /// The answer to an `instep store` that has been carried out. It is no success while a kept step is not in the new place.
 fn answer_to_move(cx: &Context, leader: &LeaderView, decision: &Decision, report: &str) -> Answer {
-    let steps = Vec::from_iter(leader.durability.damaged_kept_steps(cx).iter().map(ToString::to_string)).join(", ");
+    let damaged = leader.durability.damaged_kept_steps(cx);
+    let steps = Vec::from_iter(damaged.iter().map(ToString::to_string)).join(", ");
+    let (why, remedy) = if leader.durability.does_store_drop_kept_slices() {
+        ("the store confirms its puts and doesn't keep them whole", "mend the store")
+    } else {
+        ("no running host has all of it", "start the stopped hosts that may have it")
+    };
     if steps.is_empty() {
         Answer::Done(report.into())
-    } else if decision.accept_data_loss {
-        Answer::Done(format!(
-            "{report}\nwarning: the kept step {steps} was left behind, since no running host has all of it"
+    } else if let Some(how) = how_to_give_up(cx, decision.accept_data_loss, None, &damaged) {
+        Answer::Incomplete(format!(
+            "the kept step {steps} was left behind, since {why}. Keep the hosts' disks and any old store\n{report}\n\
+             hint: {remedy}, and run this command again. If it is gone for good, {how}"
         ))
     } else {
-        Answer::Incomplete(format!(
-            "the kept step {steps} was left behind, since no running host has all of it. Keep the hosts' disks and any old \
-             store\n{report}\nhint: start the stopped hosts that may have it, and run this command again. If it is gone for \
-             good, add --accept-data-loss"
-        ))
+        Answer::Done(format!("{report}\nwarning: the kept step {steps} was left behind, since {why}"))
     }
 }
 

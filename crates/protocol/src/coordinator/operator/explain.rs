@@ -6,6 +6,7 @@ use super::view::{LeaderView, RoleView, View};
 use crate::clock::ms;
 use crate::commit::Witnesses;
 use crate::coordinator::Context;
+use crate::coordinator::durability::kept::scrub::remembered_faults;
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::{Protection, do_all_disks_fail, retention, why_unprotected};
 use crate::coordinator::ending::finish;
@@ -55,7 +56,8 @@ pub fn status(cx: &Context, view: &View) -> Status {
         survives: survives(cx, protection),
         copies: protection.copies,
         stored: protection.stored,
-        finished: finish::has_finished(cx),
+        finished: finish::has_finished(cx) && !finish::is_stopped_early(&cx.job),
+        stopped: finish::has_finished(cx) && finish::is_stopped_early(&cx.job),
         phase: match leader.and_then(|leader| leader.negotiation) {
             None => Phase::Idle,
             Some(_) if committed < job.agreed && job.step(job.agreed).is_some_and(|it| it.finishes.commit) => {
@@ -94,7 +96,9 @@ pub fn status(cx: &Context, view: &View) -> Status {
 fn kept_steps(cx: &Context, leader: Option<&LeaderView>) -> Vec<Step> {
     let record = if leader.is_some() && cx.committed.snapshot.is_some() { &cx.committed } else { &cx.job.commit };
     let damaged = leader.map(|leader| leader.durability.damaged_kept_steps(cx)).unwrap_or_default();
-    record.kept.iter().map(|kept| kept.step).filter(|step| !damaged.contains(step)).collect()
+    // Only a leader knows whether such damage has been repaired since.
+    let sound = record.kept.iter().filter(|kept| leader.is_some() || remembered_faults(cx, kept).is_empty());
+    sound.map(|kept| kept.step).filter(|step| !damaged.contains(step)).collect()
 }
 
 /// What the job is waiting for, unless it has only just committed a step.
@@ -115,9 +119,7 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
             Some(Awaited::Store.said_as(reason))
         }
         RoleView::Recovering(recovery) => Some(recovery.holdup.clone()),
-        RoleView::Leading(_) if let Some(reason) = cx.migration.holdup(cx.now, &cx.job) => {
-            Some(Awaited::Migration.said_as(reason))
-        }
+        RoleView::Leading(_) if let Some(reason) = cx.migration.holdup(cx) => Some(Awaited::Migration.said_as(reason)),
         RoleView::Leading(leader)
             if cx.job.has_ended()
                 && let Some(reason) = leader.durability.successor_holdup(cx) =>
@@ -133,6 +135,14 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
         RoleView::Leading(leader)
             if let Some(holdup) = leader.replays.holdup(cx)
                 && !moving::is_any_learner_downloading(cx) =>
+        {
+            Some(holdup)
+        }
+        // The state is saved again, and this wait ends by itself. `instep recover` would only begin it anew.
+        RoleView::Leading(leader)
+            if leader.snapshots.is_withheld
+                && let Some(holdup) =
+                    leader.result_hashes.holdup(cx).filter(|it| it.awaited == Awaited::HashReports) =>
         {
             Some(holdup)
         }

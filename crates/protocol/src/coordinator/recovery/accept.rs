@@ -10,11 +10,12 @@
 //! | has no bound for this job | announces the loss, and waits for the command to come back with one |
 //! | accepts a loss within both | goes on |
 
+use std::collections::BTreeSet;
+
 use super::Recovery;
 use super::plan::{IF_GONE, IF_NEW, wait};
 use super::salvage::{alternatives, newest_in_memory, other_history, reach};
 use super::search::Search;
-use crate::Step;
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::store::scan::Listing;
@@ -22,6 +23,7 @@ use crate::coordinator::shared::decisions::describe_earlier_loss;
 use crate::job_state::{Contest, JobState};
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Awaited, Decision, Holdup};
+use crate::{Step, older_states};
 
 /// The checks that an operator's command has overruled, each with what the job was waiting for.
 pub type Overruled = Vec<(Doubt, String)>;
@@ -76,7 +78,17 @@ impl Recovery {
         let salvaged = self.salvage(cx, id, chosen, store)?;
         let doubts = overruled.iter().map(|(doubt, _)| *doubt).collect();
         let kept = salvaged.kept_of_chosen();
-        let loss = Loss { had: chosen.state().max(kept), kept, doubts };
+        let gives_up_a_store = cx.decisions.gives_up_store() && chosen.store.is_some();
+        let at_risk = BTreeSet::from_iter(chosen.kept.iter().filter(|_| gives_up_a_store).map(|it| it.step));
+        let kept_of_other = salvaged.kept.filter(|_| salvaged.is_of_other_history);
+        let loss = Loss {
+            had: chosen.state().max(kept),
+            kept,
+            doubts,
+            kept_of_other,
+            risks_kept_steps: !at_risk.is_empty(),
+            kept_steps_at_risk: at_risk,
+        };
         let obstacle = self.search.as_ref().and_then(|search| search.obstacle(cx));
         if let Some(why) = obstacle.filter(|_| loss.kept < loss.had) {
             return self.end(cx, id, Answer::Refused(format!("nothing has been given up, since {why}")));
@@ -97,7 +109,11 @@ impl Recovery {
             )
         });
         let notes = retried + &self.describe_contest(cx);
-        let describe = |is_accepted| describe(&loss, &salvaged, overruled, is_accepted) + &notes;
+        let describe = |is_accepted| {
+            // Once it is done, the leader says which of them were left behind.
+            let at_risk = if is_accepted { String::new() } else { loss.describe_kept_steps() };
+            describe(&loss, &salvaged, overruled, is_accepted) + &at_risk + &notes
+        };
 
         let forecast = Forecast { job: chosen.job, loss: loss.clone() };
         if decision.is_dry_run {
@@ -152,7 +168,9 @@ impl Recovery {
 
     /// Waits until the ledger has the forecast. The next command may come from another machine.
     fn record_forecast(&mut self, cx: &Context, forecast: &Forecast) -> Result<(), Holdup> {
-        if cx.job.forecast.as_ref() == Some(forecast) {
+        // An earlier release can't read this entry. A command that has started its own leader keeps it in the directory.
+        let is_kept_by_command = cx.config.is_for_dry_run && cx.job.forecast.is_none();
+        if is_kept_by_command || cx.job.forecast.as_ref() == Some(forecast) {
             return Ok(());
         }
         self.forecast = Some(forecast.clone());
@@ -223,7 +241,7 @@ impl Recovery {
         let limit = replay_limit(cx, chosen).filter(|_| !self.may_replay_again());
         let named = self.newest_state(cx, chosen).reserve.clone();
         let have_archives_answered = self.seek_in_archives(cx, chosen);
-        let hosts_reserves = self.hosts_reserves(cx, chosen);
+        let hosts_reserves = [self.hosts_reserves(cx, chosen), self.shared_reserves(cx, chosen)].concat();
         let search = self.search.get_or_insert_with(|| Search::begin(decision, chosen, store));
         let searching = || wait(Awaited::Answers, "the hosts and the store, to check every piece that they hold");
         search.seek(chosen);
@@ -240,7 +258,9 @@ impl Recovery {
 
         // Older snapshots are read while hosts may still arrive. Nobody waits for those reads if a host makes them needless.
         let sighted = self.sightings.of(chosen.job).map(|sighting| &sighting.record);
-        let others: Vec<_> = sighted.chain(&search.older).flat_map(|other| alternatives(chosen, other)).collect();
+        let records = Vec::from_iter(sighted.chain(search.older.values().rev()).cloned());
+        let mut others = Vec::from_iter(records.iter().flat_map(|other| alternatives(chosen, other)));
+        others.retain(|other| other.snapshot.as_ref().is_some_and(|snapshot| search.may_be_whole(snapshot)));
         search.seek_older();
         others.iter().for_each(|other| search.seek(other));
         search.advance(cx);
@@ -261,8 +281,10 @@ impl Recovery {
                 (best, saved) = (Salvaged { record, kept: kept.max(best.kept), ..best }, kept);
             }
         }
+        let mut snapshots = older_states::snapshots(chosen, records.iter().map(|record| &**record));
+        snapshots.retain(|snapshot| search.may_be_whole(snapshot));
         // The kept steps are read one at a time, since each is as large as the state.
-        for record in chosen.kept.iter().rev().map(|kept| chosen.back_at(kept)) {
+        for record in snapshots.iter().map(|kept| chosen.back_at(kept)) {
             if record.state() <= best.kept {
                 break;
             }
@@ -277,7 +299,7 @@ impl Recovery {
         }
         if best.kept.is_none() {
             let sighted = self.sightings.of(chosen.job).map(|sighting| (&sighting.record, sighting.committed));
-            let all = sighted.chain(search.older.iter().map(|record| (record, record.confirmed)));
+            let all = sighted.chain(search.older.values().rev().map(|record| (record, record.confirmed)));
             let others = Vec::from_iter(all.filter_map(|(other, committed)| other_history(chosen, other, committed)));
             others.iter().for_each(|other| search.seek(other));
             search.advance(cx);
@@ -291,6 +313,11 @@ impl Recovery {
                 }
             }
             return Ok(best);
+        }
+        // The steps that are given up may have displaced kept ones that a backup or an old disk still has.
+        if best.kept < chosen.state() {
+            let was_kept = |id| records.iter().any(|record| record.kept.with_id(id).is_some());
+            snapshots.iter().filter(|it| was_kept(it.id)).for_each(|kept| best.record.kept.insert(kept));
         }
         best.is_unreplayable = limit.is_some() && best.kept >= limit && best.kept < chosen.state();
         Ok(best)

@@ -57,6 +57,9 @@ impl Recovery {
     pub(super) fn held_steps(&self, cx: &Context, commit: &CommitRecord) -> Vec<Arc<AgreedStep>> {
         let mut steps = self.held_steps_of_known_state(cx, commit);
         steps.extend(self.late_steps(cx, commit, &steps).unwrap_or_default());
+        if self.has_nobody_the_state(commit) {
+            resume::drop_overtaking(&mut steps, commit);
+        }
         steps
     }
 
@@ -114,7 +117,8 @@ impl Recovery {
         }
         let waited = cx.since(self.asked.max(self.holder_left));
         let awaits_any_host = self.answers.is_empty() && !self.is_asked_to_begin_alone(cx);
-        let is_patient = awaits_any_host || waited < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
+        let may_unnamed_host_come = !cx.config.embedded && cx.now < REDIAL;
+        let is_patient = awaits_any_host || waited < ANSWER_BEFORE_GIVING_UP || may_unnamed_host_come;
         match unheld.filter(|_| is_patient) {
             Some(known) => {
                 wait(Awaited::AgreedStep, format!("a host, since step {} is agreed and may yet be saved", known.agreed))

@@ -5,7 +5,7 @@ use super::agreed::ALIVE;
 use super::plan::{IF_GONE, IF_NEW, wait};
 use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
-use crate::coordinator::durability::store::scan::Listing;
+use crate::coordinator::durability::store::scan::{Listing, StoreScan};
 use crate::coordinator::shared::fleet::{GONE, VANISHED};
 use crate::coordinator::shared::quorum;
 use crate::coordinator::shared::quorum::Heard;
@@ -62,6 +62,19 @@ impl Recovery {
         };
         let still_counts = |owner: &Owner| owner.job == commit.job && owner.generation >= commit.last_loss;
         Ok(committed.iter().filter(|(owner, _)| still_counts(owner)).map(|(_, step)| *step).max())
+    }
+
+    /// Whether `commit` has closed one store, and the new one is just as the move left it. A later term that had committed steps
+    /// there would have left objects of its own, and a store that was emptied since would lack the copied ones.
+    pub(super) fn is_between_stores(&self, cx: &mut Context, commit: &CommitRecord) -> bool {
+        // A move from no store has earlier witnesses: see `CommitRecord::announces_store`.
+        let has_closed_a_store = commit.is_closing && commit.quorums.earlier.is_empty() && commit.snapshot.is_some();
+        let is_new_store = |scan: &&StoreScan| has_closed_a_store && Some(store_name(&scan.url)) == commit.store;
+        let Some(scan) = self.scan.as_ref().filter(is_new_store) else { return false };
+        scan.list_objects(cx);
+        let is_later = |owner: Owner| owner.job == commit.job && owner.generation >= commit.id.generation;
+        commit.needed().all(|location| location.is_listed(&scan.objects))
+            && !scan.objects.keys().any(|object| is_later(object.owner))
     }
 
     /// Our term must be above every one that anybody has heard of.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Recovery, lacks_steps, resume};
+use super::{Recovery, resume};
 use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::epoch_limit;
@@ -68,7 +68,7 @@ impl Recovery {
         // A store that is given up takes the snapshot along. No step may be committed until the new one has another.
         // So may a second history in the same store, whose leader has deleted whatever it did not need itself.
         let was_shared = commit.store.is_some()
-            && self.sightings.of(commit.job).any(|other| lacks_steps(&commit, &other.record, other.committed));
+            && self.sightings.of(commit.job).any(|other| commit.lacks_steps_of(&other.record, other.committed));
         let keeps_store = !is_new_generation
             || (commit.store == store.as_deref().map(store_name)
                 && listing.is_none_or(|it| it.highest.is_some())
@@ -96,7 +96,10 @@ impl Recovery {
             next_epoch = Epoch(next_epoch.0.saturating_add(skipped));
         }
         let generation = seen().map(|record| record.id.generation).max().unwrap_or_default();
-        let generation = if is_new_generation { generation.next() } else { generation };
+        // The store may have lost the record of an earlier loss, and have kept the log that followed it.
+        let owners = self.scan.iter().flat_map(|scan| scan.committed_by_name.iter().flat_map(|it| it.keys()));
+        let in_log = owners.filter(|owner| owner.job == commit.job).map(|owner| owner.generation);
+        let generation = if is_new_generation { in_log.fold(generation, Ord::max).next() } else { generation };
         let listed = listing.and_then(|listing| listing.highest);
         let sequence = seen().map(|record| record.id.sequence).chain(listed).max().unwrap_or(0).saturating_add(1);
         let kept = steps.last().map(|last| last.step).or(commit.state());
@@ -118,7 +121,9 @@ impl Recovery {
             None if remaining.len() == 1 && cx.config.copies > 1 && lone_disk::has_two_copies(&commit) => {
                 commit.quorums.clone()
             }
-            None => Quorums::after(commit.quorums.all(), remaining),
+            None => {
+                Quorums { silent: commit.quorums.silent.clone(), ..Quorums::after(commit.quorums.all(), remaining) }
+            }
         };
         if store.is_some() {
             commit.confirmed = commit.state();
@@ -126,7 +131,9 @@ impl Recovery {
         if is_new_generation {
             commit.last_loss = generation;
         }
-        commit.store = store.as_deref().map(store_name);
+        let left = std::mem::replace(&mut commit.store, store.as_deref().map(store_name));
+        commit.given_up_stores.extend(left.filter(|_| cx.decisions.gives_up_store()));
+        commit.given_up_stores.retain(|name| Some(name) != commit.store.as_ref());
         commit.epoch_limit = epoch_limit(next_epoch);
         let fence = commit.fenced(generation, Fence { ballot: self.ballot, sequence, kept });
 

@@ -214,7 +214,7 @@ impl Recovery {
             return;
         }
         if let Phase::Fencing(start) | Phase::Confirming(start) = &self.phase
-            && inventory.record.as_ref().is_some_and(|it| lacks_steps(&start.state.commit, it, inventory.committed))
+            && inventory.record.as_ref().is_some_and(|it| start.state.commit.lacks_steps_of(it, inventory.committed))
         {
             self.give_up_fence(cx, start.state.term);
         }
@@ -297,6 +297,12 @@ impl Recovery {
     pub fn handle_pieces(&mut self, host: HostId, pieces: PieceList) {
         if let Some(search) = &mut self.search {
             search.handle_host(host, pieces);
+        }
+    }
+
+    pub fn handle_records(&mut self, records: Vec<Arc<CommitRecord>>) {
+        if let Some(search) = &mut self.search {
+            search.handle_records(records);
         }
     }
 
@@ -444,13 +450,6 @@ impl Recovery {
 /// may have begun there.
 fn has_rival(numbers: &[u64], start: &Start) -> bool {
     numbers.iter().copied().nth_back(1) > start.listed
-}
-
-/// Whether `other` has committed steps that the fence lacks, and that no operator has given up. An initial state is no step.
-fn lacks_steps(fence: &CommitRecord, other: &CommitRecord, committed: Option<Step>) -> bool {
-    let committed = committed.max(other.confirmed);
-    let still_counts = other.job == fence.job && other.id.generation >= fence.last_loss;
-    still_counts && committed > Some(Step(0)) && !fence.contains(other, committed)
 }
 
 #[cfg(test)]

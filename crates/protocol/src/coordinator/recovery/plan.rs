@@ -161,7 +161,10 @@ impl Recovery {
         // `instep recover` must report the hosts that it gives up, also those that a trusted leader would not wait for.
         let is_trusted = self.is_trusted && (recovering.is_none() || abandons_store);
         if !is_stored && !is_trusted {
-            let quorum = self.check_quorum(cx, &commit);
+            let quorum = match self.check_quorum(cx, &commit) {
+                Err(_) if recovering.is_none() && self.is_between_stores(cx, &commit) => Ok(()),
+                quorum => quorum,
+            };
             // What shows that the ledger is behind may be known to this process alone.
             self.lacks_access = quorum.is_err() && cx.job.commit.id == commit.id;
             let quorum = match quorum {
@@ -178,6 +181,9 @@ impl Recovery {
         }
 
         let Some(decision) = recovering else {
+            if cx.config.is_for_dry_run {
+                return wait(Awaited::Operator, "the operator's command");
+            }
             if self.is_failed_first_try(cx, &commit, is_stored) {
                 cx.note("the last run committed no step, so the job begins anew with this run's initial state".into());
                 let mut commit = CommitRecord::clone(&commit);

@@ -84,7 +84,7 @@ impl Recovery {
         term.filter(|_| self.has_nobody_the_state(commit))
     }
 
-    fn has_nobody_the_state(&self, commit: &CommitRecord) -> bool {
+    pub(super) fn has_nobody_the_state(&self, commit: &CommitRecord) -> bool {
         self.answers.values().all(|answer| answer.applied < Some(commit.step))
     }
 }

@@ -86,17 +86,28 @@ impl Recovery {
 
     /// The reserves that the hosts have saved on the history of `commit`, whether or not a ledger names them.
     pub(super) fn hosts_reserves(&self, cx: &Context, commit: &CommitRecord) -> Vec<Reserve> {
-        let newest = self.newest_state(cx, commit);
-        // The ledger may be older than `commit`, or empty.
-        let on_disks = JobState { commit: Arc::new(commit.clone()), ..JobState::default() };
-        let is_sound = |reserve: &Reserve| !reserve.is_refuted_by(newest) && !reserve.is_refuted_by(&on_disks);
         let saved = self.answers.values().filter_map(|answer| {
             let ReserveStatus::Saved(reserve) = &answer.reserve else { return None };
             reserve.beside(commit).filter(|_| self.is_on_history(cx, answer, commit, Some(reserve.snapshot.step)))
         });
         let is_proved = |descent: &Descent| self.answers.values().any(|it| it.descents.get(descent) == Some(&true));
         let old = self.old_reserves(commit).filter(|(_, descent)| is_proved(descent));
-        let compared = saved.chain(old.filter_map(|(reserve, _)| reserve.beside(commit))).map(|reserve| {
+        self.sound_reserves(cx, commit, saved.chain(old.filter_map(|(reserve, _)| reserve.beside(commit))))
+    }
+
+    /// The same for those that are spread over several disks. Only a search shows whether one is whole.
+    pub(super) fn shared_reserves(&self, cx: &Context, commit: &CommitRecord) -> Vec<Reserve> {
+        let shared = self.answers.values().filter_map(|answer| answer.shared_reserve.as_ref());
+        self.sound_reserves(cx, commit, shared.filter(|it| it.is_of(commit)).filter_map(|it| it.reserve.beside(commit)))
+    }
+
+    /// Those that no hash refutes.
+    fn sound_reserves(&self, cx: &Context, commit: &CommitRecord, all: impl Iterator<Item = Reserve>) -> Vec<Reserve> {
+        let newest = self.newest_state(cx, commit);
+        // The ledger may be older than `commit`, or empty.
+        let on_disks = JobState { commit: Arc::new(commit.clone()), ..JobState::default() };
+        let is_sound = |reserve: &Reserve| !reserve.is_refuted_by(newest) && !reserve.is_refuted_by(&on_disks);
+        let compared = all.map(|reserve| {
             let archived = self.answers.values().filter_map(|it| it.archived_hashes.get(&reserve.snapshot.attempt));
             let archived = archived.flatten().copied().collect();
             reserve.compared_with(newest).compared_with(&on_disks).compared_with_archive(&archived)

@@ -37,6 +37,12 @@ pub fn drop_unapplied(steps: &mut Vec<Arc<AgreedStep>>) {
     steps.truncate(steps.iter().rposition(|step| step.finishes.advance).map_or(0, |last| last + 1));
 }
 
+/// Drops the steps that have overtaken a kept step, as they could under 0.2.0. Only workers that stop there can save it.
+pub fn drop_overtaking(steps: &mut Vec<Arc<AgreedStep>>, commit: &CommitRecord) {
+    let is_overtaking = |step: &Arc<AgreedStep>| commit.kept.lacks(Step(step.step.0.saturating_sub(1)));
+    steps.truncate(steps.iter().position(is_overtaking).unwrap_or(steps.len()));
+}
+
 /// Builds the state to go on with. `ledger` has the operator's settings, and `known` is the [`newest_state`].
 pub fn resume(
     ledger: &JobState,
@@ -58,7 +64,7 @@ pub fn resume(
         state.agreed = agreed;
         state.last_agreed = steps.last().map_or(position.attempt, |last| last.attempt);
         state.cursor = steps.last().map_or(position.cursor, |last| last.cursor.clone());
-        state.non_finite = steps.last().map(|last| last.non_finite).unwrap_or_default();
+        state.non_finite = steps.last().map_or(commit.non_finite(), |last| last.non_finite);
         state.pace = commit.snapshot.as_ref().map_or(state.pace, |snapshot| snapshot.pace);
     }
     if state.configured != ledger.configured {
@@ -79,6 +85,7 @@ pub fn resume(
         leader: ledger.leader.clone(),
         claims: ledger.claims.clone(),
         recovering: true,
+        keeps_stop: ledger.keeps_stop,
         forecast: ledger.forecast.clone(),
         replay_limit: ledger.replay_limit,
         failed_replay: ledger.failed_replay,

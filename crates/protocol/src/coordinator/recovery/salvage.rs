@@ -9,6 +9,7 @@ use crate::Step;
 use crate::commit::CommitRecord;
 use crate::lineage::Shared;
 use crate::message::Inventory;
+use crate::older_states::shared_history;
 use crate::piece::{Location, ObjectName, PieceKey, PieceKind};
 
 /// The pieces that have passed their checksums.
@@ -40,7 +41,7 @@ impl Found {
 pub fn alternatives(chosen: &CommitRecord, other: &CommitRecord) -> Vec<CommitRecord> {
     let is_ours = other.job == chosen.job && chosen.snapshot.is_some();
     let Some(snapshot) = other.snapshot.as_ref().filter(|_| is_ours) else { return Vec::new() };
-    let shared = other.lineage.shared_with(&chosen.lineage);
+    let shared = shared_history(chosen, other);
     let mut with_its_log = CommitRecord {
         snapshot: other.snapshot.clone(),
         log: other.log.clone(),

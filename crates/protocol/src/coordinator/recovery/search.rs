@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use super::salvage::Found;
 use crate::clock::ms;
-use crate::commit::CommitRecord;
+use crate::commit::{CommitRecord, RecordId};
 use crate::coordinator::shared::names::some_of;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{PieceList, ToHost};
 use crate::piece::ObjectName;
-use crate::{DiskId, HostId, Time};
+use crate::saved::Manifest;
+use crate::{DiskId, HostId, Time, older_states};
 
 /// Hosts that are still starting get this long to connect before anything is given up.
 const ARRIVAL: Duration = ms(3_000);
@@ -30,8 +31,6 @@ const READS_AT_ONCE: usize = 16;
 /// A read that fails is repeated after this pause, until it has been tried this often.
 const RETRY_AFTER: Duration = ms(500);
 const MOST_TRIES: u32 = 10;
-/// How many of the store's newest records are read when the chosen one can't be rebuilt.
-const OLDER_RECORDS: usize = 32;
 
 /// A request to the store.
 #[derive(Clone, Debug)]
@@ -48,8 +47,12 @@ pub struct Search {
     pub decision: u64,
     /// The pieces so far.
     pub found: Found,
-    /// The commit records that were read from the store.
-    pub older: Vec<Arc<CommitRecord>>,
+    /// The commit records that were read from the store, and those that the hosts have sent.
+    pub older: BTreeMap<RecordId, Arc<CommitRecord>>,
+    /// The record that the search began with.
+    chosen: RecordId,
+    /// The sizes of the store's objects, once older records are sought.
+    listed: BTreeMap<ObjectName, u64>,
     store: Option<String>,
     began: Option<Time>,
     /// When the search of the disks began. That of the store may begin earlier.
@@ -76,7 +79,9 @@ impl Search {
         Self {
             decision,
             found: Found::default(),
-            older: Vec::new(),
+            older: BTreeMap::new(),
+            chosen: record.id,
+            listed: BTreeMap::new(),
             store: store.map(String::from),
             began: None,
             hosts_asked: None,
@@ -102,11 +107,21 @@ impl Search {
         }
     }
 
-    /// Has the store's older records read.
+    /// Has the store's older records read, and its objects listed.
     pub fn seek_older(&mut self) {
         if !std::mem::replace(&mut self.seeks_older, true) {
             self.queue(StoreRequest::ListRecords);
+            self.queue(StoreRequest::ListObjects);
         }
+    }
+
+    /// Whether every slice is on a disk, or is listed in the store with its size.
+    pub fn may_be_whole(&self, snapshot: &Manifest) -> bool {
+        snapshot.locations().all(|slice| self.found.on_disks.contains(&slice.key) || slice.is_listed(&self.listed))
+    }
+
+    pub fn handle_records(&mut self, records: impl IntoIterator<Item = Arc<CommitRecord>>) {
+        self.older.extend(records.into_iter().map(|record| (record.id, record)));
     }
 
     fn queue(&mut self, request: StoreRequest) {
@@ -125,7 +140,7 @@ impl Search {
     /// The question or its answer may have been lost with the host's old link.
     pub fn handle_reconnected(&self, cx: &mut Context, host: HostId) {
         if self.unanswered.contains(&host) {
-            cx.send(host, ToHost::ListPieces);
+            cx.send(host, ToHost::ListPieces(self.chosen));
         }
     }
 
@@ -137,11 +152,12 @@ impl Search {
                 self.found.in_store.extend(pieces.iter().map(|key| (*object, *key)));
             }
             (_, StoreAnswer::Records(numbers)) => {
-                for sequence in numbers.iter().rev().take(OLDER_RECORDS) {
-                    self.queue(StoreRequest::GetRecord(*sequence));
+                for sequence in older_states::records_to_read(numbers) {
+                    self.queue(StoreRequest::GetRecord(sequence));
                 }
             }
-            (_, StoreAnswer::Record(record)) => self.older.push(record.clone()),
+            (_, StoreAnswer::Record(record)) => self.handle_records([record.clone()]),
+            (_, StoreAnswer::Objects(sizes)) => self.listed.clone_from(sizes),
             // After one read has failed for good, nothing will be given up, and the operator should soon hear why.
             (_, StoreAnswer::Failed(_)) if read.tries + 1 < MOST_TRIES && self.failure.is_none() => {
                 self.queued.push_back(Read { tries: read.tries + 1, due: now + RETRY_AFTER, ..read });
@@ -150,6 +166,7 @@ impl Search {
                 let what = match request {
                     StoreRequest::ReadObject(object) => format!("the object data/*-{object}"),
                     StoreRequest::GetRecord(sequence) => format!("commit record {sequence}"),
+                    StoreRequest::ListObjects => "the list of objects".into(),
                     _ => "the list of commit records".into(),
                 };
                 self.failure.get_or_insert(format!("{what} is unreadable in the store: {failure}"));
@@ -181,7 +198,7 @@ impl Search {
         let due = cx.fleet.ids().filter(|host| arriving || !self.searched.contains(&host.disk));
         for host in due.filter(|host| self.asked.insert(*host)).collect::<Vec<_>>() {
             self.unanswered.insert(host);
-            cx.send(host, ToHost::ListPieces);
+            cx.send(host, ToHost::ListPieces(self.chosen));
         }
         // A member that died without closing its link stays in the fleet.
         self.unanswered.retain(|host| cx.fleet.get(*host).is_some_and(|peer| cx.since(peer.heard) < ARRIVAL));

@@ -101,6 +101,8 @@ fn it_waits_for_a_witness_although_the_members_are_back() {
     cx.now = ms(3_000);
     assert!(recovery.check_hosts_had_time(&cx, &commit).is_err());
     recovery.answers.insert(host(1).id, Inventory::default());
+    assert!(recovery.check_hosts_had_time(&cx, &commit).is_err(), "a host that no record names may have the step");
+    cx.now = crate::coordinator::shared::fleet::REDIAL;
     assert!(recovery.check_hosts_had_time(&cx, &commit).is_ok());
 }
 

@@ -44,6 +44,8 @@ pub struct Config {
     /// It serves one host in its own process. So there is nobody else to wait for, and it creates the job if there is
     /// none.
     pub embedded: bool,
+    /// It was started only to answer a dry run of `instep recover`, so it makes no fence of its own accord.
+    pub is_for_dry_run: bool,
     /// Other machines can reach it, so its hosts may be preemptible. It creates no job without a store unless told to.
     pub listens_beyond_loopback: bool,
     /// For the shell's [`Dispatcher`](crate::delegation::Dispatcher).
@@ -127,6 +129,8 @@ pub enum StoreRequest {
     FillReserve(u64),
     /// Deletes one filler, if any is left. Answered with `Done`.
     DrawOnReserve,
+    /// Deletes the unfinished puts of data that nobody has written to for so long. Answered with `Done`.
+    DeleteDrafts(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

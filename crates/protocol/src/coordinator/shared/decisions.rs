@@ -38,6 +38,11 @@ impl Decisions {
         self.current().is_some_and(|it| matches!(it.kind, DecisionKind::Store(_)) && !it.is_dry_run)
     }
 
+    /// Whether `instep store --none` is running.
+    pub fn asks_for_no_store(&self) -> bool {
+        self.current().is_some_and(|it| it.kind == DecisionKind::Store(None) && !it.is_dry_run)
+    }
+
     /// The job's store is of no use, so the present decision may give it up.
     pub fn allow_giving_up_store(&mut self, is_readable: bool) {
         let id = self.current().map(|decision| decision.id);

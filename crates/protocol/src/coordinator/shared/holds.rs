@@ -10,7 +10,7 @@ use crate::coordinator::Context;
 use crate::held_log::{HeldLog, MOST_LOG_DESCRIPTION, most_held_bytes};
 use crate::piece::ExportHold;
 use crate::saved::{Manifest, Segment};
-use crate::{Step, Time, encoded_len};
+use crate::{HostId, Step, Time, encoded_len};
 
 /// A host's lease counts until its heartbeats have stayed away for this long.
 const LEASE_LASTS: Duration = ms(3_000);
@@ -56,8 +56,13 @@ impl Holds {
 
     /// The steps from which a learner wants everything kept.
     pub fn steps(cx: &Context) -> BTreeSet<Step> {
-        let leases = cx.fleet.iter().filter(|peer| cx.since(peer.beaten) < LEASE_LASTS).filter_map(|it| it.beat.lease);
-        leases.collect()
+        Self::leases(cx).map(|(_, step)| step).collect()
+    }
+
+    /// The same, each with its host.
+    pub fn leases(cx: &Context) -> impl Iterator<Item = (HostId, Step)> {
+        let hosts = cx.fleet.iter().filter(|peer| cx.since(peer.beaten) < LEASE_LASTS);
+        hosts.filter_map(|peer| Some((peer.info().id, peer.beat.lease?)))
     }
 
     /// The ids of the replaced snapshots that somebody is reading. A learner needs no other, however long it takes.
@@ -111,6 +116,13 @@ impl Holds {
     pub fn held_beyond(&self, committed: &CommitRecord) -> impl Iterator<Item = u64> {
         let snapshots = self.replaced.iter().filter(|snapshot| snapshot.step < committed.keep_from);
         self.older_log.segments().map(|segment| segment.id).chain(snapshots.map(|snapshot| snapshot.id))
+    }
+
+    /// The oldest lease that is served, if the records may soon stop describing its log, or have done so.
+    pub fn oldest_long_lease(cx: &Context) -> Option<Step> {
+        let log = &cx.holds.older_log;
+        let is_served = |lease: &Step| *lease >= cx.committed.keep_from || log.step(lease.next()).is_some();
+        Self::steps(cx).into_iter().find(is_served).filter(|_| log.may_take_over(&cx.job.commit))
     }
 
     /// The committed record has taken the place of `before`. Returns released segments that are no longer held.
@@ -176,7 +188,9 @@ mod tests {
             let new = snapshot(commit.step.0, state_bytes);
             let keep_from = holds.keep_from(&commit, &new, &[Step(0)].into(), read);
             if keep_from != Step(0) {
-                assert_eq!(keep_from.next(), new.step);
+                // A long log goes on being held beyond the record, which then keeps one more interval.
+                let kept = if holds.older_log.may_take_over(&commit) { interval } else { 1 };
+                assert_eq!(keep_from.0 + kept, new.step.0);
                 return commit.step.0 - interval;
             }
             holds.handle_replaced(commit.snapshot.replace(new), &commit, read);

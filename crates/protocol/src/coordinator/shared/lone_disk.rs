@@ -1,5 +1,7 @@
 //! What decides whether a single disk may have the only copy. The rule is in `durability/replication/lone_disk.rs`.
 
+use std::collections::BTreeMap;
+
 use crate::{DiskId, Step, Time};
 
 /// What this term's leader knows about the exceptions that no record shows.
@@ -11,6 +13,10 @@ pub struct LoneDisk {
     is_accepted: bool,
     /// The step of the last snapshot that was given up.
     failed_snapshot: Option<Step>,
+    /// The disks that count towards the size of the job, with when each was heard. See `replication/silent_hosts.rs`.
+    counted_disks: BTreeMap<DiskId, Time>,
+    /// How many disks a job of that size commits on.
+    fewest_disks: usize,
 }
 
 impl LoneDisk {
@@ -34,6 +40,18 @@ impl LoneDisk {
     pub fn note_incomplete(&mut self, now: Time, disk: Option<DiskId>) {
         let earlier = self.incomplete.filter(|(earlier, _)| Some(*earlier) == disk);
         self.incomplete = earlier.or(disk.map(|disk| (disk, now)));
+    }
+
+    pub fn counted_disks(&self) -> impl Iterator<Item = (DiskId, Time)> {
+        self.counted_disks.iter().map(|(disk, heard)| (*disk, *heard))
+    }
+
+    pub fn fewest_disks(&self) -> usize {
+        self.fewest_disks
+    }
+
+    pub fn count_disks(&mut self, counted: BTreeMap<DiskId, Time>, fewest: usize) {
+        (self.counted_disks, self.fewest_disks) = (counted, fewest);
     }
 
     pub fn handle_committed(&mut self) {

@@ -3,7 +3,7 @@
 use super::fleet::Peer;
 use crate::coordinator::Context;
 use crate::membership::HostMembers;
-use crate::message::Rest;
+use crate::message::{Rest, Roster};
 use crate::{HostId, WorkerId};
 
 /// What the members were doing at the last tick.
@@ -73,8 +73,11 @@ pub fn has_member_in_a_loop(cx: &Context) -> bool {
 
 /// Whether a worker has reached the end of its loop outside the membership, and stays for a snapshot of its state.
 pub fn awaits_last_snapshot(cx: &Context) -> bool {
-    cx.fleet.awake(cx.now).any(|(_, roster)| {
-        let has_ended = |serial| roster.resting.contains(&(serial, Rest::Ended));
-        roster.flushing.iter().any(|&(serial, step)| step == cx.job.agreed && has_ended(serial))
-    })
+    cx.fleet.awake(cx.now).any(|(_, roster)| stays_for_last_snapshot(cx, roster))
+}
+
+/// The same for one host.
+pub fn stays_for_last_snapshot(cx: &Context, roster: &Roster) -> bool {
+    let has_ended = |serial| roster.resting.contains(&(serial, Rest::Ended));
+    roster.flushing.iter().any(|&(serial, step)| step == cx.job.agreed && has_ended(serial))
 }

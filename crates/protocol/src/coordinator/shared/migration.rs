@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::clock::ms;
+use crate::coordinator::Context;
 use crate::format::Format;
-use crate::job_state::JobState;
 
 /// A host that is turned away dials again after 1.5 s, unless it exits.
 const GONE_AFTER: Duration = ms(5_000);
@@ -26,9 +26,18 @@ impl Migration {
     }
 
     /// Why no worker may be admitted, if none may.
-    pub fn holdup(&self, now: Time, job: &JobState) -> Option<String> {
-        let (address, dialled) = self.last_dial.as_ref()?;
-        (job.format < Format::NEWEST && now.saturating_sub(*dialled) < GONE_AFTER).then(|| {
+    pub fn holdup(&self, cx: &Context) -> Option<String> {
+        if cx.job.format >= Format::NEWEST {
+            return None;
+        }
+        let Some((address, dialled)) = &self.last_dial else {
+            // An earlier process may have turned a host away just before this one started.
+            let may_dial = cx.now < GONE_AFTER && !cx.config.embedded && cx.job.job.is_some();
+            let has_candidates = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.candidates.is_empty());
+            return (may_dial && has_candidates)
+                .then(|| "a few seconds, to see that no host from before the upgrade still runs".into());
+        };
+        (cx.since(*dialled) < GONE_AFTER).then(|| {
             format!(
                 "the earlier release of instep on {address} to stop: the job moves to a format that it can't read. Stop \
                  all of its hosts and coordinators"

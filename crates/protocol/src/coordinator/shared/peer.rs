@@ -259,9 +259,12 @@ impl PeerEntry {
         self.0.last_committed_sent.replace(record) != Some(record)
     }
 
-    pub fn begin_store_check(&mut self, now: Time, probe: ObjectName) {
+    /// Returns the check's probe, which is that of the check under way, if there is one.
+    pub fn begin_store_check(&mut self, now: Time, new_probe: ObjectName) -> ObjectName {
+        let probe = if let StoreAccess::Checking { probe, .. } = self.store { probe } else { new_probe };
         let last_failure = self.store.failure().map(String::from);
         self.0.store = StoreAccess::Checking { probe, since: now, last_failure };
+        probe
     }
 
     /// The check that is under way, if any, begins again.

@@ -27,6 +27,8 @@ pub struct Room {
     state_bytes: u64,
     /// An operator has accepted a loss while room was short, so nothing is kept for the sake of absent witnesses.
     are_witnesses_given_up: bool,
+    /// See `durability/retention/second_tries.rs`.
+    is_learner_awaited: bool,
 }
 
 /// The bytes that the job is about to write.
@@ -94,6 +96,18 @@ impl Room {
         self.are_witnesses_given_up
     }
 
+    pub fn await_learner(&mut self, is_awaited: bool) {
+        self.is_learner_awaited = is_awaited;
+    }
+
+    pub fn is_learner_awaited(&self) -> bool {
+        self.is_learner_awaited
+    }
+
+    pub fn is_full(&self, now: Time) -> bool {
+        self.refused_at.is_some_and(|at| now.saturating_sub(at) < FULL_FOR)
+    }
+
     /// The store has refused a write for lack of room.
     pub fn handle_refused(&mut self, now: Time) {
         self.refused_at = Some(now);
@@ -136,8 +150,7 @@ impl Room {
             let demand = demand();
             (free < demand.total()).then_some(Shortage::Reserved { free, fits_snapshot: free >= demand.for_snapshot() })
         });
-        let is_full = self.refused_at.is_some_and(|at| now.saturating_sub(at) < FULL_FOR);
-        reserved.or(is_full.then_some(Shortage::Full))
+        reserved.or(self.is_full(now).then_some(Shortage::Full))
     }
 }
 

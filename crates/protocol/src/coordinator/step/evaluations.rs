@@ -5,6 +5,7 @@
 //! | the share | is dealt to it |
 //! | --- | --- |
 //! | is kept for a member that has not asked | if that one is lost or waits in the next step, or after [`ARRIVAL`] |
+//! | the same, and that member is excused | the same, but after [`ARRIVAL`] only if it waits in another evaluation |
 //! | is being computed | if that worker is lost or has withdrawn, or has taken far longer than the finished shares |
 //!
 //! The first result of a share counts. Shares are added in the order of their items, whoever has computed them.
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, Share, Sums};
+use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, JobPosition, Share, Sums};
 use crate::message::ToHost;
 use crate::{HostId, Serial, Time, WorkerId};
 
@@ -90,7 +91,7 @@ impl Evaluations {
             return self.running.retain(|_, evaluation| !evaluation.workers.is_empty());
         };
         if let Some(finished) = self.finished.get(&id).filter(|it| it.serves(cx, worker)) {
-            return reply(cx, worker, id, EvaluationReply::Finished(finished.sums.clone()));
+            return reply_with_sums(cx, worker, id, &finished.sums);
         }
         let evaluation = self.running.entry(id).or_insert_with(|| Evaluation::new(cx, id));
         evaluation.workers.insert(worker);
@@ -99,12 +100,13 @@ impl Evaluations {
             evaluation.handle_done(cx, worker, &share, sums);
         }
         let Some(sums) = evaluation.total() else {
-            evaluation.deal_to(cx, id, worker);
+            // The next tick sees who waits in another evaluation.
+            evaluation.deal_to(cx, id, worker, &BTreeSet::new());
             return;
         };
         let authors = std::mem::take(&mut evaluation.authors);
         for worker in &evaluation.workers {
-            reply(cx, *worker, id, EvaluationReply::Finished(sums.clone()));
+            reply_with_sums(cx, *worker, id, &sums);
         }
         self.running.remove(&id);
         self.finished.insert(id, Finished::new(cx, sums, authors));
@@ -123,11 +125,12 @@ impl Evaluations {
             self.last_reminded = cx.now;
         }
         self.running.retain(|_, evaluation| evaluation.workers.iter().any(|worker| is_alive(cx, *worker)));
+        let waiting = self.running.values().flat_map(|evaluation| &evaluation.idle).copied().collect();
         for (id, evaluation) in &mut self.running {
             let idle: Vec<_> = evaluation.idle.iter().copied().filter(|worker| !is_lost(cx, *worker)).collect();
             let mut has_shares = true;
             for worker in idle {
-                has_shares = has_shares && evaluation.deal_to(cx, *id, worker);
+                has_shares = has_shares && evaluation.deal_to(cx, *id, worker, &waiting);
                 if !has_shares && reminds {
                     reply(cx, worker, *id, EvaluationReply::Wait);
                 }
@@ -191,9 +194,10 @@ impl Evaluation {
     }
 
     /// Returns whether there was a share for it. One that it has already is sent again, since a reply may be lost.
-    fn deal_to(&mut self, cx: &mut Context, id: EvaluationId, worker: WorkerId) -> bool {
+    /// `waiting` are the workers that are idle in any evaluation.
+    fn deal_to(&mut self, cx: &mut Context, id: EvaluationId, worker: WorkerId, waiting: &BTreeSet<WorkerId>) -> bool {
         let is_own = |(_, it): &(_, Progress)| matches!(it, Progress::KeptFor(owner) | Progress::Computing(owner, _) if *owner == worker);
-        let other = || self.shares.iter().position(|(_, progress)| self.may_deal(cx, progress));
+        let other = || self.shares.iter().position(|(_, progress)| self.may_deal(cx, progress, waiting));
         let Some(index) = self.shares.iter().position(is_own).or_else(other) else { return false };
         let (items, progress) = &mut self.shares[index];
         *progress = Progress::Computing(worker, cx.now);
@@ -202,11 +206,12 @@ impl Evaluation {
         true
     }
 
-    fn may_deal(&self, cx: &Context, progress: &Progress) -> bool {
+    fn may_deal(&self, cx: &Context, progress: &Progress, waiting: &BTreeSet<WorkerId>) -> bool {
         match *progress {
             Progress::Free => true,
             Progress::KeptFor(owner) => {
-                cx.since(self.began) >= ARRIVAL || is_lost(cx, owner) || waits_in_step(cx, owner)
+                let is_on_its_way = is_excused(cx, owner) && !waiting.contains(&owner);
+                (cx.since(self.began) >= ARRIVAL && !is_on_its_way) || is_lost(cx, owner) || waits_in_step(cx, owner)
             }
             Progress::Computing(holder, since) => {
                 let limit = self.slowest.map_or(LONGEST_SHARE, |slowest| (slowest * OVERDUE.0).max(OVERDUE.1));
@@ -219,6 +224,15 @@ impl Evaluation {
 
 fn reply(cx: &mut Context, worker: WorkerId, id: EvaluationId, reply: EvaluationReply) {
     cx.send(worker.host, ToHost::Evaluation(worker.serial, id, reply));
+}
+
+fn reply_with_sums(cx: &mut Context, worker: WorkerId, id: EvaluationId, sums: &Sums) {
+    let position = JobPosition { job: cx.job.commit.job, agreed: cx.job.agreed };
+    reply(cx, worker, id, EvaluationReply::Finished(sums.clone(), position));
+}
+
+fn is_excused(cx: &Context, worker: WorkerId) -> bool {
+    cx.fleet.get(worker.host).is_some_and(|peer| peer.beat.excused.contains(&worker.serial))
 }
 
 fn is_alive(cx: &Context, worker: WorkerId) -> bool {

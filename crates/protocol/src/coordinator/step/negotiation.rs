@@ -15,6 +15,7 @@ use crate::coordinator::integrity::newest_hash::AgreedHash;
 use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::membership::Membership;
 use crate::message::{Cadence, Gradients, Progress, ToHost};
+use crate::non_finite::UndoRule;
 use crate::piece::SHARD_BYTES;
 use crate::plan::{Plan, PlannedRound};
 use crate::saved::{AgreedStep, Extent, Finishes};
@@ -73,6 +74,8 @@ pub struct Negotiation {
     pub finding: Option<Finding>,
     pub leaving: BTreeSet<WorkerId>,
     pub gradients: UnusualGradients,
+    /// A host has seen a result that may not be finite.
+    has_non_finite: bool,
     trace: Trace,
     pub membership: Arc<Membership>,
     pub samples: u64,
@@ -107,6 +110,7 @@ impl Negotiation {
             rounds,
             closed: 0,
             votes: 0,
+            has_non_finite: false,
             sealed: false,
             finishes: Finishes::default(),
             step: None,
@@ -259,10 +263,18 @@ impl Negotiation {
         cx.send_to_members(ToHost::Round { attempt, index, keys, extent });
     }
 
-    pub fn handle_vote(&mut self, now: Time, host: HostId, digest: u64, gradients: Vec<(Serial, Gradients)>) {
+    pub fn handle_vote(
+        &mut self,
+        now: Time,
+        host: HostId,
+        digest: u64,
+        gradients: Vec<(Serial, Gradients)>,
+        has_non_finite: bool,
+    ) {
         let Some(seat) = self.seats.get_mut(&host).filter(|seat| self.sealed && seat.vote.is_none()) else { return };
         seat.vote = Some(digest);
         self.votes += 1;
+        self.has_non_finite |= has_non_finite;
         self.gradients.extend(gradients.into_iter().map(|(serial, found)| (WorkerId { host, serial }, found)));
         self.trace.voted.push((host, now));
     }
@@ -283,9 +295,12 @@ impl Negotiation {
             let digest = self.seats.values().next()?.vote?;
             let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
             let is_non_finite = self.gradients.values().any(|it| matches!(it, Gradients::NonFinite { .. }));
-            let non_finite = cx.job.non_finite.then(is_non_finite);
+            let is_after_skip = self.gradients.values().any(|it| *it == Gradients::AfterSkip);
+            let earlier = if is_after_skip { cx.job.non_finite.with_newest() } else { cx.job.non_finite };
+            let non_finite = earlier.then(is_non_finite);
             let step = cx.job.next_step(self.rounds.clone(), state_hash, digest, self.finishes);
-            self.step = unanimous.then(|| Arc::new(AgreedStep { non_finite, ..step }));
+            let undo = if self.has_non_finite { UndoRule::ByResults } else { UndoRule::KnownFinite };
+            self.step = unanimous.then(|| Arc::new(AgreedStep { non_finite, undo, ..step }));
         }
         self.step.clone()
     }

@@ -76,8 +76,9 @@ impl NonFiniteSteps {
             "the gradients have not been finite for {steps} steps in a row, so the job has learned nothing and takes \
              no further such step. First, {start}. Now, {}\nhint: look for a model that has diverged, a bad sample or \
              a faulty device. To leave a batch out, set `step.weight = 0`. If that tensor is no gradient, begin the \
-             names of the gradients with \"grad/\"",
-            describe(job, &sources)
+             names of the gradients with \"grad/\". Then resume with `instep run --mended {}`",
+            describe(job, &sources),
+            job.agreed
         );
         let ranks = sources.iter().map(|source| source.rank).collect();
         Some(Objection::TooMany(Box::new(Mismatch::non_finite(job, first.tensor, ranks, message))))
@@ -115,7 +116,7 @@ impl NonFiniteSteps {
             let steps = before.get(&worker).copied().unwrap_or(0);
             let steps = match unusual.get(&worker) {
                 None => steps + 1,
-                Some(Gradients::Weightless) => steps,
+                Some(Gradients::Weightless | Gradients::AfterSkip) => steps,
                 Some(Gradients::NonFinite { .. }) => 0,
             };
             self.clean_steps.insert(worker, steps);
@@ -145,7 +146,7 @@ fn sources<'a>(job: &JobState, unusual: &'a UnusualGradients) -> Vec<Source<'a>>
     }
     let source = |(worker, rank)| match unusual.get(&worker)? {
         Gradients::NonFinite { tensor } => Some(Source { worker, rank: Rank(rank), tensor }),
-        Gradients::Weightless => None,
+        Gradients::Weightless | Gradients::AfterSkip => None,
     };
     job.membership.workers().zip(0..).filter_map(source).collect()
 }

@@ -99,10 +99,6 @@ impl Tally {
         self.slots.iter().map(|slot| &*slot.signature)
     }
 
-    pub fn has_submitted(&self, seat: usize) -> bool {
-        self.counts[seat] > 0
-    }
-
     pub fn has_repeated(&self, seat: usize) -> bool {
         self.repeats.iter().any(|(by, _)| *by == seat)
     }

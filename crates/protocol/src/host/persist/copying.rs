@@ -110,6 +110,9 @@ impl Copying {
     }
 
     pub fn handle_written(&mut self, cx: &mut Context, id: CopyId, error: Option<String>) {
+        if let Some(begun) = self.begun.get(&id).filter(|_| error.is_none()) {
+            begun.order.pieces.iter().for_each(|piece| cx.lost_pieces.handle_copied(piece.key));
+        }
         self.end(cx, id, error.map(CopyError::Write));
     }
 

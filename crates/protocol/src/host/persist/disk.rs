@@ -6,9 +6,9 @@ use std::time::Duration;
 use crate::Time;
 use crate::clock::ms;
 use crate::host::action::WriteId;
-use crate::transfer::{Activity, Flow};
+use crate::transfer::{Activity, Flow, Patience};
 
-/// A disk counts as hung when a write has waited this long without a byte moving. A slow disk is not hung.
+/// A disk counts as hung when a write has waited this long without a byte moving. One that proves slow gets longer.
 const HUNG: Duration = ms(5_000);
 /// It also does when a commit record has taken this long, whatever else moves. The job waits for a disk until then.
 pub const RECORD_STUCK: Duration = ms(8_000);
@@ -24,6 +24,27 @@ struct Unfinished {
     bytes: u64,
 }
 
+/// When some writes last moved or ended, and how long they may stand still.
+#[derive(Clone, Debug, Default)]
+struct Motion {
+    last_moved: Time,
+    patience: Patience,
+}
+
+impl Motion {
+    fn stands_still(&self, now: Time, since: Time) -> bool {
+        now.saturating_sub(since.max(self.last_moved)) > self.patience.limit(now, HUNG)
+    }
+
+    /// `since` is when the oldest of the writes began.
+    fn handle_moved(&mut self, at: Time, since: Option<Time>) {
+        if let Some(since) = since {
+            self.patience.handle_moved(at, at.saturating_sub(since.max(self.last_moved)), HUNG);
+        }
+        self.last_moved = self.last_moved.max(at);
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct DiskHealth {
     /// A write has failed, and no probe has succeeded since.
@@ -32,9 +53,9 @@ pub struct DiskHealth {
     writes: Vec<Unfinished>,
     /// The bytes of each segment that has such a write. One part keeps all of its segment's results in memory.
     segments: BTreeMap<u64, u64>,
-    /// When any write last moved or ended, and when one of a snapshot did.
-    last_moved: Time,
-    snapshot_last_moved: Time,
+    any_write: Motion,
+    snapshots: Motion,
+    record_patience: Patience,
     /// Since when a commit record, and a promise to a starting leader, have been being written.
     record_since: Option<Time>,
     promise_since: Option<Time>,
@@ -50,21 +71,29 @@ impl DiskHealth {
     }
 
     pub fn is_hung(&self, now: Time) -> bool {
-        let stands_still = |since: Time, moved: Time| now.saturating_sub(since.max(moved)) > HUNG;
-        let is_stuck = |since: Time| stands_still(since, self.last_moved) || now.saturating_sub(since) > RECORD_STUCK;
-        let oldest = |is_log: bool| self.writes.iter().find(|write| write.id.is_log() == is_log);
+        let longest = self.record_patience.limit(now, RECORD_STUCK);
+        let is_stuck = |since: Time| self.any_write.stands_still(now, since) || now.saturating_sub(since) > longest;
         // The log and the snapshots are written by different threads, and one may hang alone.
-        oldest(true).is_some_and(|write| stands_still(write.since, self.last_moved))
-            || oldest(false).is_some_and(|write| stands_still(write.since, self.snapshot_last_moved))
+        self.oldest_write(true).is_some_and(|since| self.any_write.stands_still(now, since))
+            || self.oldest_write(false).is_some_and(|since| self.snapshots.stands_still(now, since))
             || self.record_since.is_some_and(is_stuck)
             || self.promise_since.is_some_and(is_stuck)
     }
 
+    fn oldest_write(&self, is_log: bool) -> Option<Time> {
+        self.writes.iter().find(|write| write.id.is_log() == is_log).map(|write| write.since)
+    }
+
+    fn handle_moved(&mut self, at: Time) {
+        let oldest = [self.oldest_write(true), self.record_since, self.promise_since].into_iter().flatten().min();
+        self.any_write.handle_moved(at, oldest);
+    }
+
     pub fn handle_activity(&mut self, activity: &Activity) {
-        self.last_moved = self.last_moved.max(activity.last_moved(Flow::Disk));
+        self.handle_moved(activity.last_moved(Flow::Disk));
         // That flow also counts puts to the store.
         let snapshot = activity.last_moved(Flow::Snapshot).min(activity.last_moved(Flow::Disk));
-        self.snapshot_last_moved = self.snapshot_last_moved.max(snapshot);
+        self.snapshots.handle_moved(snapshot, self.oldest_write(false));
     }
 
     pub fn needs_probe(&self, now: Time) -> bool {
@@ -112,9 +141,9 @@ impl DiskHealth {
     }
 
     pub fn write_ended(&mut self, now: Time, id: WriteId, saved: bool) {
-        self.last_moved = now;
+        self.handle_moved(now);
         if !id.is_log() {
-            self.snapshot_last_moved = now;
+            self.snapshots.handle_moved(now, self.oldest_write(false));
         }
         if let Some(index) = self.writes.iter().position(|write| write.id == id) {
             self.writes.remove(index);
@@ -131,8 +160,12 @@ impl DiskHealth {
         self.record_since = Some(now);
     }
 
-    pub fn record_ended(&mut self, saved: bool) {
-        self.record_since = None;
+    pub fn record_ended(&mut self, now: Time, saved: bool) {
+        // It doesn't count as a move, since the log's thread may hang while records are written.
+        if let Some(took) = self.record_since.take().map(|since| now.saturating_sub(since)) {
+            self.any_write.patience.handle_moved(now, took, HUNG);
+            self.record_patience.handle_moved(now, took, RECORD_STUCK);
+        }
         self.has_failed |= !saved;
     }
 

@@ -40,7 +40,7 @@ impl EarlierCopies {
         let is_complete = match self.compared {
             Some((id, is_complete)) if id == commit.id => is_complete,
             _ => {
-                let is_earlier = |other: &HostId| other.disk == host.disk && *other != host;
+                let is_earlier = |other: &HostId| other.disk == host.disk && *other != host && !other.is_lost();
                 let mut named = commit.needed().filter(|piece| piece.replicas.iter().any(is_earlier));
                 named.all(|piece| self.found.contains(&piece.key))
             }

@@ -1,10 +1,10 @@
 //! The host's events that concern saving: the shell's answers about writes, copies, the disk and the store.
 
-use super::segments;
+use super::{lost_pieces, segments};
 use crate::commit::RecordId;
 use crate::host::{Host, WriteId};
 use crate::message::{CopyId, Sink, ToLeader};
-use crate::piece::ObjectName;
+use crate::piece::{ObjectName, PieceKey};
 use crate::transfer::{Failure, FailureKind, Moved};
 
 impl Host {
@@ -28,6 +28,9 @@ impl Host {
             }
             WriteId::Copy(id) => self.copying.handle_written(&mut self.cx, id, outcome.err().map(|it| it.message)),
             WriteId::Slice { snapshot, index } => {
+                if sink == Sink::Disk && outcome.is_err() {
+                    self.cx.lost_pieces.forget_slices(|key| (key.origin, key.index) == (snapshot, index));
+                }
                 if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
                     saving.handle_written(&mut self.cx, index, sink, outcome.err());
                 }
@@ -61,12 +64,22 @@ impl Host {
     }
 
     pub fn handle_record_saved(&mut self, id: RecordId, saved: bool) {
+        if self.cx.lost_pieces.must_compare(&self.cx.job.commit) {
+            lost_pieces::report(&mut self.cx);
+        }
         self.witness.handle_saved(&mut self.cx, id, saved);
         self.trim();
     }
 
     pub fn handle_store_checked(&mut self, probe: ObjectName, outcome: Result<(), String>) {
         self.cx.send(ToLeader::StoreChecked { probe, error: outcome.err() });
+    }
+
+    /// The disk held these pieces, and they have proved gone or corrupt.
+    pub fn handle_pieces_lost(&mut self, keys: Vec<PieceKey>) {
+        self.cx.lost_pieces.add(&keys);
+        self.cx.kept_reserve.take_if(|kept| keys.iter().any(|key| key.is_slice_of(&[kept.reserve.snapshot.id])));
+        lost_pieces::report(&mut self.cx);
     }
 
     pub fn handle_disk_probed(&mut self, works: bool) {

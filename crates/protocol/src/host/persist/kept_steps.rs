@@ -2,7 +2,7 @@
 //!
 //! | a kept step | is spared |
 //! | --- | --- |
-//! | of a job without a store | always |
+//! | of a job without a store, or that is leaving its store for none | always |
 //! | from before a change of the store, which may lack it | always |
 //! | any other, which the disk has only to repair the store | while it and the newer ones fit in the room for that |
 
@@ -14,7 +14,7 @@ use crate::saved::Manifest;
 pub fn spared(record: &CommitRecord, disk: DiskId, room: u64) -> impl Iterator<Item = u64> {
     let mut cached = 0u64;
     let mut is_spared = move |kept: &Manifest| {
-        if record.store.is_none() || kept.owner.generation != record.id.generation {
+        if record.store.is_none() || record.kept.are_moving_to_disks || kept.owner.generation != record.id.generation {
             return true;
         }
         let own_parts = kept.replicas.iter().filter(|hosts| hosts.iter().any(|host| host.disk == disk)).count();
@@ -48,6 +48,9 @@ mod tests {
         assert_eq!(spared(&record), [3, 2, 1]);
         record.store = Some("s3://store".into());
         assert_eq!(spared(&record), [3, 2]);
+        record.kept.are_moving_to_disks = true;
+        assert_eq!(spared(&record), [3, 2, 1]);
+        record.kept.are_moving_to_disks = false;
         record.id.generation = Generation(7);
         assert_eq!(spared(&record), [3, 2, 1]);
     }

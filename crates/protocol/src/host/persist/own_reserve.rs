@@ -220,7 +220,7 @@ impl Host {
             hashers: Vec::from_iter((proof == Proof::WorkersHash).then_some((serial, Duty::Whole))),
             hold: true,
             required: Sink::Disk,
-            from_held: None,
+            revision: 0,
         };
         let mut saving = Saving::handle_order(self.saving.take(), &mut self.cx, &self.workers, order);
         saving.is_own = true;

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::held_slices;
 use super::kept_slices::{self, KeptSnapshot};
 use crate::audit::Hashes;
 use crate::host::workers::Worker;
@@ -43,7 +42,7 @@ impl Saving {
         order: Order,
     ) -> Self {
         match present {
-            Some(mut saving) if saving.order.snapshot == order.snapshot => {
+            Some(mut saving) if saving.is(order.snapshot) && saving.order.revision == order.revision => {
                 for report in &saving.reports {
                     cx.send(ToLeader::Snapshot(order.snapshot, report.clone()));
                 }
@@ -76,13 +75,12 @@ impl Saving {
         }
         let able: Vec<Serial> = order.from.iter().copied().filter(is_able).collect();
         let can_write = order.required == Sink::Store || !cx.disk.is_hung(cx.now);
-        let held = held_slices::ordered(cx, &order).filter(|_| can_write);
         if can_write && !able.is_empty() {
             // Starting anywhere, so that it is not always the same workers that are kept from their compute.
             for (&slice, turn) in order.slices.iter().zip(snapshot as u16 as usize..) {
                 chores.entry(able[turn % able.len()]).or_insert_with(|| blank.clone()).copy.push(slice);
             }
-        } else if held.is_none() {
+        } else {
             refusals.push(SnapshotReport::NotCopied(order.slices.clone()));
         }
         let copiers = chores.iter().filter(|(_, chore)| !chore.copy.is_empty());
@@ -98,9 +96,6 @@ impl Saving {
         };
         chores.into_iter().for_each(|(serial, chore)| cx.tell(serial, ToWorker::SnapshotTask(chore)));
         refusals.into_iter().for_each(|report| saving.report(cx, report));
-        if let Some((copied, sources)) = held {
-            saving.save(cx, copied, sources);
-        }
         saving
     }
 
@@ -168,7 +163,6 @@ impl Saving {
             sources.push(Source::Slice { serial, place, len, hash: slice.checksum });
             place = place.saturating_add(len);
         }
-        held_slices::handle_copied(cx, &self.order, &copied, &mut sources);
         self.save(cx, copied, sources);
     }
 

@@ -8,12 +8,13 @@ use crate::Step;
 use crate::clock::ms;
 use crate::host::{Action, Host};
 
-/// How long a snapshot is kept for an export after the leader has last asked for that. It outlasts a takeover.
-const EXPORT_LASTS: Duration = ms(15_000);
+/// How long pieces are kept for an export or a learner after the leader has last asked for that. It outlasts a takeover.
+const HOLD_LASTS: Duration = ms(15_000);
 
 impl Host {
     pub(in crate::host) fn trim(&mut self) {
         let Some(before) = self.witness.releases_before(&self.cx.committed) else { return };
+        let before = self.held_from.map_or(before, |(held, _)| held.min(before));
         let mut spared = self.exported.as_ref().map(|(ids, _)| ids.clone()).unwrap_or_default();
         spared.extend(self.old_reserves());
         spared.extend(self.kept_steps(self.cx.disk.room_for_kept_steps()));
@@ -22,14 +23,29 @@ impl Host {
             self.trimmed = trim;
             self.cx.disk_snapshots.handle_trimmed(before);
             self.earlier_copies.handle_trimmed(before);
-            self.cx.out.push_back(Action::Trim { before, spared });
+            self.order_trim(before, spared);
         }
+    }
+
+    pub(in crate::host) fn release_older_state(&mut self) {
+        self.witness.release_older_state(&mut self.cx);
+        self.trim();
+    }
+
+    fn order_trim(&mut self, before: Step, spared: Vec<u64>) {
+        self.cx.lost_pieces.forget_slices(|key| key.step < before && !key.is_slice_of(&spared));
+        self.cx.out.push_back(Action::Trim { before, spared });
     }
 
     /// The ids of the kept snapshots that the disk spares. `room` is for those of which it is only a cache.
     fn kept_steps(&self, room: u64) -> BTreeSet<u64> {
         let records = [&*self.cx.job.commit, &*self.cx.committed].into_iter().chain(self.witness.newest());
         records.flat_map(|record| kept_steps::spared(record, self.cx.id().disk, room)).collect()
+    }
+
+    pub(in crate::host) fn hold_from(&mut self, step: Option<Step>) {
+        self.held_from = step.map(|step| (step, self.cx.now));
+        self.trim();
     }
 
     /// The ids of the reserves that are older than the job's snapshot, so that a trim might delete them.
@@ -45,20 +61,22 @@ impl Host {
         let committed = &self.cx.committed;
         let is_in_use = self.has_live_leader() && committed.id.generation == self.cx.job.commit.id.generation;
         let snapshot = committed.releases_before().and(committed.snapshot.as_ref());
-        snapshot.filter(|_| is_in_use).map(|snapshot| snapshot.step)
+        snapshot.filter(|_| is_in_use && !self.witness.keeps_older_state()).map(|snapshot| snapshot.step)
     }
 
     /// Deletes what an export no longer reads, and makes room on a failing disk before it is probed.
     pub(in crate::host) fn tend_disk(&mut self) {
         // Only a leader that goes on from our record shows that the older pieces can go, as in `needed_from`.
-        if self.exported.take_if(|(_, at)| self.cx.since(*at) >= EXPORT_LASTS).is_some() && self.has_live_leader() {
+        let has_export_ended = self.exported.take_if(|(_, at)| self.cx.since(*at) >= HOLD_LASTS).is_some();
+        let has_hold_ended = self.held_from.take_if(|(_, at)| self.cx.since(*at) >= HOLD_LASTS).is_some();
+        if (has_export_ended || has_hold_ended) && self.has_live_leader() {
             self.trim();
         }
         if self.cx.disk.needs_probe(self.cx.now) {
             if let Some(before) = self.needed_from() {
                 self.earlier_copies.handle_trimmed(before);
                 let spared = self.old_reserves().chain(self.kept_steps(0)).collect();
-                self.cx.out.push_back(Action::Trim { before, spared });
+                self.order_trim(before, spared);
             }
             self.cx.out.push_back(Action::ProbeDisk);
         }

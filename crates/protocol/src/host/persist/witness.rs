@@ -1,4 +1,7 @@
 //! The host as a witness: it keeps the newest commit record that it was told of, and refuses leaders that lack it.
+//!
+//! A host that was away while the job took a snapshot can't tell whether that one still exists. So it also keeps the record
+//! that it had, and deletes nothing, until the leader releases that older state.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,6 +31,8 @@ pub struct Witness {
     synced: Option<Arc<CommitRecord>>,
     /// The one that is being written.
     saving: Option<Arc<CommitRecord>>,
+    /// The record that it had before an absence, while its pieces may be all that is left.
+    older: Option<Arc<CommitRecord>>,
     /// The steps and origins of the disk's pieces if the agent started without a record, and the job that it was
     /// labelled with.
     pieces: BTreeSet<(Step, u64)>,
@@ -45,6 +50,7 @@ impl Witness {
             promised,
             synced_promise: promised,
             synced: disk.record.clone(),
+            older: disk.older_record,
             pieces: disk.pieces.iter().filter(|_| disk.record.is_none()).map(|key| (key.step, key.origin)).collect(),
             newest: disk.record,
             label: disk.label,
@@ -122,6 +128,33 @@ impl Witness {
         self.newest.as_ref().is_none_or(is_successor)
     }
 
+    /// Keeps the state that the disk has, if the host has missed the snapshot of the leader that it is about to follow.
+    pub fn keep_older_state(&mut self, cx: &mut Context) {
+        let is_replaced =
+            |old: &&Arc<CommitRecord>| old.snapshot.is_some() && old.snapshot_id() != cx.job.commit.snapshot_id();
+        if let Some(old) = self.newest.as_ref().filter(is_replaced)
+            && self.older.is_none()
+        {
+            self.older = Some(old.clone());
+            cx.out.push_back(Action::KeepOlderRecord(self.older.clone()));
+        }
+    }
+
+    pub fn keeps_older_state(&self) -> bool {
+        self.older.is_some()
+    }
+
+    pub fn release_older_state(&mut self, cx: &mut Context) {
+        if self.older.take().is_some() {
+            cx.out.push_back(Action::KeepOlderRecord(None));
+        }
+    }
+
+    /// The records that name the disk's pieces.
+    pub fn records(&self) -> impl Iterator<Item = &Arc<CommitRecord>> {
+        self.newest.iter().chain(&self.older)
+    }
+
     /// Takes the leader's newest record, and syncs it.
     pub fn follow(&mut self, cx: &mut Context) {
         let record = cx.job.commit.clone();
@@ -166,13 +199,14 @@ impl Witness {
     /// The step before which the disk's pieces may be deleted. It keeps what its own record needs too: should the
     /// authority lose the committed record, a starting leader may go on from that one.
     pub fn releases_before(&self, committed: &CommitRecord) -> Option<Step> {
-        Some(committed.releases_before()?.min(self.synced.as_ref()?.releases_before()?))
+        let before = committed.releases_before()?.min(self.synced.as_ref()?.releases_before()?);
+        (!self.keeps_older_state()).then_some(before)
     }
 
     /// A record that failed is saved again with the next one, or once the disk works.
     pub fn handle_saved(&mut self, cx: &mut Context, id: RecordId, saved: bool) {
         let record = self.saving.take().filter(|record| record.id == id);
-        cx.disk.record_ended(saved);
+        cx.disk.record_ended(cx.now, saved);
         if saved {
             self.synced = record;
             self.save(cx);

@@ -24,6 +24,7 @@ impl Worker {
             && self.reached == cx.job.agreed;
         let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached)
             || cx.committed.may_store_lack_snapshot_of(self.reached)
+            || cx.committed.has_left_store_after(self.reached)
             || self.awaits_listing(cx);
         has_ended
             && is_unsaved
@@ -247,7 +248,7 @@ impl Host {
             worker.end(cx, serial, Ending::Stopped);
         }
         let is_in_loop = worker.phase.rest().is_none() && worker.silence(cx.now).is_none();
-        worker.has_seen_job_run |= cx.job.can_step();
+        worker.has_seen_job_run |= cx.job.can_step() && !cx.job.closed;
         let end = missed_end::find(cx, worker.sent, worker.introduction.pace, worker.has_seen_job_run);
         let end = end.filter(|end| !end.is_deserted || !worker.awaits_another_run(cx));
         let is_idle = is_in_loop && worker.sent <= Some(worker.reached);

@@ -95,11 +95,14 @@ impl Host {
                 return;
             }
             ToAgent::Submitted => return attempt.iter_mut().for_each(|attempt| attempt.report(cx)),
-            ToAgent::Close { attempt: id, hashes, last, ends_loop, finish } => {
+            ToAgent::Close { attempt: id, hashes, last, ends_loop, skipped_previous, finish } => {
                 self.result_hashes.report(cx);
                 if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
                     if ends_loop {
                         attempt.handle_end_of_loop(seat);
+                    }
+                    if skipped_previous {
+                        attempt.handle_previous_skip(seat);
                     }
                     attempt.handle_close(cx, seat, hashes, last, finish, |serial| {
                         workers.get(&serial).is_some_and(Worker::is_leaving)
@@ -154,10 +157,8 @@ impl Host {
                 return;
             }
             ToAgent::HashedWhole { attempt, hashes } => {
-                if self.crew.0.len() > 1 && self.result_hashes.keep_whole_hash(cx, serial, attempt, hashes) {
-                    for other in self.crew.0.iter().filter(|other| **other != serial) {
-                        cx.tell(*other, ToWorker::HashedOnHost(attempt));
-                    }
+                if self.crew.0.len() > 1 {
+                    self.result_hashes.keep_whole_hash(cx, serial, attempt, hashes);
                 }
                 return;
             }

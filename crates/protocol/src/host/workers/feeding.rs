@@ -72,7 +72,7 @@ impl Worker {
     }
 
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
-        let AgreedStep { attempt, step, epoch, state_hash, format, non_finite, .. } = *commit;
+        let AgreedStep { attempt, step, epoch, state_hash, format, non_finite, undo, .. } = *commit;
         let took_part = std::mem::take(&mut self.offer).attempt() == Some(attempt);
         let saved = cx.job.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
         let is_member = cx.job.membership.contains(WorkerId { host: cx.id(), serial });
@@ -86,7 +86,10 @@ impl Worker {
         };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
-        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, format, non_finite, saved, hash_now, reports, rounds });
+        cx.tell(
+            serial,
+            ToWorker::Apply { attempt, step, epoch, format, non_finite, undo, saved, hash_now, reports, rounds },
+        );
         self.repeats = cx.job.repeats_of(WorkerId { host: cx.id(), serial });
         self.computed = took_part.then_some(attempt);
         self.opinion = if reports { Opinion::Asked(attempt) } else { Opinion::NotAsked };

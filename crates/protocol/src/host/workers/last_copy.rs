@@ -85,7 +85,8 @@ impl Worker {
     pub(in crate::host) fn has_state_that_the_disk_lacks(&self, cx: &Context) -> bool {
         let commit = &cx.job.commit;
         let has_state = self.sent.is_some() && commit.snapshot.is_some();
-        let lacks_a_piece = || commit.needed_replicas().any(|hosts| hosts.iter().all(|host| host.disk != cx.id().disk));
+        let lacks_a_piece =
+            || commit.needed_replicas().any(|hosts| !crate::piece::is_still_on_disk(hosts, cx.id().disk));
         commit.store.is_none() && has_state && !cx.job.has_ended() && lacks_a_piece()
     }
 

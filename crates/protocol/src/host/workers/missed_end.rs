@@ -21,6 +21,7 @@ pub const TIME_TO_END: Duration = STALL.saturating_add(ms(4_000));
 /// | --- | --- |
 /// | is deserted, and can take no step | has seen it run, and has the last state |
 /// | the same, without a store | lacks the last state, and has seen the job run or is on a host that last saw it at an earlier step |
+/// | is closed, and can take no step | has seen it run, and has the last state |
 /// | has finished without a store | lacks the last state |
 ///
 /// Any other worker of a deserted job may be one of those that start it again, so it waits for the others.
@@ -36,7 +37,7 @@ pub fn find(cx: &Context, sent: Option<Step>, pace: Pace, has_seen_job_run: bool
         true => job.commit.store.is_none() && (has_seen_job_run || has_host_missed_end),
         false => has_seen_job_run,
     };
-    let is_deserted = job.deserted && !job.can_step() && is_left_behind;
+    let is_deserted = (job.deserted || (job.closed && !lacks_state)) && !job.can_step() && is_left_behind;
     let is_over = job.stopped || job.cursor.is_exhausted(pace);
     let is_missed = is_deserted || (lacks_state && job.has_left_state_on_hosts());
     is_missed.then_some(JobEnd { last: job.agreed, is_over, is_deserted })

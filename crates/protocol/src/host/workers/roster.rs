@@ -134,6 +134,7 @@ impl Host {
         let away = members().filter(|(_, worker)| worker.is_away && !cx.job.can_step());
         Roster {
             timeout_of_leavers: leavers.map(|(_, worker)| worker.introduction.timeout).min(),
+            shortest_timeout: self.workers.values().map(|worker| worker.introduction.timeout).min(),
             away: away.map(|(serial, _)| *serial).collect(),
             replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
             failed_replay: self.failed_replays.last(),
@@ -159,7 +160,6 @@ impl Host {
                 .collect(),
             is_end_overdue: crew.iter().filter_map(|serial| self.workers.get(serial)).any(|it| it.is_end_overdue(cx)),
             has_notice: self.departure.has_notice(self.cx.now),
-            held_slices: cx.held_slices.clone().filter(|held| held.step < cx.job.agreed),
             going: crew
                 .iter()
                 .copied()

@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use self::choice::{Choice, Sample};
 use self::log_rate::LogRate;
+use super::Snapshots;
 use super::log::segments::{Intake, SegmentWriter, Written};
 use super::log::window::Bounds;
-use super::{Snapshots, kept};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
@@ -124,8 +124,7 @@ impl BySnapshot {
     }
 
     pub fn bounds(&self, cx: &Context, room: Option<u64>, step: &AgreedStep) -> Bounds {
-        let awaits_snapshot = self.is_chosen(cx) || kept::overtaken(cx).is_some();
-        if awaits_snapshot { Bounds::of_snapshots(room) } else { Bounds::of_log(room, step.bytes()) }
+        if self.is_chosen(cx) { Bounds::of_snapshots(room) } else { Bounds::of_log(room, step.bytes()) }
     }
 
     /// Every member's host has the results of this step.
@@ -241,8 +240,11 @@ impl BySnapshot {
         };
         // A takeover has already made the receipts late.
         let is_first_of_term = Some(cx.job.commit.step) <= cx.job.commit.lineage.current().kept;
+        // Joiners get a frozen state of a kept step only once that is committed.
+        let is_awaited_by_joiner =
+            snapshots.awaited_for_keeping(cx).is_some() && cx.fleet.heard(cx.now).any(|peer| peer.beat.lease.is_some());
         Facts {
-            is_awaited: is_first_of_term || log.is_awaited() || self.is_blocking(cx),
+            is_awaited: is_first_of_term || is_awaited_by_joiner || log.is_awaited() || self.is_blocking(cx),
             is_log_smaller: log.unsaved_bytes(cx.job.agreed) <= snapshots.state_bytes,
             snapshot,
             do_steps_run: cx.job.can_step() && cx.since(self.log_rate.last_agreed.max(self.unblocked)) < patience,

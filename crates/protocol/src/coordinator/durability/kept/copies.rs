@@ -2,8 +2,10 @@
 //!
 //! A part that has too few copies on hosts that stay is copied to one more, and the next commit record names that host.
 //! With a store the disks are only a cache, so on leaving it only those copies count that are made or checked for that.
+//! None is ordered until a commit record has told the hosts to stop trimming that cache.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::older;
@@ -12,17 +14,21 @@ use super::scrub::KeptScrub;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::piece_map::{Counting, PieceMap};
-use crate::coordinator::durability::replication::copies;
+use crate::coordinator::durability::replication::disk_copies::is_copying;
+use crate::coordinator::durability::replication::{copies, handover};
 use crate::coordinator::durability::store::change::PendingChange;
+use crate::departure::{KeepReason, Verdict};
 use crate::kept::KeptPart;
 use crate::message::{CopyError, CopyId};
 use crate::piece::{Location, Replicas, is_on_disk};
 use crate::saved::Manifest;
-use crate::{HostId, Step, Time};
+use crate::{DiskId, HostId, Step, Time};
 
 const REVIEW_EVERY: Duration = ms(250);
 /// The pause before a part whose copy has failed is tried again.
 const RETRY_AFTER: Duration = ms(2_000);
+/// A part counts as damaged once no host has been able to fetch it for this long.
+const UNFETCHABLE: Duration = ms(5_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct KeptCopies {
@@ -33,7 +39,10 @@ pub struct KeptCopies {
     failed: BTreeMap<Portion, Time>,
     /// The parts that the store lacks, and that a host has then failed to get from the disks too.
     unobtainable: BTreeSet<Portion>,
+    /// The parts that lack a copy, and whose holders have not supplied them: from the first such try to the last.
+    unfetched: BTreeMap<Portion, Range<Time>>,
     is_leaving_store: bool,
+    ended_since: Option<Time>,
     next_review: Time,
 }
 
@@ -62,10 +71,7 @@ impl KeptCopies {
         let commit = &cx.job.commit;
         let snapshots = match &commit.store {
             Some(_) if self.is_leaving_store => Vec::from_iter(commit.kept.iter()),
-            // When a job ends, all of its hosts say goodbye, and their disks are what is left of it.
-            None if !cx.job.has_ended() && !cx.job.is_over() && staying_hosts(cx).next().is_some() => {
-                older(commit).collect()
-            }
+            None if staying_hosts(cx).next().is_some() => older(commit).collect(),
             _ => Vec::new(),
         };
         if snapshots.is_empty() {
@@ -99,7 +105,25 @@ impl KeptCopies {
         self.orders.forget_silent(cx);
         self.failed.retain(|_, at| cx.since(*at) < RETRY_AFTER);
         self.placed.retain(|part, hosts| recorded(cx, *part).is_some_and(|it| is_leaving_store || it != hosts));
-        for part in self.lacking(cx, scrub) {
+        self.unfetched.retain(|part, _| recorded(cx, *part).is_some());
+        self.ended_since = handover::has_ended(cx).then(|| self.ended_since.unwrap_or(cx.now));
+        let is_too_early = if is_leaving_store {
+            !(cx.committed.kept.are_moving_to_disks && cx.job.commit.kept.are_moving_to_disks)
+        } else {
+            self.ended_since.is_some_and(|since| cx.since(since) < handover::LEAVING_TOGETHER)
+        };
+        if is_too_early {
+            if is_leaving_store {
+                // The end of an earlier move may have been recorded only now, and lets the hosts trim.
+                *self = Self { is_leaving_store, ..Self::default() };
+            }
+            return;
+        }
+        let lacking = self.lacking(cx, scrub);
+        if staying_hosts(cx).next().is_some() {
+            self.unfetched.retain(|part, _| lacking.contains(part));
+        }
+        for part in lacking {
             let has_room = if is_urgent { self.orders.has_room_for_urgent() } else { self.orders.has_room() };
             if has_room && !self.orders.is_open(part) && !self.failed.contains_key(&part) {
                 self.order(cx, part);
@@ -143,6 +167,11 @@ impl KeptCopies {
             return;
         };
         self.next_review = cx.now;
+        if matches!(error, Some(CopyError::Fetch(_))) {
+            self.unfetched.entry(part).or_insert(cx.now..cx.now).end = cx.now;
+        } else {
+            self.unfetched.remove(&part);
+        }
         if error.is_some() {
             self.failed.insert(part, cx.now);
             if slices(snapshot, part).any(|slice| scrub.has_fault(slice)) {
@@ -170,6 +199,29 @@ impl KeptCopies {
             .collect()
     }
 
+    /// Whether the kept steps are moving to the disks, if the next commit record is to change that.
+    pub fn unrecorded_move(&self, cx: &Context) -> Option<bool> {
+        let commit = &cx.job.commit;
+        let are_moving = self.is_leaving_store && commit.kept.iter().next().is_some();
+        (commit.store.is_some() && are_moving != commit.kept.are_moving_to_disks).then_some(are_moving)
+    }
+
+    /// The kept steps of a job without a store, of which the hosts that are here can't supply some part.
+    pub fn steps_out_of_reach(&self, cx: &Context) -> Vec<Step> {
+        if cx.committed.store.is_some() {
+            return Vec::new();
+        }
+        // The hosts of a job that is not running are expected to be away.
+        let pieces = (cx.job.can_step() && !cx.job.has_ended()).then(|| PieceMap::of(cx, Counting::Recent));
+        let is_damaged = |(part, writers): (Portion, &Replicas)| {
+            writers.iter().all(|host| host.is_lost())
+                || self.unfetched.get(&part).is_some_and(|tries| tries.end >= tries.start + UNFETCHABLE)
+        };
+        let is_out_of_reach =
+            |kept: &Manifest| pieces.as_ref().is_some_and(|it| !it.has_snapshot(kept)) || parts(kept).any(is_damaged);
+        older(&cx.committed).filter(|kept| is_out_of_reach(kept)).map(|kept| kept.step).collect()
+    }
+
     pub fn oldest_lacking(&self, cx: &Context, scrub: &KeptScrub) -> Option<Step> {
         Some(cx.job.commit.kept.with_id(self.lacking(cx, scrub).first()?.snapshot)?.step)
     }
@@ -185,20 +237,32 @@ impl KeptCopies {
         !self.lacking(cx, scrub).is_empty() || !self.unrecorded(cx).is_empty()
     }
 
-    /// Whether this departing host has a part that is still being handed over.
-    pub fn needs(&self, cx: &Context, scrub: &KeptScrub, host: HostId) -> bool {
-        let has_it = |part: &Portion| recorded(cx, *part).is_some_and(|it| is_on_disk(it, host.disk));
-        self.lacking(cx, scrub).iter().filter(|part| !self.failed.contains_key(part)).any(has_it)
+    /// What the kept steps need of each disk whose host departs from a fleet without a store.
+    ///
+    /// | the disk has a part that | verdict |
+    /// | --- | --- |
+    /// | is being given a further copy | hold |
+    /// | the record has on no staying host, but the next will | hold |
+    /// | the record has on no staying host | release: the disk must be kept |
+    pub fn judge(&self, cx: &Context, scrub: &KeptScrub, can_record: bool) -> BTreeMap<DiskId, Verdict> {
+        let mut verdicts = BTreeMap::new();
+        let lasting = PieceMap::of(cx, Counting::Lasting);
+        let lacking = BTreeSet::from_iter(self.lacking(cx, scrub));
+        let is_moving = cx.fleet.heard(cx.now).any(|peer| is_copying(cx, peer));
+        for (part, recorded) in older(&cx.job.commit).flat_map(|kept| parts(kept)) {
+            let writers = self.writers(part, recorded);
+            let is_last = !lasting.has_part(recorded);
+            let is_spreading = lacking.contains(&part) && !self.failed.contains_key(&part);
+            for host in recorded.iter().chain(&writers) {
+                if is_spreading || (is_last && can_record && lasting.has_part(&writers)) {
+                    verdicts.insert(host.disk, Verdict::Hold { why: KeepReason::LastCopy, is_moving });
+                } else if is_last {
+                    verdicts.entry(host.disk).or_insert(Verdict::Release(KeepReason::LastCopy));
+                }
+            }
+        }
+        verdicts
     }
-}
-
-/// The kept steps of a running job without a store, of which some part is on no host that is heard.
-pub fn steps_out_of_reach(cx: &Context) -> Vec<Step> {
-    if cx.committed.store.is_some() || !cx.job.can_step() || cx.job.has_ended() {
-        return Vec::new();
-    }
-    let pieces = PieceMap::of(cx, Counting::Recent);
-    older(&cx.committed).filter(|kept| !pieces.has_snapshot(kept)).map(|kept| kept.step).collect()
 }
 
 fn staying_hosts(cx: &Context) -> impl Iterator<Item = HostId> {

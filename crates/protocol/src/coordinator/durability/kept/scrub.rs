@@ -2,10 +2,11 @@
 //!
 //! | a slice | is found by | is sound again after |
 //! | --- | --- | --- |
-//! | is lost or cut short | every listing | a host has put it back, or a listing shows it |
-//! | is damaged, or gives errors while the store answers | slow reading | a host has put it back, or a later read passes |
+//! | is lost or cut short | every listing | a listing shows it |
+//! | is damaged, or gives errors while the store answers | slow reading | a host has put it back and a later listing shows it, or a read passes |
 //!
 //! A fault deletes nothing and holds up no step. `instep status` leaves that step out, with a warning.
+//! The ledger remembers the faults that a listing would not show.
 //! A job that had no store fills its new one in this way too, and `instep store` waits for that.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,8 +20,9 @@ use crate::coordinator::durability::piece_map::Counting;
 use crate::coordinator::durability::store::scrub_reads::PAUSE;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{CopyError, CopyId, Sink};
-use crate::piece::{Location, ObjectName};
-use crate::{HostId, Step, Time};
+use crate::piece::{Location, ObjectName, PieceKey};
+use crate::saved::Manifest;
+use crate::{DiskId, HostId, Step, Time};
 
 /// The pause before a slice that could not be put back is tried again.
 const RETRY_AFTER: Duration = ms(5_000);
@@ -28,18 +30,36 @@ const RETRY_AFTER: Duration = ms(5_000);
 const UNREADABLE: Duration = ms(8_000);
 /// A slice that no host could supply for this long holds up no `instep store`.
 const UNOBTAINABLE: Duration = ms(10_000);
+/// Nor does one of which the store has confirmed so many puts, and kept none whole.
+const MOST_VAIN_PUTS: u32 = 3;
+/// So many damaged slices of one step are remembered, which bounds the ledger's entry.
+const MOST_REMEMBERED: usize = 8;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Fault {
     /// A listing has shown it, and not a read.
     is_lost: bool,
     next_try: Time,
     /// Since when none of its holders is heard, or none has it.
     unobtainable_since: Option<Time>,
+    /// None of its holders was heard at the last try.
+    had_no_holder: bool,
+    /// When a host said that it had put the slice back, until a listing has shown whether the store kept all of it.
+    put_at: Option<Time>,
+    /// How many listings have shown that it did not.
+    vain_puts: u32,
+}
+
+impl Fault {
+    fn is_dropped_by_store(&self) -> bool {
+        self.vain_puts >= MOST_VAIN_PUTS
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct KeptScrub {
+    /// The operator's command since which vain puts are counted.
+    last_decision: Option<u64>,
     faults: BTreeMap<Portion, Fault>,
     /// The snapshots that the last listing was compared with.
     compared: BTreeSet<u64>,
@@ -59,7 +79,48 @@ fn location(record: &CommitRecord, slice: Portion) -> Option<Location> {
     record.kept.with_id(slice.snapshot)?.location(slice.index)
 }
 
+/// The slices of a snapshot that the ledger or the commit record remembers as damaged in the store.
+pub fn remembered_faults(cx: &Context, snapshot: &Manifest) -> Vec<Portion> {
+    let damaged = Vec::from_iter(cx.job.damaged.union(&cx.job.commit.damaged).filter(|it| it.id == snapshot.id));
+    if damaged.is_empty() || cx.job.commit.store.is_none() {
+        return Vec::new();
+    }
+    let slices = snapshot.locations().filter(|slice| damaged.contains(&&slice.object));
+    slices.map(|slice| Portion { snapshot: snapshot.id, index: slice.key.index }).collect()
+}
+
 impl KeptScrub {
+    pub fn new(cx: &Context) -> Self {
+        let mut scrub = Self::default();
+        older(&cx.job.commit).for_each(|kept| scrub.inherit(cx, kept));
+        scrub
+    }
+
+    /// Takes over the damage that an earlier leader found, or this one while the snapshot was the newest. It is read again.
+    pub fn inherit(&mut self, cx: &Context, kept: &Manifest) {
+        for slice in remembered_faults(cx, kept) {
+            self.faults.insert(slice, Fault::default());
+            self.suspects.insert(slice);
+        }
+    }
+
+    /// The objects with faults that a listing would not show.
+    pub fn to_remember(&self, cx: &Context) -> Vec<ObjectName> {
+        let hidden = Vec::from_iter(self.faults.iter().filter(|(_, fault)| !fault.is_lost).map(|(slice, _)| *slice));
+        let steps = hidden.chunk_by(|one, next| one.snapshot == next.snapshot);
+        let slices = steps.flat_map(|slices| slices.iter().take(MOST_REMEMBERED));
+        slices.filter_map(|slice| Some(location(&cx.job.commit, *slice)?.object)).collect()
+    }
+
+    /// The disks with a slice that the store may yet get from them. A step from before a move counts until it is listed.
+    pub fn needed_disks(&self, cx: &Context) -> BTreeSet<DiskId> {
+        let (commit, may_come) = (&cx.job.commit, self.may_any_come(cx));
+        let is_unseen =
+            |kept: &Manifest| kept.owner.generation != commit.id.generation && !self.compared.contains(&kept.id);
+        let awaited = older(commit).filter(|kept| is_unseen(kept) || (may_come && self.is_damaged(kept.id)));
+        awaited.flat_map(|kept| kept.replicas.iter().flatten()).map(|host| host.disk).collect()
+    }
+
     /// Whether the store is known to lack part of this snapshot.
     pub fn is_damaged(&self, snapshot: u64) -> bool {
         self.faults.range(Portion { snapshot, index: 0 }..=Portion { snapshot, index: u32::MAX }).next().is_some()
@@ -76,12 +137,28 @@ impl KeptScrub {
     /// Whether the store may yet get part of a step that this term has inherited.
     pub fn is_filling_store(&self, cx: &Context, fence: &CommitRecord) -> bool {
         let mut inherited = older(&cx.committed).filter(|kept| fence.kept.with_id(kept.id).is_some());
-        let may_come = |(slice, fault): (&Portion, &Fault)| {
-            let may_be_had = fault.unobtainable_since.is_none_or(|since| cx.since(since) < UNOBTAINABLE);
-            may_be_had || self.orders.is_open(*slice)
-        };
         cx.committed.store.is_some()
-            && (inherited.any(|kept| !self.compared.contains(&kept.id)) || self.faults.iter().any(may_come))
+            && (inherited.any(|kept| !self.compared.contains(&kept.id)) || self.may_any_come(cx))
+    }
+
+    fn may_any_come(&self, cx: &Context) -> bool {
+        self.faults.iter().filter(|(_, fault)| !fault.is_dropped_by_store()).any(|(slice, fault)| {
+            let may_be_had = fault.unobtainable_since.is_none_or(|since| cx.since(since) < UNOBTAINABLE);
+            let has_holder = |it: Location| Counting::Heard.hosts_with(cx, &it.replicas).next().is_some();
+            may_be_had
+                || self.orders.is_open(*slice)
+                || (fault.had_no_holder && location(&cx.committed, *slice).is_some_and(has_holder))
+        })
+    }
+
+    /// Whether the store confirms every put of some slice, and keeps none whole.
+    pub fn does_store_drop_puts(&self) -> bool {
+        self.faults.values().any(Fault::is_dropped_by_store)
+    }
+
+    /// Whether every order is answered, and only a listing is missing.
+    pub fn awaits_listing(&self) -> bool {
+        self.awaited().next().is_none() && self.faults.values().any(|fault| fault.put_at.is_some())
     }
 
     /// The hosts that are putting slices back.
@@ -94,20 +171,47 @@ impl KeptScrub {
         self.suspects.insert(slice);
     }
 
-    /// `before` was the committed record when the listing began.
-    pub fn handle_listed(&mut self, cx: &mut Context, before: &CommitRecord, sizes: &BTreeMap<ObjectName, u64>) {
+    /// A move has tried to copy this object, and `found` these pieces in it. The new store may have a damaged object of the same
+    /// name, which no listing would show, so the ledger remembers the fault.
+    pub fn handle_moved(&mut self, cx: &Context, object: ObjectName, found: &[PieceKey]) {
+        let mut slices = older(&cx.committed).filter(|kept| kept.id == object.id).flat_map(|kept| kept.locations());
+        if let Some(slice) = slices.find(|slice| slice.object == object && !found.contains(&slice.key)) {
+            self.faults.entry(Portion { snapshot: object.id, index: slice.key.index }).or_default().is_lost = false;
+        }
+    }
+
+    /// `before` was the committed record when the listing `began`.
+    pub fn handle_listed(
+        &mut self,
+        cx: &mut Context,
+        began: Time,
+        before: &CommitRecord,
+        sizes: &BTreeMap<ObjectName, u64>,
+    ) {
         let committed = cx.committed.clone();
         self.compared.clear();
         for kept in older(&committed).filter(|kept| before.kept.with_id(kept.id).is_some()) {
             self.compared.insert(kept.id);
             for location in kept.locations() {
                 let slice = Portion { snapshot: kept.id, index: location.key.index };
+                let was_put = self.faults.get(&slice).and_then(|it| it.put_at).is_some_and(|at| at < began);
                 if !location.is_listed(sizes) {
+                    if was_put && let Some(fault) = self.faults.get_mut(&slice) {
+                        (fault.put_at, fault.vain_puts) = (None, fault.vain_puts.saturating_add(1));
+                    }
                     self.report(cx, slice, true);
-                } else if self.faults.get(&slice).is_some_and(|fault| fault.is_lost) {
-                    self.faults.remove(&slice);
+                } else if was_put || self.faults.get(&slice).is_some_and(|it| it.is_lost && it.put_at.is_none()) {
+                    self.clear(cx, slice);
                 }
             }
+        }
+    }
+
+    /// A listing or a read has found this slice sound.
+    fn clear(&mut self, cx: &mut Context, slice: Portion) {
+        let was_put = self.faults.remove(&slice).is_some_and(|it| it.put_at.is_some() || self.orders.is_open(slice));
+        if let Some(kept) = cx.committed.kept.with_id(slice.snapshot).filter(|it| was_put && !self.is_damaged(it.id)) {
+            cx.note(format!("the hosts have put the kept step {} back in the store", kept.step));
         }
     }
 
@@ -116,19 +220,23 @@ impl KeptScrub {
         if !self.is_damaged(slice.snapshot) && !cx.decisions.is_about_store() {
             cx.note(format!("warning: the store lacks part of the kept step {step}; asking the hosts for it"));
         }
-        self.faults.entry(slice).or_insert(Fault { is_lost, next_try: cx.now, unobtainable_since: None });
+        self.faults.entry(slice).or_insert(Fault { is_lost, ..Fault::default() });
     }
 
-    /// `is_congested` says that the store has no bandwidth to spare.
-    pub fn handle_tick(&mut self, cx: &mut Context, url: &str, is_congested: bool) {
+    pub fn handle_tick(&mut self, cx: &mut Context, url: &str) {
         let ids = BTreeSet::from_iter(cx.committed.kept.ids());
         self.faults.retain(|slice, _| ids.contains(&slice.snapshot));
         self.suspects.retain(|slice| ids.contains(&slice.snapshot));
+        // The operator may have mended the store before repeating the command.
+        let decision = cx.decisions.current().map(|it| it.id);
+        if decision.is_some() && std::mem::replace(&mut self.last_decision, decision) != decision {
+            self.faults.values_mut().for_each(|fault| fault.vain_puts = 0);
+        }
         self.put_back(cx);
         if self.reading.is_some() || cx.now < self.next_read {
             return;
         }
-        let is_quiet = is_congested || cx.job.membership.is_empty();
+        let is_quiet = cx.job.membership.is_empty();
         let slice = self.suspects.first().copied().or_else(|| self.next_in_turn(cx).filter(|_| !is_quiet));
         if let Some((slice, location)) = slice.and_then(|slice| Some((slice, location(&cx.committed, slice)?))) {
             cx.call_store_once(url, StoreRequest::ReadObject(location.object));
@@ -162,7 +270,7 @@ impl KeptScrub {
         if let StoreAnswer::Pieces(found) = answer
             && found.contains(&location.key)
         {
-            self.faults.remove(&slice);
+            self.clear(cx, slice);
             self.next_read += ms(location.len / PAUSE.1);
         } else {
             if !matches!(answer, StoreAnswer::Pieces(_)) {
@@ -186,13 +294,14 @@ impl KeptScrub {
             if !self.orders.has_room() {
                 break;
             }
-            if cx.now < fault.next_try || self.orders.is_open(slice) {
+            if cx.now < fault.next_try || fault.put_at.is_some() || self.orders.is_open(slice) {
                 continue;
             }
             let Some(location) = location(&cx.committed, slice) else { continue };
             let sources = Vec::from_iter(Counting::Heard.hosts_with(cx, &location.replicas).map(|peer| peer.info().id));
             let able = cx.fleet.heard(cx.now).filter(|peer| peer.can_write(Sink::Store));
             let mut writers = Vec::from_iter(able.map(|peer| peer.info().id));
+            fault.had_no_holder = sources.is_empty();
             if sources.is_empty() {
                 fault.unobtainable_since.get_or_insert(cx.now);
             }
@@ -214,10 +323,9 @@ impl KeptScrub {
             fault.next_try = cx.now + RETRY_AFTER;
             let since = fault.unobtainable_since.unwrap_or(cx.now);
             fault.unobtainable_since = matches!(error, CopyError::Fetch(_)).then_some(since);
-        } else if self.faults.remove(&slice).is_some()
-            && let Some(kept) = cx.committed.kept.with_id(slice.snapshot).filter(|it| !self.is_damaged(it.id))
-        {
-            cx.note(format!("the hosts have put the kept step {} back in the store", kept.step));
+        } else if let Some(fault) = self.faults.get_mut(&slice) {
+            (fault.put_at, fault.unobtainable_since) = (Some(cx.now), None);
+            fault.next_try = cx.now + RETRY_AFTER / 5;
         }
         self.put_back(cx);
     }

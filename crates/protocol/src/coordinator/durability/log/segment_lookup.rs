@@ -8,20 +8,35 @@ use std::collections::BTreeMap;
 use crate::HostId;
 use crate::coordinator::durability::store::checks;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
-use crate::piece::ObjectName;
+use crate::piece::{ObjectName, PIECE_HEADER_BYTES};
+use crate::saved::Segment;
+
+/// A put that a host has reported as done.
+#[derive(Clone, Copy, Debug)]
+struct Put {
+    host: HostId,
+    /// Where the object's last piece ends. A store may confirm a put and keep only its beginning.
+    bytes: u64,
+}
 
 /// The objects that hosts have put, and that the leader has yet to find.
 #[derive(Clone, Debug, Default)]
 pub struct SegmentLookup {
-    /// Each with the host that put it.
-    unfound: BTreeMap<ObjectName, HostId>,
+    unfound: BTreeMap<ObjectName, Put>,
     /// The request that is under way. There is only one, however long the store is away.
     asked: Option<StoreRequest>,
 }
 
 impl SegmentLookup {
-    pub fn push(&mut self, objects: impl Iterator<Item = (ObjectName, HostId)>) {
-        self.unfound.extend(objects);
+    pub fn push(&mut self, segment: &Segment, puts: impl Iterator<Item = (u32, HostId)>) {
+        let mut sizes = BTreeMap::new();
+        for placed in segment.layout() {
+            sizes
+                .insert(placed.part, placed.offset.saturating_add(PIECE_HEADER_BYTES).saturating_add(placed.shard.len));
+        }
+        for (part, host) in puts {
+            self.unfound.insert(segment.object(part), Put { host, bytes: sizes.get(&part).copied().unwrap_or(0) });
+        }
     }
 
     pub fn has_found(&self, segment: u64) -> bool {
@@ -44,14 +59,16 @@ impl SegmentLookup {
         self.asked.as_ref() == Some(request)
     }
 
-    /// Returns the segments that must be saved again: those that lack a part, or all if the lookup gave only errors.
+    /// Returns the segments that must be saved again: those that lack a whole part, or all if the lookup gave only errors.
     pub fn handle_answer(&mut self, cx: &mut Context, answer: &StoreAnswer) -> Vec<u64> {
         let Some(StoreRequest::FindObjects(objects)) = self.asked.take() else { return Vec::new() };
         let mut incomplete = Vec::new();
         for object in objects {
-            let Some(host) = self.unfound.remove(&object) else { continue };
+            let Some(Put { host, bytes }) = self.unfound.remove(&object) else { continue };
             match answer {
-                StoreAnswer::Objects(found) if found.contains_key(&object) => continue,
+                StoreAnswer::Objects(found) if found.get(&object).is_some_and(|size| *size >= bytes) => continue,
+                // It is truncated, which is no sign that the host has another store.
+                StoreAnswer::Objects(found) if found.contains_key(&object) => {}
                 StoreAnswer::Failed(_) => {}
                 _ => checks::handle_missing_object(cx, host),
             }

@@ -296,7 +296,7 @@ impl SegmentWriter {
                 return;
             }
             let puts = writing.parts.iter().flat_map(|(part, writes)| writes.iter().map(|write| (*part, write.host)));
-            self.lookup.push(puts.map(|(part, host)| (writing.segment.object(part), host)));
+            self.lookup.push(&writing.segment, puts);
             let segment = Arc::new(std::mem::take(&mut writing.segment));
             if !writing.is_disturbed {
                 self.written.push(Written { segment: segment.clone(), took: cx.since(self.last_began) });

@@ -9,7 +9,7 @@
 //! | is a member or a spare | yes |
 //! | has a disk that is late | yes: it is waited for, unless enough others can take its share |
 //! | says that its disk fails or hangs | no, until it says otherwise |
-//! | is silent | no |
+//! | is silent | no, but see [`super::silent_hosts`] |
 //! | is no member, and can reach no host that has the pieces, although the leader can | no, until it reaches one |
 //! | is no member, and has completed no copy for 10 s | no, until it completes one. See [`crate::coordinator::shared::failed_copies`] |
 //! | is leaving a job that goes on | no |
@@ -24,7 +24,7 @@
 
 use std::time::Duration;
 
-use super::lone_disk;
+use super::{lone_disk, silent_hosts};
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::MEMBER_SILENT;
@@ -106,6 +106,7 @@ pub fn are_enough<'a>(copies: u32, synced: &[HostId], mut replica_hosts: impl It
 pub fn has_enough(cx: &Context, synced: &[HostId]) -> bool {
     let heard: Replicas = synced.iter().copied().filter(|host| counts(cx, *host)).collect();
     are_enough(cx.config.copies, &heard, replica_hosts(cx))
+        && !silent_hosts::are_too_few(cx, heard.len())
         && (is_on_several_disks(&heard) || lone_disk::is_enough(cx, heard[0].disk))
 }
 

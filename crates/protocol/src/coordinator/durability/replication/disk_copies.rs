@@ -39,6 +39,8 @@ pub struct DiskCopies {
     parts: BTreeMap<u32, Vec<PartCopy>>,
     failed: BTreeMap<HostId, Time>,
     times: CopyTimes,
+    /// How often orders have been given up as stalled. Each time doubles the limit, since every disk may be that slow.
+    stalls: u32,
     /// Where placing begins, so that the work is spread.
     start: u64,
     /// Departing hosts are sources, but their copies don't count, and they are given none.
@@ -58,7 +60,7 @@ impl DiskCopies {
     pub fn new(now: Time, parts: impl Iterator<Item = (u32, Replicas)>, start: u64) -> Self {
         let copy = |host| PartCopy { host, source: Source::Memory, ordered: now, synced: Some(now) };
         let parts = parts.map(|(part, hosts)| (part, hosts.into_iter().map(copy).collect())).collect();
-        Self { parts, failed: BTreeMap::new(), times: CopyTimes::default(), start, is_handover: false }
+        Self { parts, failed: BTreeMap::new(), times: CopyTimes::default(), stalls: 0, start, is_handover: false }
     }
 
     /// Makes these the copies of a handover, or ordinary ones.
@@ -109,11 +111,13 @@ impl DiskCopies {
 
     /// Takes the orders of a host that has moved no byte for [`STALL`] as failed, and prefers other hosts from then on.
     pub fn give_up_stalled(&mut self, cx: &mut Context) {
+        let limit = STALL.saturating_mul(2u32.saturating_pow(self.stalls));
         let has_stalled = |copy: &&PartCopy| {
             let idle = |peer: &Peer| cx.since(last_copied(peer).max(copy.ordered));
-            copy.synced.is_none() && cx.fleet.get(copy.host).is_some_and(|peer| idle(peer) >= STALL)
+            copy.synced.is_none() && cx.fleet.get(copy.host).is_some_and(|peer| idle(peer) >= limit)
         };
         let stalled = BTreeSet::from_iter(self.parts.values().flatten().filter(has_stalled).map(|copy| copy.host));
+        self.stalls += u32::from(!stalled.is_empty());
         for host in stalled {
             self.forget_orders(host);
             self.failed.insert(host, cx.now);

@@ -26,7 +26,7 @@ use crate::{HostId, Time};
 /// The pause after a slice could not be fetched.
 const AFTER_FAILURE: Duration = ms(1_000);
 /// When a job ends, its hosts usually all leave within this time, and nothing is copied. So does a host after its notice.
-const LEAVING_TOGETHER: Duration = ms(1_000);
+pub const LEAVING_TOGETHER: Duration = ms(1_000);
 
 /// Whether copying what the job has saved is the only way to protect it, and can work.
 pub fn is_possible(cx: &Context) -> bool {
@@ -55,7 +55,7 @@ fn is_last_copy_at_risk(cx: &Context) -> bool {
     last.any(|part| Counting::Departing.hosts_with(cx, part).any(is_delayed)) && has_all_sources(cx)
 }
 
-fn has_ended(cx: &Context) -> bool {
+pub fn has_ended(cx: &Context) -> bool {
     cx.job.has_ended() || cx.job.is_over()
 }
 

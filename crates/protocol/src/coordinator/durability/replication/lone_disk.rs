@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::copies::replica_hosts;
+use super::silent_hosts;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::coordinator::Context;
@@ -30,7 +31,7 @@ use crate::coordinator::shared::names::some_of;
 use crate::job_state::Body;
 use crate::message::ToHost;
 use crate::message::{Awaited, Holdup};
-use crate::piece::{is_on_disk, is_on_several_disks};
+use crate::piece::{is_on_several_disks, is_still_on_disk};
 use crate::reserve::Reserve;
 use crate::saved::Manifest;
 use crate::{DiskId, HostId, Step, Time};
@@ -40,17 +41,19 @@ const LONGEST_IN_MEMORY: Duration = ms(300_000);
 
 /// `has_saved` says that a snapshot is saved and proved, and waits for a commit record.
 pub fn handle_tick(cx: &mut Context, has_saved: bool) {
+    silent_hosts::handle_tick(cx);
     // A spare that is left alone stays a newcomer, since it can't complete a step. Its snapshot shows that it has the state.
     let has_state = || members::has_state(cx) || (has_saved && has_live_member(cx));
     let disk = only_replica_host(cx).map(|peer| peer.info().id.disk);
     let disk = disk.filter(|disk| cx.config.store.is_none() && !was_given_every_piece(cx, *disk) && has_state());
     cx.lone_disk.note_incomplete(cx.now, disk);
-    let commit = &cx.job.commit;
-    cx.fleet.retain_departed(|disk| commit.quorums.all().chain(cx.committed.quorums.all()).any(|it| it.contains(disk)));
+    let quorums = [&cx.job.commit.quorums, &cx.committed.quorums];
+    cx.fleet
+        .retain_departed(|disk| quorums.iter().flat_map(|it| it.all().chain([&it.silent])).any(|it| it.contains(disk)));
 }
 
 fn was_given_every_piece(cx: &Context, disk: DiskId) -> bool {
-    cx.job.commit.needed_replicas().all(|writers| is_on_disk(writers, disk))
+    cx.job.commit.needed_replicas().all(|writers| is_still_on_disk(writers, disk))
 }
 
 fn has_live_member(cx: &Context) -> bool {
@@ -142,7 +145,7 @@ pub fn has_two_copies(commit: &CommitRecord) -> bool {
 }
 
 /// Until the term's fence is committed, the ledger's record stands in for it.
-fn last_committed(cx: &Context) -> &CommitRecord {
+pub(super) fn last_committed(cx: &Context) -> &CommitRecord {
     if cx.committed.id == RecordId::default() { &cx.job.commit } else { &cx.committed }
 }
 
@@ -152,7 +155,8 @@ fn awaited_witnesses(cx: &Context, lone: DiskId) -> impl Iterator<Item = DiskId>
     // Before the fence is committed, any of its sets may be the last that has committed a record.
     let earlier = quorums.earlier.iter().filter(|_| cx.committed.id == RecordId::default()).flatten();
     let is_failing = |disk| heard_on(cx, disk).is_some_and(|peer| peer.beat.disk_failing);
-    let witnesses = quorums.witnesses.iter().chain(earlier).copied();
+    let witnesses =
+        quorums.witnesses.iter().chain(earlier).chain(quorums.silent.difference(&quorums.witnesses)).copied();
     witnesses.filter(move |disk| *disk != lone && !cx.fleet.has_departed(*disk) && !is_failing(*disk))
 }
 
@@ -165,24 +169,30 @@ fn only_replica_host(cx: &Context) -> Option<&Peer> {
     hosts.next().filter(|_| hosts.next().is_none())
 }
 
-/// The wait for a second host.
+/// The wait for a second host, or for one more while [most are silent](silent_hosts).
 pub struct Wait<'a> {
+    /// How many hosts can keep a copy, and the first of them.
+    hosts: usize,
     lone: &'a Peer,
     /// A witness that is heard, and can't fetch from the lone host.
     cut_off: Option<&'a Peer>,
 }
 
 impl<'a> Wait<'a> {
-    /// `None` unless exactly one host can keep a copy, and that is not enough.
+    /// `None` unless some hosts can keep a copy, and they are not enough.
     pub fn of(cx: &'a Context) -> Option<Self> {
+        let hosts = replica_hosts(cx).take(cx.lone_disk.fewest_disks()).count();
+        if silent_hosts::are_too_few(cx, hosts) {
+            return Some(Self { hosts, lone: replica_hosts(cx).next()?, cut_off: None });
+        }
         let lone = only_replica_host(cx).filter(|peer| !is_enough(cx, peer.info().id.disk))?;
         let cut_off = awaited_witnesses(cx, lone.info().id.disk).find_map(|disk| heard_on(cx, disk));
-        Some(Self { lone, cut_off })
+        Some(Self { hosts: 1, lone, cut_off })
     }
 
     /// Whether `instep recover` would end it. That command gives up only hosts that are away.
     pub fn is_for_absent_hosts(&self) -> bool {
-        self.cut_off.is_none()
+        self.hosts == 1 && self.cut_off.is_none()
     }
 
     pub fn holdup(&self, cx: &Context) -> Holdup {
@@ -194,6 +204,14 @@ impl<'a> Wait<'a> {
         let members = cx.job.membership.hosts.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
         if let Some(hosts) = some_of(members.filter(is_spared).map(|peer| peer.info().name.as_str())) {
             return Awaited::SignOfLife.said_as(format!("a sign of life from {hosts}"));
+        }
+        if self.hosts > 1 {
+            let (hosts, needed) = (self.hosts, cx.lone_disk.fewest_disks());
+            let longest = silent_hosts::LONGEST_SILENCE.as_secs();
+            return Awaited::SecondHost.said_as(format!(
+                "another host, to keep a copy: {needed} are needed, {hosts} can, and the others are silent. A new one will \
+                 do. After {longest} s of silence, the job goes on with fewer copies"
+            ));
         }
         let wait = format!("a second host, to keep a copy: only {} can, and a new one will do", self.lone.info().name);
         Awaited::SecondHost.said_as(match self.cut_off.map(|peer| &peer.info().name) {

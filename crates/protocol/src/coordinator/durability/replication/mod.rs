@@ -9,4 +9,5 @@ pub mod log_handover;
 pub mod lone_disk;
 pub mod placement;
 pub mod reserve_copies;
+pub mod silent_hosts;
 pub mod snapshot_copies;

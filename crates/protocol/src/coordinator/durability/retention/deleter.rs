@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::abandoned::abandoned_snapshots;
+use super::drafts::Drafts;
 use super::fallback::{Fallback, is_snapshot_synced};
-use super::objects::Retained;
+use super::objects::{Retained, is_dropped};
 use super::old_records::OldRecords;
 use super::reserve::Reserve;
 use super::wanted::{InStore, Wanted, probes};
-use super::{reserve, shortage};
+use super::{last_state, reserve, shortage};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, Witnesses};
 use crate::coordinator::shared::holds::Holds;
@@ -37,12 +38,15 @@ const MEASURE_WHILE_SHORT: Duration = ms(100);
 const MEASURE_IN_VAIN: Duration = ms(60_000);
 /// For how many listings an id is remembered after its last use. What lands later goes once its step is released.
 const LISTINGS_REMEMBERED: u32 = 16;
+/// Steps wait for a deletion that has lasted this long, and for so many snapshots. Otherwise the store would grow without bound.
+const FAR_BEHIND: (Duration, u32) = (ms(10_000), 3);
 
 #[derive(Clone, Debug)]
 pub struct Deleter {
     fallback: Fallback,
     records: OldRecords,
     reserve: Reserve,
+    drafts: Drafts,
     /// The sequence number of the newest record when the listing of records in progress began.
     listing_records: Option<u64>,
     next_record_listing: Time,
@@ -61,10 +65,14 @@ pub struct Deleter {
     checking: Option<BTreeSet<ObjectName>>,
     /// Objects that go once the deletion in progress has ended.
     queued: BTreeSet<ObjectName>,
+    /// When the deletion of objects in progress began, and how many snapshots have been committed since.
+    deleting: Option<(Time, u32)>,
     next_hold_listing: Time,
     /// `None` while a measurement is in progress.
     next_measurement: Option<Time>,
     has_snapshot: bool,
+    /// A snapshot has been committed since the listing of objects in progress began, so that listing may lack it.
+    is_listing_outdated: bool,
     was_short_of_room: bool,
     /// A failed deletion has been reported.
     has_warned: bool,
@@ -79,6 +87,8 @@ impl Deleter {
             fallback: Fallback::Unknown,
             records: OldRecords::new(fence.id.sequence, last_fence.saturating_add(1)..=adopted),
             reserve: Reserve::default(),
+            drafts: Drafts::default(),
+            deleting: None,
             keeps_unknown: false,
             listing_records: None,
             next_record_listing: cx.now,
@@ -92,6 +102,7 @@ impl Deleter {
             next_hold_listing: cx.now,
             next_measurement: Some(cx.now),
             has_snapshot: false,
+            is_listing_outdated: false,
             was_short_of_room: false,
             has_warned: false,
         }
@@ -122,6 +133,8 @@ impl Deleter {
         let is_new = before.snapshot_id() != committed.snapshot_id();
         let Some(snapshot) = committed.snapshot.as_ref().filter(|_| is_new) else { return };
         self.has_snapshot = true;
+        self.is_listing_outdated = cx.store_calls.is_pending(|request| *request == StoreRequest::ListObjects);
+        self.deleting.iter_mut().for_each(|(_, snapshots)| *snapshots += 1);
         cx.room.handle_committed(snapshot.bytes);
         let read = Holds::being_read(cx);
         let unheld = Holds::follow_log(cx, before);
@@ -139,6 +152,15 @@ impl Deleter {
         cx.room.handle_snapshot();
     }
 
+    /// Whether the kept steps that a lower `--keep-last` has dropped are being deleted.
+    pub fn is_deleting_dropped_steps(&self, cx: &Context) -> bool {
+        let is_dropped = |object: &ObjectName| is_dropped(&cx.committed, object);
+        let is_of_those =
+            |it: &StoreRequest| matches!(it, StoreRequest::Delete { objects, .. } if objects.iter().any(is_dropped));
+        let mut waiting = self.unchecked.iter().chain(self.checking.iter().flatten()).chain(&self.queued);
+        waiting.any(is_dropped) || cx.store_calls.is_pending(is_of_those)
+    }
+
     /// Deletes what only the last fallback has kept.
     fn set_fallback(&mut self, cx: &mut Context, fallback: Fallback) {
         if let Fallback::Previous { record, snapshots } = std::mem::replace(&mut self.fallback, fallback) {
@@ -149,6 +171,9 @@ impl Deleter {
     /// What else would end a shortage of room, as the end of a message.
     pub fn explain_shortage(&self, cx: &Context) -> &'static str {
         match self.fallback {
+            _ if cx.store_health.has_faults() && last_state::stay_in_store(cx) => {
+                ". The store lacks the newest snapshot, so older ones are kept. `instep recover` says what is left"
+            }
             // No loss is advised while bytes move, since they may end the wait.
             _ if self.keeps_unknown && is_any_transfer_moving(cx) => {
                 ". What earlier leaders left unfinished is kept until all of their last hosts are back. \
@@ -188,6 +213,7 @@ impl Deleter {
             self.let_go(cx, &committed, &replaced);
         }
         self.was_short_of_room = is_short;
+        self.drafts.handle_tick(cx, &url, is_short);
         if self.listing_records.is_none() && self.records.reading().is_empty() && cx.now >= self.next_record_listing {
             self.listing_records = Some(cx.job.commit.id.sequence);
             cx.call_store(&url, StoreRequest::ListRecords);
@@ -211,7 +237,9 @@ impl Deleter {
                 self.issued.retain(|_, listings| *listings < LISTINGS_REMEMBERED);
                 let retained = self.retained(cx, saving);
                 self.keeps_unknown = objects.keys().any(|object| retained.awaits_witnesses(object));
-                self.delete_unless_exported(cx, objects.keys().copied(), saving);
+                if std::mem::take(&mut self.is_listing_outdated) || !last_state::stay_after_listing(cx, objects) {
+                    self.delete_unless_exported(cx, objects.keys().copied(), saving);
+                }
             }
             (StoreRequest::FillReserve(bytes), answer) => self.reserve.handle_filled(*bytes, answer),
             (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.handle_records(cx, url, numbers),
@@ -271,6 +299,12 @@ impl Deleter {
 
     fn handle_old_record(&mut self, cx: &mut Context, url: &str, number: u64, answer: &StoreAnswer) {
         match answer {
+            // It may be the last to name a state that is left.
+            StoreAnswer::Record(record)
+                if record.snapshot_id() != cx.committed.snapshot_id() && last_state::stay_in_store(cx) =>
+            {
+                self.records.put_off(number)
+            }
             StoreAnswer::Record(record) => self.records.handle_read(number, record.job == cx.job.commit.job),
             StoreAnswer::Failed(_) => self.records.put_off(number),
             _ => self.records.handle_read(number, false),
@@ -322,13 +356,18 @@ impl Deleter {
         self.delete_queued(cx);
     }
 
+    /// Whether the store deletes so much more slowly than the job writes that steps must wait.
+    pub fn is_far_behind(&self, cx: &Context) -> bool {
+        let is_long = |(began, snapshots)| cx.since(began) >= FAR_BEHIND.0 && snapshots >= FAR_BEHIND.1;
+        self.deleting.is_some_and(is_long) && is_deleting_objects(cx)
+    }
+
     fn delete_queued(&mut self, cx: &mut Context) {
-        let is_of_objects =
-            |it: &StoreRequest| matches!(it, StoreRequest::Delete { objects, .. } if !objects.is_empty());
         if !self.queued.is_empty()
-            && !cx.store_calls.is_pending(is_of_objects)
+            && !is_deleting_objects(cx)
             && let Some(url) = cx.config.store.clone()
         {
+            self.deleting = Some((cx.now, 0));
             let objects = std::mem::take(&mut self.queued).into_iter().collect();
             cx.call_store(&url, StoreRequest::Delete { records: Vec::new(), objects });
         }
@@ -344,8 +383,11 @@ impl Deleter {
         }
     }
 
-    /// Has the host delete the snapshots in its last heartbeat that were given up.
+    /// Has the host delete the snapshots in its last heartbeat that were given up, and a state that it no longer has to keep.
     pub fn discard_abandoned(&self, cx: &mut Context, host: HostId, saving: &[u64]) {
+        if last_state::may_leave_disk(cx, host) {
+            cx.send(host, ToHost::ReleaseOlderState);
+        }
         let abandoned = abandoned_snapshots(cx, host, self.wanted(cx, saving));
         if !abandoned.is_empty() {
             cx.send(host, ToHost::DiscardSnapshots(abandoned));
@@ -361,6 +403,7 @@ impl Deleter {
             skipped: cx.holds.skipped(),
             is_short_of_room: shortage(cx).is_some() && !matches!(self.fallback, Fallback::Unknown),
             has_snapshot: self.has_snapshot,
+            keeps_older_states: last_state::stay_in_store(cx),
             has_all_witnesses: cx.room.are_witnesses_given_up() || self.fence_witnesses.is_subset(&following),
         }
     }
@@ -395,6 +438,10 @@ pub fn handle_refused(cx: &mut Context, call: u64) {
     if !objects.is_empty() && !cx.store_calls.is_pending(|request| matches!(request, StoreRequest::Delete { .. })) {
         cx.call_store(url, StoreRequest::Delete { records: Vec::new(), objects });
     }
+}
+
+fn is_deleting_objects(cx: &Context) -> bool {
+    cx.store_calls.is_pending(|it| matches!(it, StoreRequest::Delete { objects, .. } if !objects.is_empty()))
 }
 
 fn parts(segment: &Arc<Segment>) -> impl Iterator<Item = ObjectName> {

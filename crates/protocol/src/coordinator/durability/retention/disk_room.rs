@@ -49,6 +49,13 @@ pub fn room_for_log(cx: &Context) -> Option<u64> {
     Some(free.checked_sub(demand.snapshot)?.saturating_sub(reserve))
 }
 
+/// Whether a replaced snapshot may stay, and leave room for the next. The free space may not yet allow for the newest.
+pub fn can_spare_a_snapshot(cx: &Context) -> bool {
+    let demand = Demand::of(cx);
+    let log = demand.next_step.saturating_mul(RESERVED_STEPS + FEWEST_STEPS);
+    free_bytes(cx).is_none_or(|free| free >= demand.snapshot.saturating_mul(2).saturating_add(log))
+}
+
 /// The bytes of the agreed steps after `step`.
 pub fn logged_after(cx: &Context, step: Step) -> u64 {
     let recorded = cx.job.commit.log_since_snapshot().flat_map(|segment| &segment.steps);

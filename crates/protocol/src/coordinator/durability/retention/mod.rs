@@ -6,20 +6,25 @@
 //! | kept steps | as long as the commit record lists them | `kept.rs` at the top |
 //! | the fallback: the snapshot before the newest, and its log | until a host's disk or a later snapshot can take its place | `fallback.rs` |
 //! | held: an older snapshot and its log, for a learner or an export | while that makes progress, up to a bound, and while there is room | `holds.rs` |
-//! | anything else | not at all | `objects.rs`, `old_records.rs`; `abandoned.rs` for disks |
+//! | any older state | while the newest is not known to be whole | `last_state.rs` |
+//! | anything else | not at all | `objects.rs`, `old_records.rs`, `drafts.rs`; `abandoned.rs` for disks |
 //!
-//! A hold never puts a snapshot off. So what is needed doesn't depend on holds, and a place that has become full gets back
+//! A hold puts a snapshot off only in `second_tries.rs`, where steps wait too. So what is needed doesn't depend on holds, and a place that has become full gets back
 //! to where it would be without them by deleting alone. `room.rs` says when room is short, and when steps wait for it,
 //! and `disk_room.rs` says that for a job without a store.
 //! Whether a learner makes progress is known to its host, in `host/learning/catch_up.rs`. `reserve.rs` keeps room for fences.
 
 mod abandoned;
 mod deleter;
+pub mod disk_holds;
 pub mod disk_room;
+mod drafts;
 mod fallback;
+mod last_state;
 mod objects;
 mod old_records;
 mod reserve;
+pub mod second_tries;
 mod wanted;
 
 use std::collections::BTreeSet;
@@ -37,7 +42,10 @@ use crate::saved::Manifest;
 /// The step from which everything is kept, once `manifest` is the snapshot.
 pub fn keep_from(cx: &Context, manifest: &Manifest) -> Step {
     let held = if shortage(cx).is_some() { BTreeSet::new() } else { Holds::steps(cx) };
-    cx.holds.keep_from(&cx.job.commit, manifest, &held, &Holds::being_read(cx))
+    let from = cx.holds.keep_from(&cx.job.commit, manifest, &held, &Holds::being_read(cx));
+    // Disks are trimmed by step, so the step of slack keeps a whole snapshot if the last one is of that step.
+    let keeps_last = cx.job.commit.snapshot.as_ref().is_some_and(|last| last.step >= from);
+    if keeps_last && held.is_empty() && !disk_room::can_spare_a_snapshot(cx) { manifest.step } else { from }
 }
 
 /// An export has asked for its hold. Disks are trimmed by step, so without a store the hosts are told what to spare.
@@ -55,9 +63,14 @@ pub fn needs_snapshot(cx: &Context) -> bool {
     frees_log && (shortage(cx).is_some_and(Shortage::may_fit_snapshot) || disk_room::is_half_used(cx))
 }
 
+/// Whether steps wait, since another would take the room for the snapshot that frees the log.
+pub fn is_only_room_for_snapshot(cx: &Context) -> bool {
+    matches!(shortage(cx), Some(Shortage::Reserved { fits_snapshot: true, .. }))
+}
+
 /// Whether another step may be saved.
 pub fn has_room_for_step(cx: &Context) -> bool {
-    match shortage(cx) {
+    match shortage_for_steps(cx) {
         None => true,
         // Only a write can show that there is room again. More than one step would add to the room that is needed.
         Some(Shortage::Full) => cx.job.pending.is_empty(),
@@ -85,9 +98,17 @@ pub fn describe_accepted_loss(cx: &Context) -> &'static str {
 
 /// What the job waits for, if room is short.
 pub fn holdup(cx: &Context) -> Option<String> {
-    shortage(cx).map(|shortage| shortage.describe(Demand::of(cx)))
+    let learner = "a joiner to catch up, since the store has no room for both its state and further steps";
+    shortage(cx)
+        .map(|shortage| shortage.describe(Demand::of(cx)))
+        .or_else(|| shortage_for_steps(cx).map(|_| learner.into()))
 }
 
+/// The shortage that is to be ended by a snapshot and by dropping the holds.
 fn shortage(cx: &Context) -> Option<Shortage> {
+    shortage_for_steps(cx).filter(|_| !cx.room.is_learner_awaited() || cx.room.is_full(cx.now))
+}
+
+fn shortage_for_steps(cx: &Context) -> Option<Shortage> {
     cx.room.shortage(cx.now, || Demand::of(cx))
 }

@@ -21,6 +21,8 @@ pub struct Retained<'a> {
     pub is_short_of_room: bool,
     /// This term has committed a snapshot.
     pub has_snapshot: bool,
+    /// See `last_state.rs`.
+    pub keeps_older_states: bool,
     /// Every witness of this term's fence follows us, so none has a later record that the store has lost.
     pub has_all_witnesses: bool,
 }
@@ -44,8 +46,9 @@ impl Retained<'_> {
     pub fn lets_go(&self, object: &ObjectName) -> bool {
         match self.class(object) {
             Class::Foreign | Class::Needed => false,
+            Class::Held | Class::Released | Class::Unknown if self.keeps_older_states => false,
             Class::Held => self.is_short_of_room,
-            Class::Released => self.has_snapshot || self.is_short_of_room,
+            Class::Released => is_dropped(self.committed, object) || self.has_snapshot || self.is_short_of_room,
             Class::Abandoned => true,
             Class::Unknown => self.is_short_of_room && self.has_all_witnesses,
         }
@@ -80,6 +83,11 @@ impl Retained<'_> {
             Class::Unknown
         }
     }
+}
+
+/// Whether it is no newer than a kept step that the operator has had dropped.
+pub fn is_dropped(committed: &CommitRecord, object: &ObjectName) -> bool {
+    Some(object.step) <= committed.kept.newest_dropped
 }
 
 /// Whether it is of an agreed step that this term began with, and has not committed yet. The leader before may have
@@ -154,6 +162,7 @@ mod tests {
                     issued: [NEEDED, HELD, ISSUED].into(),
                     skipped: BTreeSet::new(),
                     has_snapshot: column == 1,
+                    keeps_older_states: false,
                     is_short_of_room: column >= 2,
                     has_all_witnesses: column != 2,
                 };

@@ -1,10 +1,12 @@
 //! When a snapshot is taken, and what follows when one is given up.
 //!
 //! `sources` chooses the workers, `taking` sees one snapshot through, and `slices` keeps track of its slices.
-//! Whether it counts is decided in [`self::proof`]. `recopying` says when the last one is copied again in its place.
+//! Whether it counts is decided in [`self::proof`]. `recopying` says when the last one is copied again in its place,
+//! and `resuming` when one goes on from the last try.
 
 pub mod proof;
 mod recopying;
+mod resuming;
 mod slices;
 mod sources;
 mod taking;
@@ -15,14 +17,14 @@ use std::time::Duration;
 
 use self::proof::Comparison;
 pub use self::proof::ReportedHashes;
+use self::resuming::Interrupted;
 use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
-use super::kept::held::HeldCopy;
 use super::piece_map::{Counting, lacks_a_piece};
 use super::replication::copies::Protection;
 use super::replication::lone_disk;
 use super::retention::disk_room;
-use super::{by_snapshot, kept, retention};
+use super::{kept, retention};
 use crate::audit::{Finding, time_to_hash};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
@@ -31,7 +33,7 @@ use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::job_state::Body;
 use crate::message::{SnapshotReport, ToHost};
-use crate::saved::{AgreedStep, Manifest};
+use crate::saved::Manifest;
 use crate::transfer::{FetchFailure, STALL};
 use crate::{HostId, Step, Time, WorkerId};
 
@@ -63,6 +65,8 @@ fn usual_log_bytes(state_bytes: u64, step_bytes: u64) -> u64 {
 #[derive(Clone, Debug, Default)]
 pub struct Snapshots {
     taking: Option<Taking>,
+    /// The last try at a kept step's snapshot, until the next begins.
+    interrupted: Option<Interrupted>,
     /// The job's present snapshot, while it is being given further copies in place of a new one.
     recopying: Option<Arc<Manifest>>,
     /// Without a store, the bytes of further steps that fitted on the disks beside `taking` when it was begun.
@@ -99,8 +103,8 @@ pub struct Snapshots {
     pub missing: Option<(String, Time)>,
     /// The step of the last snapshot that was saved after such a report.
     saved_for_learner: Option<Step>,
-    /// The last step that has had to wait for the snapshot of a kept step.
-    awaited_kept: Option<Step>,
+    /// The last kept step whose snapshot the next step has had to wait for, and since when.
+    awaited_kept: Option<(Step, Time)>,
 }
 
 impl Snapshots {
@@ -135,6 +139,11 @@ impl Snapshots {
     /// The id in the names of the objects that are being written.
     pub fn taking_id(&self) -> Option<u64> {
         self.taking.as_ref().map(|taking| taking.manifest.id)
+    }
+
+    /// The same, or the id of the objects that the next try will keep.
+    pub fn unfinished_id(&self) -> Option<u64> {
+        self.taking_id().or(self.interrupted.as_ref().map(|it| it.manifest.id))
     }
 
     /// Whether the snapshot that is being taken may still need this host.
@@ -256,51 +265,28 @@ impl Snapshots {
         }
     }
 
-    /// Returns whether the `next` step must wait for the snapshot of a kept step. If so, this sees to that.
-    /// `is_last` says that its members take no further step.
-    pub fn await_kept(&mut self, cx: &mut Context, next: &AgreedStep, is_last: bool) -> bool {
-        // It would need a snapshot or a commit at once, and could have neither.
-        let must_follow = is_last || kept::policy(cx).wants(next.step) || next.finishes.commit;
-        let must_wait = if kept::is_owed(cx) {
-            must_follow || !self.may_be_overtaken(cx)
-        } else {
-            must_follow && kept::overtaken(cx).is_some()
-        };
-        if !must_wait {
+    /// Returns whether the next step must wait for the snapshot of a kept step. If so, this sees to that.
+    pub fn await_kept(&mut self, cx: &mut Context) -> bool {
+        if !kept::is_owed(cx) {
             return false;
         }
-        self.awaited_kept = Some(next.step);
+        self.awaited_kept.take_if(|(step, _)| *step != cx.job.agreed);
+        self.awaited_kept.get_or_insert((cx.job.agreed, cx.now));
         if cx.job.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.job.agreed) {
             self.order_from_members(cx);
         }
         true
     }
 
-    /// This needs a store or one machine, since the rules for copies between disks know nothing of held slices.
-    fn may_be_overtaken(&self, cx: &Context) -> bool {
-        let newest = self.taking.as_ref().filter(|taking| taking.manifest.step == cx.job.agreed);
-        let is_in_doubt = self.is_withheld || self.is_contested || self.is_unconfirmed();
-        let has_place = cx.config.store.is_some() || cx.config.embedded;
-        has_place
-            && by_snapshot::is_possible(cx)
-            && !is_in_doubt
-            && newest.is_some_and(|taking| taking.can_outlast_its_step(cx))
-    }
-
     /// The kept step whose snapshot the next step waits for.
     pub fn awaited_for_keeping(&self, cx: &Context) -> Option<Step> {
-        let owed = kept::is_owed(cx).then_some(cx.job.agreed).or_else(|| kept::overtaken(cx));
-        owed.filter(|_| self.awaited_kept == Some(cx.job.agreed.next()))
+        self.wait_for_keeping(cx).map(|_| cx.job.agreed)
     }
 
-    /// Has an overtaken step written again, if its snapshot was given up or was an earlier leader's.
-    pub fn order_overtaken(&mut self, cx: &mut Context) {
-        if let Some(step) = kept::overtaken(cx).filter(|_| self.may_order(cx) && !is_checking_stores(cx))
-            && let Some(held) = HeldCopy::find(cx, step, |peer| peer.can_write(cx.sink()))
-        {
-            (self.began, self.room_for_log) = (cx.now, self.present_room(cx));
-            self.taking = Some(Taking::begin_from_held(cx, step, &held));
-        }
+    /// How long the next step has waited for that, if it does.
+    pub fn wait_for_keeping(&self, cx: &Context) -> Option<Duration> {
+        let (step, since) = self.awaited_kept?;
+        (step == cx.job.agreed && kept::is_owed(cx)).then(|| cx.since(since))
     }
 
     /// Called when the membership changes between steps. If every member is new, they save the snapshot that their
@@ -373,22 +359,23 @@ impl Snapshots {
     fn order(&mut self, cx: &mut Context, comparison: Comparison) {
         if self.may_order(cx)
             && !is_checking_stores(cx)
-            && let Some(sources) = Sources::choose(cx, comparison)
+            && let Some(mut sources) = Sources::choose(cx, comparison)
         {
+            if self.interrupted.is_some() {
+                sources.add_newcomers(cx);
+            }
             self.begin(cx, sources);
         }
     }
 
-    /// Begins a snapshot in place of any other, but for that of an overtaken step.
+    /// Begins a snapshot in place of any other.
     fn begin(&mut self, cx: &mut Context, sources: Sources) {
-        if kept::overtaken(cx).is_some() {
-            return;
-        }
         self.cancel(cx);
         // A loop that has no step to compute gains nothing by going on.
         let hold = self.holds_loop || sources.comparison == Comparison::Whole;
         (self.began, self.room_for_log) = (cx.now, self.present_room(cx));
-        self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold));
+        let earlier = self.interrupted.take().filter(|it| it.is_resumable(cx) && it.manifest.step == sources.step);
+        self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold, earlier));
         (self.was_unprovable, self.must_find_drift) = (false, false);
     }
 
@@ -445,6 +432,13 @@ impl Snapshots {
         if is_held_back && (is_unproved || outcome == Err(Failure::Unanswered)) {
             self.has_ended_flushes = true;
             cx.send_to_all(ToHost::SnapshotFailed { is_unproved });
+        }
+        if matches!(outcome, Err(Failure::Other(_) | Failure::Unanswered)) {
+            self.interrupted = taking.interrupted().filter(|it| it.is_resumable(cx));
+            // A snapshot that gets on with every try is not failing.
+            if self.interrupted.as_ref().is_some_and(|it| it.slices.has_ended_a_put()) {
+                self.failures = 0;
+            }
         }
         let why = match outcome {
             Ok(()) => return,
@@ -556,6 +550,7 @@ impl Snapshots {
         (self.ended, self.failures, self.unanswered) = (cx.now, 0, 0);
         (self.last_failure, self.missing, self.gathering) = (None, None, None);
         self.has_ended_flushes = false;
+        self.interrupted.take_if(|it| !it.is_resumable(cx));
     }
 
     /// What the last snapshot's hashes have shown about the workers.

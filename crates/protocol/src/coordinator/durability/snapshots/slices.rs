@@ -14,11 +14,16 @@ use crate::local::SliceHashes;
 use crate::message::Sink;
 use crate::piece::Replicas;
 
+/// A paced snapshot runs one put at first, and one more for every so many that have ended. So a loss costs a small part of its work.
+const PUTS_TO_WIDEN: usize = 4;
+
 /// How far one host has got with a slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Copy {
     Awaited,
     InMemory,
+    /// It had the slice in an earlier try, which put that in the store. Its disk may still have it.
+    Released,
     /// Reported only without a store.
     OnDisk,
     Failed,
@@ -62,6 +67,14 @@ impl Slice {
         matches!(self.put, Some(Put::Found(_)))
     }
 
+    /// The host that has put it in the store.
+    fn written_by(&self) -> Option<HostId> {
+        match self.put? {
+            Put::Written(writer) | Put::Sought(writer) | Put::Found(writer) => Some(writer),
+            Put::Unassigned | Put::Running(_) => None,
+        }
+    }
+
     fn holders_with(&self, wanted: Copy) -> impl Iterator<Item = HostId> {
         self.holders.iter().filter(move |(_, copy)| *copy == wanted).map(|(host, _)| *host)
     }
@@ -78,6 +91,10 @@ pub struct Slices {
     sink: Sink,
     /// Two holders have copied different bytes for one slice.
     do_copies_differ: bool,
+    /// How many puts of this try have succeeded.
+    ended_puts: usize,
+    /// See [`PUTS_TO_WIDEN`].
+    is_paced: bool,
 }
 
 impl Slices {
@@ -94,6 +111,43 @@ impl Slices {
             parts: placed.len(),
             sink,
             do_copies_differ: false,
+            ended_puts: 0,
+            is_paced: false,
+        }
+    }
+
+    /// Takes over what an `earlier` try at the same snapshot has put in the store. The leader looks for that again.
+    pub fn resume(&mut self, earlier: &Self) {
+        let count = self.count();
+        for (slice, old) in self.slices.iter_mut().zip(&earlier.slices) {
+            let Some(writer) = old.written_by() else {
+                slice.object = old.object.saturating_add(count);
+                continue;
+            };
+            let holders = old.holders_with(Copy::InMemory).chain(old.holders_with(Copy::Released));
+            let holders = holders.map(|host| (host, Copy::Released)).collect();
+            *slice = Slice { holders, put: Some(Put::Written(writer)), ..*old };
+        }
+    }
+
+    pub fn is_any_written(&self) -> bool {
+        self.slices.iter().any(|slice| slice.written_by().is_some())
+    }
+
+    /// Whether the try after this one is to be paced.
+    pub fn calls_for_pacing(&self) -> bool {
+        self.is_paced || !self.has_ended_a_put()
+    }
+
+    pub fn has_ended_a_put(&self) -> bool {
+        self.ended_puts > 0
+    }
+
+    /// Leaves every put to [`Self::assign`], which orders few at once.
+    pub fn pace(&mut self) {
+        self.is_paced = true;
+        for slice in self.slices.iter_mut().filter(|slice| matches!(slice.put, Some(Put::Running(_)))) {
+            slice.put = Some(Put::Unassigned);
         }
     }
 
@@ -101,9 +155,10 @@ impl Slices {
         self.slices.len() as u32
     }
 
-    /// The slices that a host holds.
-    pub fn held_by(&self, host: HostId) -> Vec<u32> {
-        (0..).zip(&self.slices).filter(|(_, slice)| slice.copy_of(host).is_some()).map(|(index, _)| index).collect()
+    /// The slices that a host has yet to copy.
+    pub fn awaited_from(&self, host: HostId) -> Vec<u32> {
+        let awaited = (0..).zip(&self.slices).filter(|(_, slice)| slice.copy_of(host) == Some(Copy::Awaited));
+        awaited.map(|(index, _)| index).collect()
     }
 
     /// Whether a host has copied some slice, and has not reported it on its disk.
@@ -137,6 +192,7 @@ impl Slices {
             None => slice.change_copy(host, Copy::InMemory, if is_saved { Copy::OnDisk } else { Copy::Failed }),
             Some(Put::Running(writer)) if writer == host && slice.hashes.is_some() => {
                 slice.put = Some(if is_saved { Put::Written(host) } else { Put::Unassigned });
+                self.ended_puts += usize::from(is_saved);
                 true
             }
             Some(_) => false,
@@ -178,8 +234,7 @@ impl Slices {
 
     /// Whether half of the slices have reached the store.
     pub fn is_half_written(&self) -> bool {
-        let is_written = |slice: &&Slice| matches!(slice.put, Some(Put::Written(_) | Put::Sought(_) | Put::Found(_)));
-        2 * self.slices.iter().filter(is_written).count() >= self.slices.len()
+        2 * self.slices.iter().filter_map(Slice::written_by).count() >= self.slices.len()
     }
 
     /// Takes back the first puts that are still running, where a holder that has ended all of its own `can_put`. Returns
@@ -214,6 +269,9 @@ impl Slices {
         let count = self.count();
         let mut puts: BTreeMap<HostId, Vec<u32>> = BTreeMap::new();
         for slice in self.slices.iter_mut().filter(|slice| slice.put == Some(Put::Unassigned)) {
+            if self.is_paced && load.values().sum::<usize>() > self.ended_puts / PUTS_TO_WIDEN {
+                break;
+            }
             let mut able = Vec::from_iter(slice.holders_with(Copy::InMemory));
             able.retain(|host| !lost.contains(host) && can_put(*host));
             // Among equals they take turns, in case one of them always fails.
@@ -243,15 +301,6 @@ impl Slices {
         Some(holders(index).collect())
     }
 
-    /// Whether each part is in the memory of so many hosts that count.
-    pub fn are_held_by(&self, hosts: usize, counts: impl Fn(HostId) -> bool) -> bool {
-        (0..self.parts).all(|first| {
-            let has_it =
-                |host| self.part(first).all(|it| matches!(it.copy_of(host), Some(Copy::InMemory | Copy::OnDisk)));
-            self.slices[first].holders.iter().filter(|(host, _)| counts(*host) && has_it(*host)).count() >= hosts
-        })
-    }
-
     /// The slices that have the same holders as slice `first`.
     fn part(&self, first: usize) -> impl Iterator<Item = &Slice> {
         self.slices.iter().skip(first).step_by(self.parts)
@@ -277,11 +326,21 @@ impl Slices {
         if self.do_copies_differ { Copied::Differently } else { sum.map_or(Copied::Partly, Copied::Wholly) }
     }
 
+    /// One host for each disk that may have a slice of this part. Each try had other holders, so none need have all of it.
+    fn holders_of_all_tries(&self, first: usize) -> Replicas {
+        let holders =
+            self.part(first).flat_map(|it| it.holders_with(Copy::Released).chain(it.holders_with(Copy::InMemory)));
+        BTreeMap::from_iter(holders.map(|host| (host.disk, host))).into_values().collect()
+    }
+
     /// Where the slices are, once every one is saved.
     pub fn saved(&self, lost: &Lost) -> Option<Saved> {
         // With a store, the disks are a cache that may or may not have a slice.
         let kept = if self.sink == Sink::Disk { Copy::OnDisk } else { Copy::InMemory };
         let keepers = |first: usize| -> Replicas {
+            if self.part(first).any(|slice| slice.holders_with(Copy::Released).next().is_some()) {
+                return self.holders_of_all_tries(first);
+            }
             let holders = self.slices[first].holders_with(kept);
             holders.filter(|host| self.part(first).all(|slice| slice.copy_of(*host) == Some(kept))).collect()
         };

@@ -48,6 +48,13 @@ impl Sources {
         Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison, old_state: None })
     }
 
+    /// Has newcomers copy beside the veterans, of which few may be left.
+    pub fn add_newcomers(&mut self, cx: &Context) {
+        if self.copiers == able_members(cx, true, false) {
+            self.copiers = able_members(cx, false, false);
+        }
+    }
+
     /// Only these members, if a host of theirs can save.
     pub fn of_leavers(cx: &Context, leavers: &BTreeSet<WorkerId>) -> Option<Self> {
         let mut copiers = members(cx);
@@ -162,13 +169,14 @@ pub fn is_gone(cx: &Context, host: HostId) -> bool {
     }
 }
 
-/// Whether the job has a snapshot, but none of its newest step, or only one that its store lacks.
+/// Whether the job has a snapshot, but none of its newest step, or only one that its present place lacks.
 ///
 /// One that the store has lost counts only without members. After their loops, their state may no longer be the job's.
 pub fn lacks_newest(cx: &Context) -> bool {
     let (commit, newest) = (&cx.job.commit, cx.job.agreed);
     commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < newest)
         || (commit.may_store_lack_snapshot_of(newest) && cx.store_health.has_faults())
+        || commit.has_left_store_after(newest)
         || (cx.store_health.has_faults() && !hears_a_member(cx))
 }
 
@@ -191,19 +199,21 @@ fn hashers(cx: &Context, step: Step, comparison: Comparison) -> BTreeMap<WorkerI
 
 /// The members that a snapshot is copied from: veterans on hosts that can save, or else the next best.
 pub fn members(cx: &Context) -> Copiers {
-    let job = &cx.job;
-    let choose = |veterans_only: bool, even_shunned: bool| -> Vec<_> {
-        let is_able = |peer: &Peer| {
-            peer.can_write(cx.sink()) && !is_gone(cx, peer.info().id) && (even_shunned || cx.now >= peer.shunned_until)
-        };
-        let trusted = |worker: &WorkerId| (!veterans_only || !job.newcomers.contains(worker)) && !is_spent(cx, *worker);
-        let able = job.membership.hosts.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(is_able));
-        able.map(|crew| (crew.host.clone(), Vec::from_iter(crew.workers().filter(trusted).map(|worker| worker.serial))))
-            .filter(|(_, workers)| !workers.is_empty())
-            .collect()
-    };
     let choices = [(true, false), (false, false), (false, true)].into_iter();
-    choices.map(|(veterans, shunned)| choose(veterans, shunned)).find(|hosts| !hosts.is_empty()).unwrap_or_default()
+    let mut choices = choices.map(|(veterans, shunned)| able_members(cx, veterans, shunned));
+    choices.find(|hosts| !hosts.is_empty()).unwrap_or_default()
+}
+
+fn able_members(cx: &Context, veterans_only: bool, even_shunned: bool) -> Copiers {
+    let job = &cx.job;
+    let is_able = |peer: &Peer| {
+        peer.can_write(cx.sink()) && !is_gone(cx, peer.info().id) && (even_shunned || cx.now >= peer.shunned_until)
+    };
+    let trusted = |worker: &WorkerId| (!veterans_only || !job.newcomers.contains(worker)) && !is_spent(cx, *worker);
+    let able = job.membership.hosts.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(is_able));
+    able.map(|crew| (crew.host.clone(), Vec::from_iter(crew.workers().filter(trusted).map(|worker| worker.serial))))
+        .filter(|(_, workers)| !workers.is_empty())
+        .collect()
 }
 
 /// Whether this member must drop its state, and won't load another since it has left its loop.

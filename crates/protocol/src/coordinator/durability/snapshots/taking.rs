@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use super::proof::ReportedHashes;
 use super::proof::{Comparison, Copied, Proof, Verdict};
+use super::resuming::{Interrupted, PACED_SLICES};
 use super::slices::{Lost, Saved, Slices};
 use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
-use crate::coordinator::durability::kept::held::HeldCopy;
 use crate::coordinator::durability::replication::placement::Ring;
 use crate::coordinator::shared::members::is_leaving;
 use crate::coordinator::{Context, StoreRequest};
@@ -20,7 +20,7 @@ use crate::message::{Order, Sink, SnapshotReport, ToHost};
 use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
 use crate::saved::{MOST_PARTS, Manifest, slice_count, slice_range};
 use crate::transfer::{STALL, is_straggler};
-use crate::{HostId, Step, Time, WorkerId};
+use crate::{HostId, Time, WorkerId};
 
 /// The pause after a put has failed, before any slice is given to another writer.
 const RETRY_AFTER: Duration = ms(200);
@@ -67,8 +67,8 @@ pub struct Taking {
     pub is_unconfirmed: bool,
     /// Its bytes had the hash of the step's result when it was last looked at.
     is_proved: bool,
-    /// The hosts knew that its step is to be kept, so they hold its slices until that is done.
-    is_held: bool,
+    /// See [`Order::revision`].
+    revision: u32,
     /// Each host's order, without its puts.
     orders: BTreeMap<HostId, Order>,
     /// The hosts that are to be sent theirs.
@@ -102,22 +102,41 @@ pub struct WriteFailure {
 
 impl Taking {
     /// Sends the orders. With `hold`, the user's loop waits until the slices are copied.
-    pub fn begin(cx: &mut Context, sources: Sources, state_bytes: u64, hold: bool) -> Self {
+    pub fn begin(
+        cx: &mut Context,
+        sources: Sources,
+        state_bytes: u64,
+        hold: bool,
+        earlier: Option<Interrupted>,
+    ) -> Self {
         let Sources { step, copiers, hashers, comparison, old_state } = sources;
         let (random, required) = (cx.random(), cx.sink());
-        let id = Manifest::new_id(cx.job.commit.id.generation, random);
         let mut ring = Ring::new(copiers.iter().map(|(host, _)| host), random);
-        let count = slice_count(state_bytes, ring.len() as u64);
+        let is_paced = earlier.as_ref().is_some_and(|it| it.slices.calls_for_pacing());
+        let earlier = earlier.filter(|it| it.slices.is_any_written());
+        let (id, count, revision) = match &earlier {
+            Some(earlier) => (earlier.manifest.id, earlier.slices.count(), earlier.revision + 1),
+            None => {
+                let shares = (ring.len() as u64).max(if is_paced { PACED_SLICES } else { 1 });
+                (Manifest::new_id(cx.job.commit.id.generation, random), slice_count(state_bytes, shares), 0)
+            }
+        };
         // A slice that is bound for a store needs a second holder, or the loss of its writer would cost the snapshot.
         let holders = if required == Sink::Store { cx.config.copies.max(2) } else { cx.config.copies };
         let placed: Vec<Replicas> = (0..count.min(MOST_PARTS)).map(|_| ring.place(holders)).collect();
-        let slices = Slices::new(count, &placed, required);
+        let mut slices = Slices::new(count, &placed, required);
+        if let Some(earlier) = &earlier {
+            slices.resume(&earlier.slices);
+        }
+        if is_paced {
+            slices.pace();
+        }
 
         let owner = cx.job.commit.owner();
-        let blank = Order { owner, snapshot: id, step, count, hold, required, ..Order::default() };
+        let blank = Order { owner, snapshot: id, step, revision, count, hold, required, ..Order::default() };
         let mut orders: BTreeMap<HostId, Order> = BTreeMap::new();
         for (host, from) in copiers {
-            orders.insert(host.id, Order { slices: slices.held_by(host.id), from, ..blank.clone() });
+            orders.insert(host.id, Order { slices: slices.awaited_from(host.id), from, ..blank.clone() });
         }
         for (worker, duty) in &hashers {
             orders.entry(worker.host).or_insert_with(|| blank.clone()).hashers.push((worker.serial, *duty));
@@ -125,41 +144,19 @@ impl Taking {
 
         let manifest = match &old_state {
             Some(old_state) => old_state.begin_manifest(&cx.job, id),
-            None => Manifest::begin(&cx.job, id, step),
+            None => earlier.map_or_else(|| Manifest::begin(&cx.job, id, step), |it| it.manifest),
         };
         let remembered_hash = old_state
             .filter(|_| cx.job.commit.snapshot.is_some())
             .and_then(|it| it.hash.or(cx.job.hash_of_result(it.step, it.attempt)));
         let proof = Proof::new(comparison, hashers.into_keys());
-        Self { remembered_hash, ..Self::order(cx, manifest, orders, slices, proof) }
-    }
-
-    /// Sends the orders for a snapshot of an overtaken step. No worker takes part, since the next step has its hash.
-    pub fn begin_from_held(cx: &mut Context, step: Step, held: &HeldCopy) -> Self {
-        let id = Manifest::new_id(cx.job.commit.id.generation, cx.random());
-        let (owner, required, from_held) = (cx.job.commit.owner(), cx.sink(), Some(held.snapshot));
-        let blank = Order { owner, snapshot: id, step, count: held.count, from_held, required, ..Order::default() };
-        let slices = Slices::new(held.count, &held.placed, required);
-        let hosts = BTreeSet::from_iter(held.placed.iter().flatten().copied());
-        let orders = hosts.into_iter().map(|host| (host, Order { slices: slices.held_by(host), ..blank.clone() }));
-        let (manifest, orders) = (Manifest::begin(&cx.job, id, step), orders.collect());
-        Self::order(cx, manifest, orders, slices, Proof::new(Comparison::Shares, []))
-    }
-
-    fn order(
-        cx: &mut Context,
-        manifest: Manifest,
-        orders: BTreeMap<HostId, Order>,
-        slices: Slices,
-        proof: Proof,
-    ) -> Self {
         let mut taking = Self {
-            is_held: cx.job.commit.kept.policy.wants(manifest.step),
             manifest,
-            remembered_hash: None,
+            remembered_hash,
             saved: None,
             is_proved: false,
             is_unconfirmed: false,
+            revision,
             unsent: orders.keys().copied().collect(),
             orders,
             slices,
@@ -191,18 +188,15 @@ impl Taking {
         }
     }
 
+    /// What the next try can go on from. Slices in a store that refuses writes may take the room that the log needs.
+    pub fn interrupted(&self) -> Option<Interrupted> {
+        let (manifest, slices) = (self.manifest.clone(), self.slices.clone());
+        self.write_failure.is_none().then_some(Interrupted { manifest, slices, revision: self.revision })
+    }
+
     /// Whether no worker has passed, and the loops of all may have had the state borrowed.
     pub fn may_all_have_borrowed(&self, finding: &Finding) -> bool {
         self.proof.may_all_have_borrowed(finding)
-    }
-
-    /// Whether it could be saved without the workers' states, also after the loss of the leader and of one of several hosts.
-    pub fn can_outlast_its_step(&self, cx: &Context) -> bool {
-        let stays = |host| !is_gone(cx, host) && cx.fleet.get(host).is_some_and(|peer| !peer.is_departing());
-        self.is_held
-            && self.is_proved
-            && self.slices.awaited().all(|host| is_gone(cx, host))
-            && self.slices.are_held_by(cx.job.membership.hosts.len().clamp(1, 2), stays)
     }
 
     pub fn is_being_written_by(&self, host: HostId) -> bool {
@@ -467,6 +461,7 @@ fn can_write(cx: &Context, host: HostId) -> bool {
 mod tests {
     use super::*;
     use crate::AttemptId;
+    use crate::Step;
     use crate::commit::CommitRecord;
     use crate::coordinator::{Config, Coordinator};
     use crate::cursor::Cursor;
@@ -487,7 +482,7 @@ mod tests {
             comparison: Comparison::Whole,
             old_state: None,
         };
-        let second = Taking::begin(&mut cx, sources, 1, true).manifest;
+        let second = Taking::begin(&mut cx, sources, 1, true, None).manifest;
         assert_eq!((second.attempt, second.cursor), (attempt, cursor));
     }
 }

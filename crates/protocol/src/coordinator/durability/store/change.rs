@@ -7,21 +7,25 @@
 //! | from | to | the closing record waits until |
 //! | --- | --- | --- |
 //! | a store | a store | the leader has copied every object that the newest record needs, and has then found no other job in the new store |
+//! | a store that lacks objects, and is not soon mended | a store | the same for those that it has, and the next row's condition too |
 //! | a store | none | the hosts have copied those objects to their disks, with as many copies as a job without a store needs |
 //! | none | a store | nothing more: the disks keep what they have |
 //!
-//! In the last two rows the new term commits no step until the members have saved a snapshot in the new place. That is
+//! In the last three rows the new term commits no step until the members have saved a snapshot in the new place. That is
 //! the ordinary repair, as after a lost store. A store that is itself lost is left by recovery, not here.
 
 use std::time::Duration;
 
 use super::copy::{DiskCopier, ObjectCopier};
+use super::gathering::Gathering;
 use super::scan::StoreScan;
 use crate::Step;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, StoreChange, store_name};
+use crate::coordinator::durability::replication::handover;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreRequest};
+use crate::loss::Forecast;
 use crate::message::{Answer, Decision, DecisionKind};
 
 /// How long agreed steps get to be committed in the old place. The operator may be leaving it because they can't be.
@@ -31,6 +35,7 @@ const DRAINING: Duration = ms(5_000);
 enum Stage {
     /// The new store is tested, and must hold no other job. Steps go on.
     Testing(StoreScan),
+    Gathering(Gathering),
     /// Steps go on while those that were kept at first are copied. Later ones wait for the next stage, so that this ends.
     CopyingKeptToStore(ObjectCopier),
     CopyingKeptToDisks {
@@ -39,7 +44,9 @@ enum Stage {
     CopyingToStore {
         copier: ObjectCopier,
         /// A second test, begun once the store has our objects. Of two jobs that copy at once, one at least sees the other.
-        retest: Option<StoreScan>,
+        retest: Option<Box<StoreScan>>,
+        /// The old store lacks objects, and has not been mended. So the hosts' disks carry the job over.
+        through_disks: Option<Box<DiskCopier>>,
     },
     CopyingToDisks(DiskCopier),
     NothingToCopy,
@@ -48,10 +55,17 @@ enum Stage {
 }
 
 impl Stage {
+    fn copying_to_disks(cx: &Context) -> Self {
+        match cx.job.commit.kept.iter().next() {
+            Some(_) => Self::CopyingKeptToDisks { up_to: cx.job.commit.step },
+            None => Self::CopyingToDisks(DiskCopier::default()),
+        }
+    }
+
     fn copying_to_store(cx: &mut Context, mut copier: ObjectCopier) -> Self {
         copier.copy_kept_steps(cx);
         if copier.is_queue_empty() {
-            Self::CopyingToStore { copier, retest: None }
+            Self::CopyingToStore { copier, retest: None, through_disks: None }
         } else {
             Self::CopyingKeptToStore(copier)
         }
@@ -79,26 +93,29 @@ impl PendingChange {
         }
         let stage = match &url {
             Some(url) => Stage::Testing(StoreScan::begin(cx, url, true)),
-            None if cx.job.commit.kept.iter().next().is_some() => {
-                Stage::CopyingKeptToDisks { up_to: cx.job.commit.step }
-            }
-            None => Stage::CopyingToDisks(DiskCopier::default()),
+            None if handover::has_ended(cx) => Stage::Gathering(Gathering::default()),
+            None => Stage::copying_to_disks(cx),
         };
         Some(Self { decision: id, url, stage })
     }
 
     pub fn pauses_steps(&self) -> bool {
-        !matches!(self.stage, Stage::Testing(_) | Stage::CopyingKeptToStore(_) | Stage::CopyingKeptToDisks { .. })
+        !matches!(
+            self.stage,
+            Stage::Testing(_) | Stage::Gathering(_) | Stage::CopyingKeptToStore(_) | Stage::CopyingKeptToDisks { .. }
+        )
     }
 
     /// What it is waiting for.
     pub fn describe(&self, cx: &Context) -> String {
         match &self.stage {
             Stage::Testing(_) => "the new store, to be tested".into(),
+            Stage::Gathering(_) => Gathering::describe(cx),
             Stage::CopyingKeptToStore(_) | Stage::CopyingKeptToDisks { .. } => "the kept steps, to be copied".into(),
-            Stage::CopyingToStore { copier, .. } if copier.is_complete(cx) => {
+            Stage::CopyingToStore { copier, through_disks, .. } if is_copied(cx, copier, through_disks) => {
                 "the new store, to be tested again".into()
             }
+            Stage::CopyingToStore { through_disks: Some(copier), .. } => copier.describe(cx),
             Stage::CopyingToStore { copier, .. } => copier.describe(cx),
             Stage::CopyingToDisks(copier) if copier.is_complete(cx) => {
                 "the last steps, to be saved on the disks".into()
@@ -126,7 +143,11 @@ impl PendingChange {
     }
 
     pub fn disk_copier(&mut self) -> Option<&mut DiskCopier> {
-        if let Stage::CopyingToDisks(copier) = &mut self.stage { Some(copier) } else { None }
+        match &mut self.stage {
+            Stage::CopyingToDisks(copier) => Some(copier),
+            Stage::CopyingToStore { through_disks, .. } => through_disks.as_deref_mut(),
+            _ => None,
+        }
     }
 
     /// Returns the change for as long as it goes on. `oldest_uncopied` is a kept step that the disks have yet to get.
@@ -151,18 +172,31 @@ impl PendingChange {
                     return None;
                 }
             },
+            Stage::Gathering(gathering) => match gathering.poll(cx) {
+                None => {}
+                Some(Ok(())) => self.stage = Stage::copying_to_disks(cx),
+                Some(Err(why)) => {
+                    cx.decisions.conclude(self.decision, Answer::Refused(why));
+                    return None;
+                }
+            },
             Stage::CopyingKeptToStore(copier) => self.stage = Stage::copying_to_store(cx, std::mem::take(copier)),
             Stage::CopyingKeptToDisks { up_to } if oldest_uncopied.is_some_and(|step| step <= *up_to) => {}
             Stage::CopyingKeptToDisks { .. } => self.stage = Stage::CopyingToDisks(DiskCopier::default()),
-            Stage::CopyingToStore { copier, retest } => {
+            Stage::CopyingToStore { copier, retest, through_disks } => {
                 if let Some(Err(why)) = retest.as_ref().and_then(|scan| judge(cx, scan)) {
                     cx.decisions.conclude(self.decision, Answer::Refused(why));
                     self.url.iter().for_each(|url| cx.store_calls.abandon_store(url));
                     return None;
                 }
                 copier.advance(cx);
-                if retest.is_none() && copier.is_complete(cx) {
-                    *retest = self.url.as_deref().map(|url| StoreScan::begin(cx, url, true));
+                if copier.is_stuck(cx) {
+                    through_disks.get_or_insert_default().advance(cx);
+                } else {
+                    *through_disks = None;
+                }
+                if retest.is_none() && is_copied(cx, copier, through_disks) {
+                    *retest = self.url.as_deref().map(|url| Box::new(StoreScan::begin(cx, url, true)));
                 }
             }
             Stage::CopyingToDisks(copier) => copier.advance(cx),
@@ -174,11 +208,14 @@ impl PendingChange {
     /// The closing record, if it may follow the newest record. `lag` is the age of the oldest step that is only agreed.
     pub fn closing_update(&self, cx: &Context, lag: Duration) -> Option<CommitUpdate> {
         let has_everything = match &self.stage {
-            Stage::Testing(_) | Stage::CopyingKeptToStore(_) | Stage::CopyingKeptToDisks { .. } | Stage::Closing => {
-                false
-            }
-            Stage::CopyingToStore { copier, retest } => {
-                copier.is_complete(cx) && retest.as_ref().is_some_and(|scan| judge(cx, scan) == Some(Ok(())))
+            Stage::Testing(_)
+            | Stage::Gathering(_)
+            | Stage::CopyingKeptToStore(_)
+            | Stage::CopyingKeptToDisks { .. }
+            | Stage::Closing => false,
+            Stage::CopyingToStore { copier, retest, through_disks } => {
+                is_copied(cx, copier, through_disks)
+                    && retest.as_ref().is_some_and(|scan| judge(cx, scan) == Some(Ok(())))
             }
             Stage::CopyingToDisks(copier) => copier.is_complete(cx),
             Stage::NothingToCopy => true,
@@ -193,16 +230,27 @@ impl PendingChange {
     }
 
     /// Once a job has left its store for none, nothing could bring back the kept steps that are `uncopied`. So the `closing`
-    /// record gives them up if the operator has accepted a loss, and otherwise the change is refused.
+    /// record gives them up if the operator has accepted their loss, and otherwise the change is refused.
     pub fn leave_behind(&self, cx: &mut Context, closing: CommitUpdate, uncopied: Vec<Step>) -> Option<CommitUpdate> {
-        let is_accepted = cx.decisions.current().filter(|it| it.id == self.decision)?.accept_data_loss;
-        if uncopied.is_empty() || is_accepted {
-            return Some(CommitUpdate { missed_steps: uncopied, ..closing });
+        let decision = cx.decisions.current().filter(|it| it.id == self.decision)?;
+        if uncopied.is_empty() {
+            return Some(closing);
         }
+        let bound = decision.bound.as_ref().filter(|bound| bound.job == cx.committed.job);
+        let Some(how) = how_to_give_up(cx, decision.accept_data_loss, bound, &uncopied) else {
+            if bound.is_some() {
+                return Some(CommitUpdate { missed_steps: uncopied, ..closing });
+            }
+            // The operator's machine may remember a dry run that the ledger has lost.
+            let forecast = Forecast::of_kept_steps(&cx.committed, &uncopied);
+            let text = format!("The job's newest state has been copied.{}", forecast.loss.describe_kept_steps());
+            cx.decisions.announce(self.decision, text, forecast);
+            return None;
+        };
         let steps = Vec::from_iter(uncopied.iter().map(ToString::to_string)).join(", ");
         let why = format!(
             "neither the store nor a running host has all of the kept step {steps}, so the job stays in its store\n\
-             hint: start the stopped hosts that may have it. To give it up, add --accept-data-loss"
+             hint: start the stopped hosts that may have it. To give it up, {how}"
         );
         cx.decisions.conclude(self.decision, Answer::Refused(why));
         None
@@ -213,6 +261,21 @@ impl PendingChange {
     }
 }
 
+/// What the operator has yet to do to give up these kept steps. `None` if their loss is accepted.
+pub fn how_to_give_up(cx: &Context, has_flag: bool, bound: Option<&Forecast>, steps: &[Step]) -> Option<&'static str> {
+    if bound.into_iter().chain(&cx.job.forecast).any(|printed| printed.omits_any(cx.job.commit.job, steps)) {
+        Some(
+            "run the command with --dry-run and then with --accept-data-loss, since this is more than was printed before",
+        )
+    } else {
+        (!has_flag).then_some("add --accept-data-loss")
+    }
+}
+
+fn is_copied(cx: &Context, copier: &ObjectCopier, through_disks: &Option<Box<DiskCopier>>) -> bool {
+    copier.is_complete(cx) || through_disks.as_ref().is_some_and(|disks| disks.is_complete(cx))
+}
+
 /// Whether the job may move to the store, once that is known. It may go back to one that it has left.
 fn judge(cx: &Context, scan: &StoreScan) -> Option<Result<(), String>> {
     if let Some(why) = scan.why_unsuitable() {
@@ -221,7 +284,16 @@ fn judge(cx: &Context, scan: &StoreScan) -> Option<Result<(), String>> {
     let (listing, ours) = (scan.result()?, &cx.job.commit);
     let name = store_name(&scan.url);
     Some(match listing.record.as_ref().filter(|record| record.job == ours.job) {
-        Some(record) if is_left(record, ours) => Ok(()),
+        Some(record) if is_left(record, ours) => {
+            let is_accepted = cx.decisions.current().is_some_and(|decision| decision.accept_data_loss);
+            if record.is_closing || ours.given_up_stores.contains(&name) || is_accepted {
+                return Some(Ok(()));
+            }
+            Err(format!(
+                "the store {name} has records of this job, and the job has given up no store of that name, so nothing was \
+                 moved. Another run may still need them\nhint: choose an empty place, or add --accept-data-loss to take it over"
+            ))
+        }
         Some(record) if record.id.generation < ours.id.generation => Err(format!(
             "the store {name} has records of this job that another run of it may still need, so nothing was moved\n\
              hint: choose an empty place"
@@ -235,7 +307,7 @@ fn judge(cx: &Context, scan: &StoreScan) -> Option<Result<(), String>> {
     })
 }
 
-/// Whether the job has left the store whose newest record is `stored`. A lower generation alone doesn't show that, since a
+/// Whether the job may have left the store whose newest record is `stored`. A lower generation alone doesn't show that, since a
 /// job that was started from a copy of a store has the same id as the original.
 ///
 /// | that record | the store is left if |

@@ -16,7 +16,7 @@ use crate::saved::Segment;
 
 const NOT_SHARED: &str = "what it writes doesn't appear in the leader's store";
 const RETRY_AFTER: Duration = ms(500);
-/// Longer than a host waits for one request to the store.
+/// A check without an answer is ordered again after this long. It keeps its probe, so a late answer still counts.
 const UNANSWERED: Duration = ms(15_000);
 
 /// Starts the checks that are due.
@@ -34,7 +34,7 @@ pub fn start_due(cx: &mut Context, fence: RecordId) {
         let id = Segment::new_probe_id(cx.random());
         let probe = ObjectName { owner: cx.job.commit.owner(), step: cx.job.agreed, id, index: 0 };
         let Some(peer) = cx.fleet.get_mut(host) else { continue };
-        peer.begin_store_check(cx.now, probe);
+        let probe = peer.begin_store_check(cx.now, probe);
         cx.send(host, ToHost::CheckStore { fence, probe });
     }
 }

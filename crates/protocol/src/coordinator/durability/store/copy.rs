@@ -25,6 +25,8 @@ const MOST_BYTES: u64 = 512 << 20;
 const LEAST_BYTES: u64 = 8 << 20;
 /// The pause after an object that was lost or damaged.
 const READ_AGAIN_AFTER: Duration = ms(500);
+/// How long the old store gets to be given what it lacks.
+const MENDING: Duration = ms(5_000);
 
 /// Copies objects from one store to another.
 #[derive(Clone, Debug, Default)]
@@ -33,6 +35,9 @@ pub struct ObjectCopier {
     to: String,
     in_flight: BTreeMap<ObjectName, u64>,
     copied: BTreeSet<ObjectName>,
+    /// The needed objects that the old store has been seen to lack, wholly or in part.
+    faulty: BTreeSet<ObjectName>,
+    first_fault: Option<Time>,
     not_before: Time,
     /// The ids of the kept snapshots that have been queued, and their slices that are yet to be copied, with the sizes.
     kept: BTreeSet<u64>,
@@ -55,6 +60,17 @@ impl ObjectCopier {
 
     pub fn is_complete(&self, cx: &Context) -> bool {
         self.lacking(cx).is_empty() && self.has_kept_steps(cx)
+    }
+
+    /// Whether all that is left to copy is what the old store lacks, and is not about to get. The operator may be leaving it
+    /// for that reason, as when it is too small or no host can write to it.
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        let lacking = self.lacking(cx);
+        let is_overdue = self.first_fault.is_some_and(|at| cx.since(at) >= MENDING);
+        (is_overdue || cx.store_access_trouble().is_some())
+            && !lacking.is_empty()
+            && lacking.keys().all(|object| self.faulty.contains(object))
+            && self.has_kept_steps(cx)
     }
 
     fn has_kept_steps(&self, cx: &Context) -> bool {
@@ -95,15 +111,8 @@ impl ObjectCopier {
     }
 
     pub fn describe(&self, cx: &Context) -> String {
-        // Only a new snapshot replaces an object that the store lacks, and the hosts would have to write it there.
-        let way_back = if self.not_before > Time::ZERO && cx.store_access_trouble().is_some() {
-            ". The job's present store lacks some, and the hosts can't use it. If the job had no store before that one, \
-             interrupt this command, run `instep store --none`, and then run this one again"
-        } else {
-            ""
-        };
         let count = self.lacking(cx).len() + self.kept_slices.len();
-        format!("{count} more object(s), to be copied to the new store{way_back}")
+        format!("{count} more object(s), to be copied to the new store")
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
@@ -125,6 +134,8 @@ impl ObjectCopier {
         if cx.job.commit.needed().all(|location| location.object != object || found.contains(&location.key)) {
             self.copied.insert(object);
         } else {
+            self.faulty.insert(object);
+            self.first_fault.get_or_insert(cx.now);
             self.not_before = cx.now + READ_AGAIN_AFTER;
             cx.store_health.report(cx.now, [object], Fault::Damaged);
         }

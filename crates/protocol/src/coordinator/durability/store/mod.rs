@@ -3,6 +3,7 @@
 pub mod change;
 pub mod checks;
 pub mod copy;
+pub mod gathering;
 pub mod read_back;
 pub mod restoring;
 pub mod scan;

@@ -13,6 +13,8 @@ use crate::saved::Segment;
 use crate::{JobId, Step, Time};
 
 const REPEAT_EVERY: Duration = ms(500);
+/// A store that can't be used is tried again after this long. The cause may pass, or an operator may mend it.
+const PREPARE_AGAIN_AFTER: Duration = ms(2_000);
 
 /// What one listing of a store found.
 #[derive(Clone, Debug, Default)]
@@ -46,7 +48,10 @@ enum Progress {
     /// This is the newest that can be read, and the one before it has been asked for.
     ReadingPrevious(Arc<CommitRecord>),
     Idle(Time),
-    Unsuitable(String),
+    Unsuitable {
+        why: String,
+        since: Time,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +69,8 @@ pub struct StoreScan {
     leftovers: BTreeMap<JobId, ObjectName>,
     /// For each leader, the newest step that the names of its objects show to be committed. `None` until they are listed.
     pub committed_by_name: Option<BTreeMap<Owner, Step>>,
+    /// The objects of that listing, with their sizes.
+    pub objects: BTreeMap<ObjectName, u64>,
 }
 
 impl StoreScan {
@@ -79,6 +86,7 @@ impl StoreScan {
             result: None,
             leftovers: BTreeMap::new(),
             committed_by_name: None,
+            objects: BTreeMap::new(),
         };
         if prepare {
             cx.call_store(url, StoreRequest::Prepare);
@@ -107,13 +115,18 @@ impl StoreScan {
     }
 
     pub fn why_unsuitable(&self) -> Option<&str> {
-        if let Progress::Unsuitable(why) = &self.progress { Some(why) } else { None }
+        if let Progress::Unsuitable { why, .. } = &self.progress { Some(why) } else { None }
     }
 
-    /// Lists again, if it is time to.
+    /// Asks the store again, if it is time to.
     pub fn watch(&mut self, cx: &mut Context) {
-        if matches!(self.progress, Progress::Idle(since) if cx.since(since) >= REPEAT_EVERY) {
-            self.list(cx);
+        match self.progress {
+            Progress::Idle(since) if cx.since(since) >= REPEAT_EVERY => self.list(cx),
+            Progress::Unsuitable { since, .. } if cx.since(since) >= PREPARE_AGAIN_AFTER => {
+                self.progress = Progress::Preparing;
+                cx.call_store(&self.url, StoreRequest::Prepare);
+            }
+            _ => {}
         }
     }
 
@@ -134,6 +147,7 @@ impl StoreScan {
         let (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) = (&answered.request, &answered.answer) else {
             return;
         };
+        self.objects.clone_from(objects);
         let committed = self.committed_by_name.get_or_insert_default();
         for object in objects.keys() {
             if let Some(step) = Segment::committed_before(object) {
@@ -147,7 +161,7 @@ impl StoreScan {
         match (&mut self.progress, answered.request, answered.answer) {
             _ if answered.url != self.url => {}
             (Progress::Preparing, StoreRequest::Prepare, StoreAnswer::Unsuitable(why)) => {
-                self.progress = Progress::Unsuitable(why);
+                self.progress = Progress::Unsuitable { why, since: cx.now };
             }
             (Progress::Preparing, StoreRequest::Prepare, StoreAnswer::Objects(objects)) => {
                 let mut objects: Vec<ObjectName> = objects.into_keys().collect();

@@ -54,7 +54,7 @@ impl Scrub {
             next_listing: cx.now,
             reads: ScrubReads::default(),
             restoring: Restoring::default(),
-            kept: KeptScrub::default(),
+            kept: KeptScrub::new(cx),
             verification: Verification::default(),
             wants_record: false,
             fence_read: cx.now,
@@ -80,7 +80,9 @@ impl Scrub {
             return;
         }
         let read_fence = StoreRequest::GetRecord(self.fence.id.sequence);
-        let is_due = cx.now >= self.next_listing || self.restoring.awaits_listing() || verification::awaits_listing(cx);
+        let is_awaited =
+            self.restoring.awaits_listing() || self.kept.awaits_listing() || verification::awaits_listing(cx);
+        let is_due = cx.now >= self.next_listing || is_awaited;
         if self.listing.is_none() && is_due && !cx.store_calls.is_pending(|it| *it == read_fence) {
             let start = ListingStart { at: cx.now, decision: cx.decisions.current().map(|decision| decision.id) };
             self.listing = Some((start, cx.committed.clone()));
@@ -93,7 +95,7 @@ impl Scrub {
             self.reads.handle_tick(cx, &url);
         }
         self.verification.handle_tick(cx, &url);
-        self.kept.handle_tick(cx, &url, is_congested);
+        self.kept.handle_tick(cx, &url);
     }
 
     pub fn handle_store(&mut self, cx: &mut Context, Answered { id, url, request, answer }: Answered) {
@@ -151,13 +153,14 @@ impl Scrub {
         self.wants_record |= self.restoring.handle_listed(cx, |object| missing.contains(object));
         let lost = cx.committed.needed().map(|location| location.object).filter(|object| missing.contains(object));
         cx.store_health.report(cx.now, lost, Fault::Lost);
-        self.kept.handle_listed(cx, &before, sizes);
+        self.kept.handle_listed(cx, start.at, &before, sizes);
     }
 }
 
 /// The entry that brings the ledger's list of damaged objects up to date. Faults are logged only once it is.
-pub fn record_faults(cx: &mut Context) -> Option<Body> {
-    let damaged = cx.store_health.to_remember();
+pub fn record_faults(cx: &mut Context, kept: &KeptScrub) -> Option<Body> {
+    let mut damaged = cx.store_health.to_remember();
+    damaged.extend(kept.to_remember(cx));
     if damaged != cx.job.damaged {
         return Some(Body::Damaged(damaged));
     }

@@ -19,9 +19,11 @@ use crate::{Step, Time, WorkerId, notice};
 
 /// Whoever is dealt the samples of a late member gets this many more doublings of its limit, since they may be the cause.
 const DOUBLINGS_FOR_SAMPLES: u32 = 2;
-const MOST_DOUBLINGS_FOR_SAMPLES: u32 = 16;
+const MOST_DOUBLINGS: u32 = 16;
 /// The longest that the job waits for its last veteran to replay a disputed step.
 const LONGEST_REPLAY: Duration = ms(300_000);
+/// How long before its `timeout` a member without samples takes over, unless that is over a quarter of it.
+const TIME_TO_TAKE_OVER: Duration = ms(5_000);
 
 /// Samples that a member was late with, until a step has consumed them.
 #[derive(Clone, Debug)]
@@ -30,8 +32,20 @@ struct SlowSamples {
     doublings: u32,
 }
 
+/// The removals for lateness in one step. Work that belongs to a rank passes to its next holder, so each doubles the limit.
+#[derive(Clone, Copy, Debug, Default)]
+struct Removals {
+    count: u32,
+    has_hit_rank_0: bool,
+    /// How long the rest have waited for a successor of rank 0 that was late too, with other samples.
+    wait_for_successor: Duration,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct LateMembers {
+    removals: Removals,
+    /// The longest work that has proved to belong to rank 0. It gets twice that time on top of its limit.
+    work_of_rank_0: Duration,
     slow_samples: Vec<SlowSamples>,
     stragglers: Stragglers,
     first_step: FirstStep,
@@ -40,6 +54,8 @@ pub struct LateMembers {
     /// When the open attempt began.
     opened: Time,
     most_waiting_since: Option<Time>,
+    /// Since when members without samples have waited, over all attempts at the step.
+    idle_since: Option<Time>,
     /// When members last waited in a `flush`, or for a member that did, during the open attempt.
     held_by_flush: BTreeMap<WorkerId, Time>,
     /// When members were last seen waiting, once most have waited long in the open attempt.
@@ -59,7 +75,8 @@ impl LateMembers {
     }
 
     /// A step is about to be agreed.
-    pub fn forget_consumed_samples(&mut self, cx: &Context) {
+    pub fn end_step(&mut self, cx: &Context) {
+        self.work_of_rank_0 = self.work_of_rank_0.max(std::mem::take(&mut self.removals).wait_for_successor);
         let after = &cx.job.assignment.after;
         self.slow_samples.retain(|SlowSamples { samples, .. }| {
             samples.overlaps(&after.owed) || samples.ranges().last().is_some_and(|range| range.end > after.next)
@@ -74,14 +91,26 @@ impl LateMembers {
 
     /// Remembers what may have made these members late, so that the next try gets longer.
     pub fn note_late(&mut self, cx: &Context, reputations: &mut Reputations, late: &[WorkerId]) {
+        self.removals.count = (self.removals.count + u32::from(!late.is_empty())).min(MOST_DOUBLINGS);
+        if late.iter().any(|worker| is_rank_0(cx, *worker)) {
+            self.removals.has_hit_rank_0 = true;
+            self.removals.wait_for_successor = Duration::ZERO;
+        }
         let hands = cx.job.membership.workers().zip(&cx.job.assignment.by_rank);
         for (worker, hand) in hands.filter(|(worker, _)| late.contains(worker)) {
             let doublings = self.doublings_for_samples(cx, worker) + DOUBLINGS_FOR_SAMPLES;
-            let doublings = doublings.min(MOST_DOUBLINGS_FOR_SAMPLES);
+            let doublings = doublings.min(MOST_DOUBLINGS);
             self.slow_samples.retain(|known| known.samples != *hand);
             self.slow_samples.push(SlowSamples { samples: hand.clone(), doublings });
             reputations.handle_removed_as_late(cx, worker);
         }
+    }
+
+    /// How long a member may keep the others waiting, given the usual limit and the doublings that its own past has earned.
+    fn allowed(&self, cx: &Context, worker: WorkerId, limit: Duration, doublings: u32) -> Duration {
+        let doublings = doublings.max(self.doublings_for_samples(cx, worker)).max(self.removals.count);
+        let for_its_rank = if is_rank_0(cx, worker) { 2 * self.work_of_rank_0 } else { Duration::ZERO };
+        limit * (1 << doublings) + for_its_rank + hashing_time(cx, worker)
     }
 
     fn doublings_for_samples(&self, cx: &Context, worker: WorkerId) -> u32 {
@@ -108,7 +137,7 @@ impl LateMembers {
         let began_apart = job.step(job.agreed).is_some_and(|last| last.finishes.commit && last.finishes.advance);
         let may_go =
             |(slow, _): &(Vec<WorkerId>, _)| slow.len() <= spare && cx.config.patience.is_none() && !began_apart;
-        let Some((slow, absence)) = self.stragglers.judge(&members, most).filter(may_go) else { return };
+        let Some((slow, absence)) = self.stragglers.judge(&members, most, job.pace).filter(may_go) else { return };
         let first = job.membership.whereabouts(slow[0]);
         proposal.because(format!("{} cost more time than they were worth, among them {first}", slow.len()));
         for worker in slow {
@@ -124,11 +153,8 @@ impl LateMembers {
         if crews.iter().all(|crew| flushing(cx, crew).next().is_none()) {
             return;
         }
-        for crew in crews {
-            let waiting = activities(cx, crew).filter(|(_, activity)| *activity == Activity::Waiting);
-            let held = waiting.map(|(worker, _)| worker).chain(flushing(cx, crew));
-            self.held_by_flush.extend(held.map(|worker| (worker, cx.now)));
-        }
+        let held = waiting(cx).chain(crews.iter().flat_map(|crew| flushing(cx, crew)));
+        self.held_by_flush.extend(held.map(|worker| (worker, cx.now)));
     }
 
     pub fn add_late(
@@ -140,7 +166,8 @@ impl LateMembers {
         blamed: &mut Vec<WorkerId>,
     ) {
         let members = cx.job.assignment.by_rank.len();
-        let most_wait = census.waiting > 0 && 2 * census.waiting >= members;
+        let idle = activities(cx).filter(|(_, activity)| *activity == Activity::Idle).count();
+        let most_wait = census.waiting > idle && 2 * (census.waiting - idle) + idle >= members;
         self.most_waiting_since = most_wait.then(|| self.most_waiting_since.unwrap_or(cx.now));
         let Some(waited) = self.most_waiting_since.map(|since| cx.since(since)) else { return };
         if waited >= LEAST_LAG {
@@ -156,9 +183,8 @@ impl LateMembers {
         }
         let limit = lateness(cx);
         // A member that has waited for a late one may have more to compute afterwards, and is not to blame for that wait.
-        for crew in cx.job.membership.hosts.iter().filter(|_| 2 * waited >= limit) {
-            let waiting = activities(cx, crew).filter(|(_, activity)| *activity == Activity::Waiting);
-            self.last_waiting.extend(waiting.map(|(worker, _)| (worker, cx.now)));
+        if 2 * waited >= limit {
+            self.last_waiting.extend(waiting(cx).map(|worker| (worker, cx.now)));
         }
         if waited < limit || cx.job.typical_ms == 0 || cx.job.newcomers.len() == members || self.awaits_replay(cx) {
             return;
@@ -172,9 +198,10 @@ impl LateMembers {
             }
             let reputation = reputations.get(worker).filter(|_| cx.job.newcomers.contains(&worker));
             let doublings = reputation.map_or(0, Reputation::first_step_doublings);
-            let doublings = doublings.max(self.doublings_for_samples(cx, worker));
-            let allowed = limit * (1 << doublings) + hashing_time(cx, worker);
-            if waited >= allowed && !proposal.leave.contains(&worker) {
+            if self.removals.has_hit_rank_0 && is_rank_0(cx, worker) && self.doublings_for_samples(cx, worker) == 0 {
+                self.removals.wait_for_successor = waited;
+            }
+            if waited >= self.allowed(cx, worker, limit, doublings) && !proposal.leave.contains(&worker) {
                 late.push((worker, waited));
             }
         }
@@ -209,15 +236,12 @@ impl LateMembers {
             self.first_step = FirstStep::default();
             return;
         }
-        let members = job.membership.hosts.iter().flat_map(|crew| activities(cx, crew));
-        self.first_step.update(cx.now, job.agreed, members);
+        self.first_step.update(cx.now, job.agreed, activities(cx));
 
         let mut stuck = self.first_step.stragglers();
         stuck.retain(|straggler| {
             let strikes = reputations.get(straggler.worker).map_or(0, |reputation| reputation.strikes);
-            let doublings = strikes.min(8).max(self.doublings_for_samples(cx, straggler.worker));
-            let grace = straggler.grace.max(lateness(cx)) * (1 << doublings);
-            let grace = grace + hashing_time(cx, straggler.worker);
+            let grace = self.allowed(cx, straggler.worker, straggler.grace.max(lateness(cx)), strikes.min(8));
             let is_first_step = !pace_is_known || job.newcomers.contains(&straggler.worker);
             (is_first_step || is_overdue) && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
         });
@@ -232,6 +256,39 @@ impl LateMembers {
             proposal.because(format!("{whereabouts} was still in {step} {excess} ms after the others"));
             proposal.remove(straggler.worker, RemovalCause::Late);
             blamed.push(straggler.worker);
+        }
+    }
+
+    /// Members that all keep those without samples waiting until those are about to reach their `timeout`.
+    pub fn add_outlasting_idle(
+        &mut self,
+        cx: &Context,
+        reputations: &Reputations,
+        proposal: &mut Proposal,
+        blamed: &mut Vec<WorkerId>,
+    ) {
+        let those = |wanted| activities(cx).filter(move |(_, activity)| *activity == wanted).map(|(worker, _)| worker);
+        let timeouts = those(Activity::Idle).filter_map(|it| cx.fleet.get(it.host)?.roster.as_ref()?.shortest_timeout);
+        let Some(timeout) = timeouts.min() else {
+            self.idle_since.take_if(|_| those(Activity::Unknown).next().is_none());
+            return;
+        };
+        let since = *self.idle_since.get_or_insert(cx.now);
+        let waited = cx.since(since.max(self.step_began.1));
+        let limit = (timeout - TIME_TO_TAKE_OVER.min(timeout / 4)).max(lateness(cx));
+        if waited < limit || those(Activity::Waiting).next().is_some() || self.awaits_replay(cx) {
+            return;
+        }
+        let is_late = |it: &WorkerId| waited >= self.allowed(cx, *it, limit, 0) && !proposal.leave.contains(it);
+        let late = Vec::from_iter(those(Activity::Computing).filter(is_late));
+        if !can_spare(cx, reputations, proposal, late.len(), waited) {
+            return;
+        }
+        for worker in late {
+            let whereabouts = cx.job.membership.whereabouts(worker);
+            proposal.because(format!("{whereabouts} kept members without samples waiting for most of their timeout"));
+            proposal.remove(worker, RemovalCause::Late);
+            blamed.push(worker);
         }
     }
 
@@ -253,6 +310,14 @@ impl LateMembers {
     }
 }
 
+/// Whether members without samples take over from late ones, which starts every `timeout` again. That can't go on for
+/// ever, since each removal in a step doubles the wait before the next.
+pub fn is_takeover(cx: &Context, proposal: &Proposal) -> bool {
+    let is_any = |wanted| activities(cx).any(|(_, activity)| activity == wanted);
+    let is_any_late = proposal.removal_causes().any(|cause| cause == RemovalCause::Late);
+    is_any_late && is_any(Activity::Idle) && !is_any(Activity::Waiting)
+}
+
 /// The time that a member may need beyond a typical step's, to hash its whole state before the step and at its end.
 pub fn hashing_time(cx: &Context, worker: WorkerId) -> Duration {
     let state_bytes = cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
@@ -267,8 +332,29 @@ fn can_spare(cx: &Context, reputations: &Reputations, proposal: &Proposal, count
         || (waited >= notice::patience(&cx.job) && is_any_waiting_to_leave(cx))
 }
 
-/// What each member of a crew was doing, by the last heartbeat.
-fn activities<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
+fn is_rank_0(cx: &Context, worker: WorkerId) -> bool {
+    cx.job.membership.workers().next() == Some(worker)
+}
+
+/// What each member was doing, by the last heartbeats.
+fn activities<'a>(cx: &'a Context) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
+    let hands = &cx.job.assignment.by_rank;
+    let has_samples = hands.iter().any(|hand| !hand.is_empty());
+    let members = cx.job.membership.hosts.iter().flat_map(|crew| reported_activities(cx, crew));
+    members.enumerate().map(move |(rank, (worker, activity))| match activity {
+        Activity::Waiting if has_samples && hands.get(rank).is_some_and(Samples::is_empty) => (worker, Activity::Idle),
+        _ => (worker, activity),
+    })
+}
+
+/// The members that wait for others, with samples or without.
+fn waiting<'a>(cx: &'a Context) -> impl Iterator<Item = WorkerId> + 'a {
+    activities(cx)
+        .filter(|(_, activity)| matches!(activity, Activity::Waiting | Activity::Idle))
+        .map(|(worker, _)| worker)
+}
+
+fn reported_activities<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
     let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.job.attempt);
     crew.workers().map(move |worker| match beat {
         Some(beat) if beat.busy.contains(&worker.serial) => (worker, Activity::Computing),
@@ -279,9 +365,9 @@ fn activities<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item 
 
 /// Whether a member that has been told to leave waits for others in the open attempt.
 fn is_any_waiting_to_leave(cx: &Context) -> bool {
-    cx.job.membership.hosts.iter().any(|crew| {
-        let Some(roster) = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref()) else { return false };
-        activities(cx, crew).any(|(worker, it)| it == Activity::Waiting && roster.going.contains(&worker.serial))
+    waiting(cx).any(|worker| {
+        let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+        roster.is_some_and(|roster| roster.going.contains(&worker.serial))
     })
 }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use self::ended_loops::{EndedLoops, add_resting};
 use self::lateness::LateMembers;
+pub use self::lateness::is_takeover;
 use self::reputation::Reputations;
 pub use self::reputation::whole;
 use self::silence::Silences;
@@ -78,7 +79,7 @@ impl FailureDetector {
     /// A step is about to be agreed.
     pub fn forgive_lateness(&mut self, cx: &Context) {
         self.reputations.forgive_lateness(cx);
-        self.late.forget_consumed_samples(cx);
+        self.late.end_step(cx);
     }
 
     pub fn strike(&mut self, now: Time, worker: WorkerId) {
@@ -141,6 +142,7 @@ impl FailureDetector {
         }
         self.late.add_late(cx, &mut self.reputations, census, &mut proposal, &mut blamed);
         self.late.add_stuck(cx, &self.reputations, &mut proposal, &mut blamed);
+        self.late.add_outlasting_idle(cx, &self.reputations, &mut proposal, &mut blamed);
         self.ended_loops.add_stuck_after_stop(cx, &self.late, census, &mut proposal);
         add_resting(cx, census, &mut proposal);
 

@@ -2,6 +2,8 @@
 //!
 //! One serves all hosts that were waiting when its step was agreed. Those are passed every later result, so they need no log.
 //! Nothing is saved, no step waits for it, and its failure shows nothing about any member.
+//!
+//! One is also made while the job [stands at a kept step](crate::job_state::JobState::stands_at_kept_step).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -56,15 +58,15 @@ impl Freezing {
     pub fn bytes_per_donor(&self, cx: &Context) -> u64 {
         let states = self.states.len() + usize::from(self.is_wanted(cx));
         let donors = cx.job.membership.hosts.len().clamp(1, MOST_PARTS as usize);
-        state_bytes(cx).saturating_mul((states * copies(donors)) as u64) / donors as u64
+        state_bytes(cx).saturating_mul((states * copies(cx, donors)) as u64) / donors as u64
     }
 
     fn is_wanted(&self, cx: &Context) -> bool {
-        let has_donors = || cx.job.can_step() && cx.job.may_copy_from_members();
+        let has_donors = || (cx.job.can_step() && cx.job.may_copy_from_members()) || cx.job.stands_at_kept_step();
         !self.waiting.is_empty() && self.states.len() < MOST_AT_ONCE && has_donors()
     }
 
-    pub fn handle_agreed(&mut self, cx: &mut Context, has_room: bool) {
+    pub fn begin_if_wanted(&mut self, cx: &mut Context, has_room: bool) {
         self.holds_loop |= self.states.iter().any(|frozen| frozen.is_refuted(cx));
         self.release(cx, |cx, frozen| frozen.is_refuted(cx));
         self.waiting.retain(|host| cx.fleet.get(*host).is_some());
@@ -72,7 +74,9 @@ impl Freezing {
             return;
         }
         let listeners = BTreeSet::from_iter(cx.job.listeners.iter().map(|host| host.id));
-        let gets_results = |host: &HostId| listeners.contains(host) || cx.job.membership.host(*host).is_some();
+        let needs_none = cx.job.stands_at_kept_step();
+        let gets_results =
+            |host: &HostId| needs_none || listeners.contains(host) || cx.job.membership.host(*host).is_some();
         let readers = BTreeSet::from_iter(self.waiting.iter().copied().filter(gets_results));
         let donors = if readers.is_empty() { Vec::new() } else { choose_donors(cx) };
         if !donors.is_empty() {
@@ -120,18 +124,20 @@ fn state_bytes(cx: &Context) -> u64 {
     cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes)
 }
 
-fn copies(donors: usize) -> usize {
-    if donors >= DONORS_FOR_TWO_COPIES { 2 } else { 1 }
+/// At a kept step the joiner has dropped another download, so the loss of a donor would cost it both.
+fn copies(cx: &Context, donors: usize) -> usize {
+    if donors >= DONORS_FOR_TWO_COPIES || (donors > 2 && cx.job.stands_at_kept_step()) { 2 } else { 1 }
 }
 
-/// Hosts that stay, with their veterans. The first is drawn at random, so that a wide fleet shares the work.
+/// Hosts that stay, with their veterans, or with all members if a saved hash proves the copy.
+/// The first is drawn at random, so that a wide fleet shares the work.
 fn choose_donors(cx: &mut Context) -> Vec<(HostId, Vec<Serial>)> {
     let random = cx.random() as usize;
     let (job, hosts) = (&cx.job, &cx.job.membership.hosts);
     let stays = |host| cx.fleet.is_heard(cx.now, host) && cx.fleet.get(host).is_some_and(|peer| !peer.is_departing());
     let all = (0..hosts.len()).map(|turn| &hosts[(random % hosts.len() + turn) % hosts.len()]);
     let donors = all.filter(|crew| stays(crew.host.id)).map(|crew| {
-        let veterans = crew.workers().filter(|worker| !job.newcomers.contains(worker));
+        let veterans = crew.workers().filter(|worker| job.stands_at_kept_step() || !job.newcomers.contains(worker));
         (crew.host.id, Vec::from_iter(veterans.map(|worker| worker.serial)))
     });
     donors.filter(|(_, veterans)| !veterans.is_empty()).take(MOST_PARTS as usize).collect()
@@ -143,10 +149,15 @@ impl Frozen {
         let (id, step) = (Manifest::new_id(cx.job.commit.id.generation, random), cx.job.agreed);
         let bytes = state_bytes(cx);
         let count = slice_count(bytes, (bytes / SLICE_BYTES).max(donors.len() as u64));
-        let copies = copies(donors.len());
+        let copies = copies(cx, donors.len());
         let holders = |part: usize| (0..copies).map(|copy| donors[(part * copies + copy) % donors.len()].0).collect();
         let replicas = Vec::from_iter((0..donors.len().min(count as usize)).map(holders));
-        let manifest = Manifest { replicas, farewell_hashes: Vec::new(), ..Manifest::begin(&cx.job, id, step) };
+        let manifest = Manifest {
+            replicas,
+            farewell_hashes: Vec::new(),
+            epoch_ends: Default::default(),
+            ..Manifest::begin(&cx.job, id, step)
+        };
 
         let mut unreported = BTreeMap::new();
         for (host, from) in donors {
@@ -182,7 +193,7 @@ impl Frozen {
     }
 
     fn awaits_next_step(&self, cx: &Context) -> bool {
-        cx.job.agreed == self.manifest.step && cx.job.can_step() && !cx.job.finished
+        cx.job.agreed == self.manifest.step && cx.job.can_step() && !cx.job.finished && !cx.job.stands_at_kept_step()
     }
 
     fn is_refuted(&self, cx: &Context) -> bool {

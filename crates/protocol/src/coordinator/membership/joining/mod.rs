@@ -43,9 +43,10 @@ impl Joining {
     }
 
     /// Called when a step is agreed, before it is announced, so that workers copy their slices while they compute.
+    /// Also called while the next step waits for a kept one.
     /// `has_room`: the members' hosts can hold [`Self::bytes_per_donor`].
-    pub fn handle_agreed(&mut self, cx: &mut Context, has_room: bool) {
-        self.freezing.handle_agreed(cx, has_room);
+    pub fn freeze_if_wanted(&mut self, cx: &mut Context, has_room: bool) {
+        self.freezing.begin_if_wanted(cx, has_room);
     }
 
     /// About how much of the frozen states each donor holds, with the one that hosts are waiting for.

@@ -5,6 +5,7 @@
 //!
 //! A copy of a member's state is no second opinion on it. So a worker loads the state after step N only once step N + 1 is
 //! agreed with that very hash, when nothing can dispute it any more. It then replays that step itself.
+//! After a kept step no other comes until its snapshot is saved, so there the hash in a committed record does the same.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,8 @@ use crate::{Step, Time};
 
 /// A log that is no longer than this is always replayed.
 const SHORT_LOG_BYTES: u64 = 16 << 20;
+/// While the job stands at a kept step, a download that takes longer than this may outlast the members.
+const SLOW_DOWNLOAD_SECONDS: u64 = 3;
 /// A worker asks for nothing while it seems silent, and its results must outlast that.
 const WORKER_AWAY: Duration = ms(2_000);
 /// The pause before the second request. It doubles with each further one, since the saved data gets no try meanwhile.
@@ -116,7 +119,8 @@ impl Supply {
             let is_here = self.from_members.download().is_some_and(|it| it.is_here);
             return (is_here && self.may_load(cx, &manifest)).then_some(Feed::Load(manifest));
         }
-        if self.is_job_moving(cx) && self.is_worth_asking(cx, state) {
+        let is_slow_at_kept_step = cx.job.stands_at_kept_step() && state.is_none() && self.is_download_slow(cx);
+        if is_slow_at_kept_step || (self.is_job_moving(cx) && self.is_worth_asking(cx, state)) {
             let own = &mut self.from_members;
             // Another worker of this host goes on replaying for as long as it is a spare.
             let is_only_way = matches!(own.stage, Stage::Replaying) && cx.committed.is_unlogged;
@@ -156,10 +160,14 @@ impl Supply {
         self.is_proved(cx, frozen).unwrap_or(cx.job.agreed <= frozen.step)
     }
 
-    /// `None` until the step after it is agreed.
+    /// `None` until its step's result is beyond dispute.
     fn is_proved(&self, cx: &Context, frozen: &Manifest) -> Option<bool> {
-        let next = cx.job.step(frozen.step.next()).or(self.live.get(frozen.step.next()))?;
-        Some(next.state_hash == frozen.state_hash)
+        if let Some(next) = cx.job.step(frozen.step.next()).or(self.live.get(frozen.step.next())) {
+            return Some(next.state_hash == frozen.state_hash);
+        }
+        let is_kept_step = frozen.attempt == cx.job.last_agreed && cx.committed.kept.policy.wants(frozen.step);
+        let saved = cx.committed.hash_after(frozen.step, frozen.attempt).filter(|_| is_kept_step)?;
+        Some(saved == frozen.state_hash)
     }
 
     /// While there is a log, a host whose worker has an uncommitted step must be able to save that step.
@@ -175,6 +183,12 @@ impl Supply {
         let is_recent = cx.since(self.newest.1) < WORKER_AWAY + 3 * ms(job.typical_ms.into());
         let is_in_doubt = job.dispute != Dispute::None || job.wants_second_opinion();
         is_recent && job.can_step() && !job.finished && job.may_copy_from_members() && !is_in_doubt
+    }
+
+    /// Whether most of the saved snapshot has yet to come, and will be long in coming.
+    fn is_download_slow(&self, cx: &Context) -> bool {
+        let Some((progress, rate)) = self.image_progress(cx).zip(self.meter.bytes_per_s()) else { return false };
+        progress.total - progress.done > progress.done.max(rate.saturating_mul(SLOW_DOWNLOAD_SECONDS))
     }
 
     fn is_worth_asking(&self, cx: &Context, state: Option<Step>) -> bool {
@@ -245,7 +259,8 @@ impl Supply {
                 }
             }
             Stage::Copying(Download { manifest, .. }) => {
-                let may_come = self.is_job_moving(cx) && self.may_be_proved(cx, manifest);
+                let may_come =
+                    (self.is_job_moving(cx) || cx.job.stands_at_kept_step()) && self.may_be_proved(cx, manifest);
                 if is_unused || cx.job.finished || !(may_come || self.may_load(cx, manifest)) {
                     self.from_members.give_up(cx.now);
                 }

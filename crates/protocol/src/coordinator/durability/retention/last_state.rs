@@ -1,0 +1,55 @@
+//! Older states may be all that is left, so none is deleted while the newest is not known to be whole.
+//!
+//! | the committed snapshot | a member has the state | older states in the store | those on a disk that was away |
+//! | --- | --- | --- | --- |
+//! | is in its place | yes | go | go, but without a store only once it has all its copies |
+//! | is in its place | no | go | stay, since nobody has read it |
+//! | is lost, damaged or not yet looked for | yes | go only if they take the room for a new one | the same |
+//! | is lost, damaged or not yet looked for | no | stay | stay |
+
+use std::collections::BTreeMap;
+
+use super::shortage;
+use crate::HostId;
+use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::{Counting, lacks_a_piece};
+use crate::coordinator::durability::replication::copies::Protection;
+use crate::coordinator::shared::members;
+use crate::piece::{Location, ObjectName};
+
+fn slices(cx: &Context) -> impl Iterator<Item = Location> {
+    cx.committed.snapshot.iter().flat_map(|snapshot| snapshot.locations())
+}
+
+/// Whether members could save their state again, but for the room in the store.
+fn do_members_need_room(cx: &Context) -> bool {
+    shortage(cx).is_some() && members::has_state(cx)
+}
+
+/// Whether the store keeps its older states, by what has been found so far.
+pub fn stay_in_store(cx: &Context) -> bool {
+    let health = &cx.store_health;
+    let is_faulty = health.has_faults() && slices(cx).any(|slice| health.fault_of(slice.object).is_some());
+    let is_inherited = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.owner != cx.committed.owner());
+    (is_faulty || (is_inherited && !health.is_listed())) && !do_members_need_room(cx)
+}
+
+/// The same by a listing that has only just arrived.
+pub fn stay_after_listing(cx: &Context, sizes: &BTreeMap<ObjectName, u64>) -> bool {
+    !slices(cx).all(|slice| slice.is_listed(sizes)) && !do_members_need_room(cx)
+}
+
+/// Whether this host keeps a state from before an absence, and may now delete it.
+pub fn may_leave_disk(cx: &Context, host: HostId) -> bool {
+    let Some(beat) = cx.fleet.get(host).map(|peer| &peer.beat).filter(|beat| beat.keeps_older_state) else {
+        return false;
+    };
+    // The record before a term's fence is blank.
+    let Some(snapshot) = &cx.committed.snapshot else { return false };
+    let needs_room = beat.disk_failing || beat.disk_room.is_some_and(|room| room < snapshot.bytes);
+    let is_whole = || match cx.committed.store {
+        Some(_) => cx.store_health.is_sound(),
+        None => !lacks_a_piece(cx, Counting::Protecting) && !Protection::of(cx).lacks_copies,
+    };
+    members::has_state(cx) && (needs_room || is_whole())
+}
