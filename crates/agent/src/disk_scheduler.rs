@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::piece::PieceKey;
-use instep_storage::Disk;
+use instep_protocol::transfer::Failure;
+use instep_storage::{Disk, Error};
 use tokio::sync::Semaphore;
 
 use crate::lock;
@@ -63,14 +64,18 @@ impl DiskScheduler {
         }
     }
 
-    /// `None` if the disk doesn't hold the piece, or can't read it.
-    pub async fn read(self: Arc<Self>, disk: Arc<Disk>, key: PieceKey) -> Option<Bytes> {
-        let reader = self.readers.clone().acquire_owned().await.ok()?;
+    /// `None` if the disk doesn't hold a sound copy of the piece. An error says nothing about that.
+    pub async fn read(self: Arc<Self>, disk: Arc<Disk>, key: PieceKey) -> Result<Option<Bytes>, Failure> {
+        let reader = self.readers.clone().acquire_owned().await.map_err(|error| error.to_string())?;
         let read = move || {
             let _held = reader;
-            disk.read(key).inspect_err(|error| tracing::warn!("{error}")).ok()?
+            match disk.read(key).inspect_err(|error| tracing::warn!("{error}")) {
+                Err(Error::Corrupt { .. }) => Ok(None),
+                Ok(None) if let Some(error) = disk.unread_error() => Err(error.into()),
+                outcome => outcome.map_err(Failure::from),
+            }
         };
-        tokio::task::spawn_blocking(read).await.ok()?
+        tokio::task::spawn_blocking(read).await.map_err(|error| error.to_string())?
     }
 
     /// Blocks until it is the turn of slices, of so many bytes.
@@ -119,7 +124,7 @@ mod tests {
             scheduler.log_done(1);
             read
         });
-        assert_eq!(read, Ok(Some("piece".into())));
+        assert_eq!(read, Ok(Ok(Some("piece".into()))));
     }
 
     #[test]

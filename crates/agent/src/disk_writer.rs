@@ -1,7 +1,7 @@
 //! The threads that change the host's disk. A disk that hangs holds up these five, and nothing else.
 //!
 //! The log, the slices of snapshots and the witness's commit record and promise each have a thread, so that none waits
-//! for another's sync. The fourth trims, probes, lists and measures the free space. The fifth appends to the hash archive.
+//! for another's sync. The fourth trims, probes, lists, looks for lost files and measures the free space. The fifth appends to the hash archive.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,7 +14,7 @@ use instep_protocol::lineage::Ballot;
 use instep_protocol::message::{Sink, ToLeader};
 use instep_protocol::piece::PieceKind;
 use instep_protocol::reserve::KeptReserve;
-use instep_protocol::transfer::{Failure, Flow, STALL};
+use instep_protocol::transfer::{Failure, Flow, Patience, STALL};
 use instep_protocol::{JobId, Step};
 use instep_storage::Disk;
 
@@ -29,11 +29,15 @@ const BATCH_BYTES: usize = 32 << 20;
 /// After a batch of the log at this rate, a full one would be quick too, and several threads can share it.
 const QUICK_BYTES_PER_S: f64 = 500e6;
 /// A lane that has stalled takes no more writes. Each holds memory, and with a store no step waits for them.
+/// The limit grows on a disk that proves to be only slow.
 const MAX_LAG: Duration = STALL;
 /// So many tasks pile up only behind one that hangs.
 const MAX_MAINTENANCE: usize = 64;
 const RETRY_ARCHIVE_AFTER: Duration = Duration::from_secs(5);
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
+/// The least pause between two looks for lost files. It is also this many times as long as the last one took.
+const CHECK_PAUSE: Duration = Duration::from_millis(250);
+const CHECK_PAUSE_FACTOR: u32 = 20;
 
 pub struct DiskWriter {
     disk: Arc<Disk>,
@@ -60,6 +64,7 @@ struct Room {
 
 enum WitnessWrite {
     Record(Arc<CommitRecord>),
+    OlderRecord(Option<Arc<CommitRecord>>),
     Promise(Ballot),
     Reserve(Box<KeptReserve>),
 }
@@ -93,7 +98,40 @@ impl QueuedWrite {
 
 struct LaneHandle {
     tasks: mpsc::Sender<LaneTask>,
-    lagging_since: Arc<Mutex<Option<Instant>>>,
+    lag: Arc<Mutex<Lag>>,
+}
+
+/// Whether a lane has stalled.
+struct Lag {
+    origin: Instant,
+    /// When the batch under way last moved.
+    since: Option<Instant>,
+    patience: Patience,
+}
+
+impl Default for Lag {
+    fn default() -> Self {
+        Self { origin: Instant::now(), since: None, patience: Patience::default() }
+    }
+}
+
+impl Lag {
+    fn handle_moved(&mut self) {
+        self.handle_ended();
+        self.since = Some(Instant::now());
+    }
+
+    fn handle_ended(&mut self) {
+        if let Some(since) = self.since.take() {
+            self.patience.handle_moved(self.origin.elapsed(), since.elapsed(), MAX_LAG);
+        }
+    }
+
+    /// How long the lane has stood still, if that is too long.
+    fn stall(&self) -> Option<Duration> {
+        let limit = self.patience.limit(self.origin.elapsed(), MAX_LAG);
+        self.since.map(|since| since.elapsed()).filter(|silence| *silence > limit)
+    }
 }
 
 impl DiskWriter {
@@ -106,12 +144,12 @@ impl DiskWriter {
         let room = Arc::<Mutex<Room>>::default();
         let start_lane = |name, work: fn(&mut Lane)| {
             let (sender, tasks) = mpsc::channel();
-            let lagging_since = Arc::<Mutex<_>>::default();
-            let handle = LaneHandle { tasks: sender, lagging_since: lagging_since.clone() };
+            let lag = Arc::<Mutex<_>>::default();
+            let handle = LaneHandle { tasks: sender, lag: lag.clone() };
             let mut lane = Lane {
                 tasks,
                 queue: VecDeque::new(),
-                lagging_since,
+                lag,
                 room: room.clone(),
                 disk: disk.clone(),
                 scheduler: scheduler.clone(),
@@ -147,8 +185,8 @@ impl DiskWriter {
     pub fn write(&self, id: WriteId, pieces: Vec<Piece>) {
         let is_log = id.is_log();
         let lane = if is_log { &self.log } else { &self.slices };
-        if lock(&lane.lagging_since).is_some_and(|since| since.elapsed() > MAX_LAG) {
-            let error = format!("an earlier write to the disk has not moved for {} s", MAX_LAG.as_secs());
+        if let Some(silence) = lock(&lane.lag).stall() {
+            let error = format!("an earlier write to the disk has not moved for {} s", silence.as_secs());
             return self.event_sender.post(Event::Written(id, Sink::Disk, Err(error.into())));
         }
         if is_log {
@@ -174,6 +212,10 @@ impl DiskWriter {
 
     pub fn save_promise(&self, ballot: Ballot) {
         self.witness.send(WitnessWrite::Promise(ballot)).ok();
+    }
+
+    pub fn keep_older_record(&self, record: Option<Arc<CommitRecord>>) {
+        self.witness.send(WitnessWrite::OlderRecord(record)).ok();
     }
 
     pub fn keep_reserve(&self, reserve: Box<KeptReserve>) {
@@ -210,6 +252,7 @@ fn write_for_witness(disk: &Disk, event_sender: &EventSender, writes: mpsc::Rece
     for write in writes {
         let outcome = match &write {
             WitnessWrite::Record(record) => disk.save_record(record),
+            WitnessWrite::OlderRecord(record) => disk.save_older_record(record.clone()),
             WitnessWrite::Promise(ballot) => disk.save_promise(*ballot),
             WitnessWrite::Reserve(reserve) => disk.save_reserve(reserve),
         };
@@ -221,6 +264,7 @@ fn write_for_witness(disk: &Disk, event_sender: &EventSender, writes: mpsc::Rece
             WitnessWrite::Record(record) => Event::RecordSaved(record.id, was_saved),
             WitnessWrite::Promise(ballot) => Event::PromiseSaved(ballot, was_saved),
             WitnessWrite::Reserve(_) => Event::ReserveKept,
+            WitnessWrite::OlderRecord(_) => continue,
         });
     }
 }
@@ -246,7 +290,15 @@ fn write_archive(disk: &Disk, writes: &mpsc::Receiver<(JobId, Vec<ResultHash>)>)
 }
 
 fn maintain(disk: &Disk, event_sender: &EventSender, tasks: &mpsc::Receiver<Maintenance>, room: &Mutex<Room>) {
+    let mut next_check = Instant::now() + CHECK_PAUSE;
     loop {
+        let now = Instant::now();
+        if now >= next_check {
+            report_lost(disk, event_sender);
+            next_check = now + CHECK_PAUSE.max(now.elapsed() * CHECK_PAUSE_FACTOR).min(STALL);
+            // A failure shows in the next write, and this is tried again anyway.
+            disk.restore_records().ok();
+        }
         let written = lock(room).written;
         let limit = disk.room().map(|free| free.saturating_add(written));
         lock(room).limit = limit;
@@ -257,11 +309,23 @@ fn maintain(disk: &Disk, event_sender: &EventSender, tasks: &mpsc::Receiver<Main
         };
         match task {
             Maintenance::Trim { before, spared } => disk.trim_sparing(before, &spared),
-            Maintenance::Probe => event_sender.post(Event::DiskProbed(disk.probe().is_ok())),
+            Maintenance::Probe => {
+                // The disk's old copies count again once it passes.
+                report_lost(disk, event_sender);
+                event_sender.post(Event::DiskProbed(disk.probe().and_then(|()| disk.restore_records()).is_ok()));
+            }
             Maintenance::ListPieces(link) => {
                 event_sender.post(Event::Say(link, ToLeader::Pieces(disk.verify())));
             }
         }
+    }
+}
+
+fn report_lost(disk: &Disk, event_sender: &EventSender) {
+    let lost = disk.take_lost();
+    if !lost.is_empty() {
+        tracing::warn!("{} saved pieces are lost, since their files were deleted or damaged", lost.len());
+        event_sender.post(Event::PiecesLost(lost));
     }
 }
 
@@ -270,8 +334,7 @@ struct Lane {
     tasks: mpsc::Receiver<LaneTask>,
     /// The writes that have been taken from `tasks`, oldest first.
     queue: VecDeque<QueuedWrite>,
-    /// When the batch under way last moved.
-    lagging_since: Arc<Mutex<Option<Instant>>>,
+    lag: Arc<Mutex<Lag>>,
     room: Arc<Mutex<Room>>,
     disk: Arc<Disk>,
     scheduler: Arc<DiskScheduler>,
@@ -337,16 +400,16 @@ impl Lane {
         let pieces = batch.iter().flat_map(|write| write.pieces.iter().filter(|piece| is_new(write, piece)));
         let pieces: Vec<_> = pieces.map(|piece| (piece.key, &piece.bytes[..])).collect();
         let meter = |bytes| {
-            *lock(&self.lagging_since) = Some(Instant::now());
+            lock(&self.lag).handle_moved();
             // A lane has either parts or slices.
             if batch[0].id.is_log() {
                 self.scheduler.log_moved(bytes);
             }
             self.traffic.add_write(batch[0].id, Flow::Disk, bytes);
         };
-        *lock(&self.lagging_since) = Some(Instant::now());
+        lock(&self.lag).handle_moved();
         let outcome = self.disk.write_metered(&pieces, &meter).map_err(Failure::from);
-        *lock(&self.lagging_since) = None;
+        lock(&self.lag).handle_ended();
         lock(&self.room).written += pieces.iter().map(|(_, bytes)| bytes.len() as u64).sum::<u64>();
         if let Err(error) = &outcome {
             tracing::warn!("{error}");
@@ -410,18 +473,9 @@ mod tests {
         };
         [write(1), write(2), LaneTask::DiscardSnapshots(vec![1])].into_iter().for_each(|it| sender.send(it).unwrap());
         drop(sender);
-        let (queue, lagging_since, scheduler, traffic) = Default::default();
-        Lane {
-            tasks,
-            queue,
-            lagging_since,
-            room: Arc::default(),
-            disk: disk.clone(),
-            scheduler,
-            event_sender,
-            traffic,
-        }
-        .write_slices();
+        let (queue, lag, scheduler, traffic) = Default::default();
+        Lane { tasks, queue, lag, room: Arc::default(), disk: disk.clone(), scheduler, event_sender, traffic }
+            .write_slices();
         assert!(matches!(events.try_recv(), Ok(Event::WriteDropped(WriteId::Slice { snapshot: 1, .. }))));
         assert_eq!(disk.keys().iter().map(|key| key.origin).collect::<Vec<_>>(), [2]);
     }
@@ -441,7 +495,7 @@ mod tests {
         let pieces = |kind| vec![Piece { key: key(kind), bytes: "bytes".into(), hash: None }];
         let (part, slice) = (WriteId::Part { segment: 1, part: 0 }, WriteId::Slice { snapshot: 1, index: 0 });
 
-        *lock(&writer.log.lagging_since) = Some(Instant::now() - 2 * MAX_LAG);
+        lock(&writer.log.lag).since = Some(Instant::now() - 2 * MAX_LAG);
         writer.write(part, pieces(PieceKind::Shard));
         assert!(matches!(events.try_recv(), Ok(Event::Written(id, Sink::Disk, Err(_))) if id == part));
         writer.write(slice, pieces(PieceKind::Slice));
@@ -449,7 +503,7 @@ mod tests {
         writer.save_record(Arc::default());
         assert!(matches!(events.blocking_recv(), Some(Event::RecordSaved(_, true))));
 
-        *lock(&writer.log.lagging_since) = None;
+        lock(&writer.log.lag).since = None;
         writer.write(part, pieces(PieceKind::Shard));
         assert!(matches!(events.blocking_recv(), Some(Event::Written(id, Sink::Disk, Ok(()))) if id == part));
     }

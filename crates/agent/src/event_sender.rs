@@ -56,6 +56,7 @@ pub enum Event {
     ReserveKept,
     StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),
+    PiecesLost(Vec<PieceKey>),
     Budget(instep_protocol::budget::Budget),
     Fetched(tokio::task::Id, Wanted, Result<(), FetchFailure>),
     /// A follower asks for a piece. The answer is whether it should wait for it.

@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use instep_protocol::Serial;
+use instep_protocol::departure::KeepReason;
 use instep_protocol::host::Exit;
+use instep_worker::status::StatusPage;
 use instep_worker::{AGENT_VARIABLE, LAUNCH_VARIABLE};
 use rustix::process::{Pid, Signal};
 use tokio::io::AsyncReadExt;
@@ -35,8 +38,14 @@ pub enum Outcome {
     Succeeded,
     /// The host has left on a notice, before the end of the job.
     Preempted,
-    /// The same, but a worker failed as it left.
+    /// The same, and its disk may have one of the last copies of the job's committed steps.
+    PreemptedWithLastCopy,
+    /// The host has left on a notice, and a worker failed as it left.
     FailedAfterNotice,
+    /// An operator has evicted the host's last worker, before the end of the job.
+    Evicted,
+    /// The same, and its disk may have one of the last copies of the job's committed steps.
+    EvictedWithLastCopy,
     /// A worker failed more often than it may be restarted, or its state kept drifting.
     Failed,
     /// A worker failed after its loop had changed the state. Running the same program again would hide that.
@@ -48,9 +57,7 @@ pub enum Outcome {
 pub enum Tiding {
     /// With the number of the launch that it says it comes from.
     Attached(Option<u32>, AttachedWorker),
-    Detached {
-        had_notice: bool,
-    },
+    Detached(Serial, Arc<StatusPage>),
     /// The process of a worker that has detached has ended.
     Exited(Serial),
     /// A worker is being killed, so that the host can obey its notice.
@@ -58,8 +65,8 @@ pub enum Tiding {
     /// The worker of this launch has taken part in committed steps for long enough.
     Healthy(u32),
     Job(JobStage),
-    /// A worker has been told to leave before the end of its loop.
-    LoopCutShort,
+    /// A worker has been told to leave. Its loop may reach its end all the same.
+    ToldToLeave(Serial),
     /// The worker of this launch is given up. It is not restarted, and the run has failed.
     GivenUp {
         reason: &'static str,
@@ -102,8 +109,14 @@ struct Children<'a> {
     has_notice: bool,
     /// The worker that detached last had had a notice of its own.
     had_last_worker_notice: bool,
+    /// The worker that detached last was sent away before its loop's end. Without a notice, that is an eviction.
+    was_last_worker_sent_away: bool,
     /// The program may have had more to do, even if the job stands at the end of a loop.
     is_cut_short: bool,
+    /// The workers that a notice has sent away, and whose loops are not known to have reached their ends.
+    sent_away: BTreeSet<Serial>,
+    /// Whether every worker that has detached since the notice had finished its loop. `None` until one has detached.
+    have_loops_finished: Option<bool>,
     outcome: Outcome,
 }
 
@@ -122,7 +135,10 @@ impl<'a> Children<'a> {
             is_leaving: false,
             has_notice: false,
             had_last_worker_notice: false,
+            was_last_worker_sent_away: false,
             is_cut_short: false,
+            sent_away: BTreeSet::new(),
+            have_loops_finished: None,
             outcome: Outcome::Succeeded,
         }
     }
@@ -199,11 +215,17 @@ impl<'a> Children<'a> {
     }
 
     fn final_outcome(&self, stage: JobStage) -> Outcome {
-        let has_job_ended = matches!(stage, JobStage::Ended(end) if end.is_over || !self.is_cut_short);
+        let is_cut_short = self.is_cut_short || !self.sent_away.is_empty();
+        let has_job_ended = match stage {
+            JobStage::Ended(end) => end.is_over || !is_cut_short,
+            // The other hosts may still be saving the last snapshot.
+            _ => self.have_loops_finished == Some(true) && !is_cut_short,
+        };
         match self.outcome {
             Outcome::Succeeded if !has_job_ended && (self.has_notice || self.had_last_worker_notice) => {
                 Outcome::Preempted
             }
+            Outcome::Succeeded if !has_job_ended && self.was_last_worker_sent_away => Outcome::Evicted,
             Outcome::Failed if !has_job_ended && self.has_notice => Outcome::FailedAfterNotice,
             outcome => outcome,
         }
@@ -231,6 +253,19 @@ impl<'a> Children<'a> {
             tracing::warn!("killing a worker whose script ended before it joined; its slot may have another by now");
             worker.kill();
         }
+    }
+
+    fn handle_detached(&mut self, serial: Serial, status: &StatusPage) {
+        self.had_last_worker_notice = status.has_left_on_notice();
+        if self.has_notice || self.had_last_worker_notice {
+            *self.have_loops_finished.get_or_insert(true) &= status.has_finished_loop() && status.has_ended_well();
+        }
+        if status.has_finished_loop() && status.has_ended_well() {
+            self.sent_away.remove(&serial);
+        } else if status.was_preempted() {
+            self.sent_away.insert(serial);
+        }
+        self.was_last_worker_sent_away = self.sent_away.contains(&serial);
     }
 
     /// Acts on each launch that has ended.
@@ -344,9 +379,10 @@ pub async fn supervise(
                     (attached, ever_attached) = (attached + 1, ever_attached + 1);
                     children.handle_attached(launch, worker);
                 }
-                Some(Tiding::Detached { had_notice }) => {
+                Some(Tiding::Detached(serial, status)) => {
                     attached -= 1;
-                    children.had_last_worker_notice = had_notice;
+                    children.handle_detached(serial, &status);
+                    let had_notice = status.has_left_on_notice();
                     if matches!(options.source, Source::Attach { .. }) && !children.is_leaving && !had_notice {
                         event_sender.post(Event::WorkerEnded);
                     }
@@ -361,7 +397,7 @@ pub async fn supervise(
                         child.restarts = 0;
                     }
                 }
-                Some(Tiding::LoopCutShort) => children.is_cut_short = true,
+                Some(Tiding::ToldToLeave(serial)) => drop(children.sent_away.insert(serial)),
                 Some(Tiding::Job(new_stage)) => {
                     *stage = new_stage;
                     // The other hosts are about to leave, and take along the state that a restarted worker would load.
@@ -382,7 +418,11 @@ pub async fn supervise(
                         return Err(error);
                     }
                     tracing::warn!("{error}");
-                    return Ok(children.final_outcome(*stage));
+                    return Ok(match (children.final_outcome(*stage), why) {
+                        (Outcome::Preempted, KeepReason::LastCopy) => Outcome::PreemptedWithLastCopy,
+                        (Outcome::Evicted, KeepReason::LastCopy) => Outcome::EvictedWithLastCopy,
+                        (outcome, _) => outcome,
+                    });
                 }
                 Some(Tiding::Exit(Exit::TurnedAway(why))) => return Err(Error::TurnedAway(why)),
                 None => return Ok(Outcome::Failed),

@@ -149,8 +149,10 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     // Children die with the thread that started them, so that is this one, which lasts.
     let mut stage = JobStage::Other;
     let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &event_sender, heard, &mut stage));
-    if let (Ok(Outcome::Succeeded | Outcome::Preempted) | Err(Error::KeepDisk(..)), JobStage::Ended(end)) =
-        (&outcome, stage)
+    if let (
+        Ok(Outcome::Succeeded | Outcome::Preempted | Outcome::Evicted) | Err(Error::KeepDisk(..)),
+        JobStage::Ended(end),
+    ) = (&outcome, stage)
     {
         mark_end(disk, end.last);
     }
@@ -191,7 +193,7 @@ fn single_threaded() -> Result<runtime::Runtime, Error> {
 fn introduce(options: &Options, disk: &Disk, port: u16) -> HostInfo {
     let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
     HostInfo {
-        id: HostId { disk: disk.id(), boot: random() as u32 },
+        id: HostId { disk: disk.id(), boot: random() as u32 % HostId::LOST_BOOT },
         address: format!("{}:{port}", options.advertise),
         name: options.name.clone().unwrap_or_else(|| format!("{machine}:{port}")),
         zone: options.zone.clone().unwrap_or_default(),

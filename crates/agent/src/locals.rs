@@ -39,6 +39,8 @@ pub struct Local {
     /// How much of its queue has been read, and for which attempt.
     read: (AttemptId, u64),
     beat: (u64, Instant),
+    /// When it last submitted a tensor or was told something.
+    pub last_active: Instant,
 }
 
 impl Local {
@@ -56,11 +58,13 @@ impl Local {
             sent: 0,
             read,
             beat: (0, Instant::now()),
+            last_active: Instant::now(),
         }
     }
 
     pub fn tell(&mut self, result_buffers: &ResultBuffers, message: ToWorker<Buffer>) {
         self.unpin();
+        self.last_active = Instant::now();
         let resolved = message.resolve(|buffer| {
             let (region, span) = result_buffers.lend(buffer)?;
             self.pins.push_back((self.sent, region));
@@ -105,6 +109,7 @@ impl Local {
             machine.handle_weight(serial, Weight::new(weight)?);
         }
         self.read.1 += scratch.len() as u64;
+        self.last_active = Instant::now();
         let mut rest = &scratch[..];
         let submissions = std::iter::from_fn(|| {
             let (place, signature, after) = split_submission(rest)?;

@@ -54,4 +54,6 @@ pub enum PieceAnswer {
     Absent,
     /// The relay is downloading the piece itself. Another answer follows.
     Coming,
+    /// The host's disk gave an error, so it may yet have the piece.
+    Unreadable,
 }

@@ -3,10 +3,12 @@
 use std::error::Error;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty, Limited};
+use httpdate::parse_http_date;
+use hyper::header::DATE;
 use hyper::http::request::Builder;
 use hyper::{Request, StatusCode, Uri};
 use hyper_util::client::legacy::Client;
@@ -16,7 +18,11 @@ use tokio::time::{sleep, timeout};
 
 /// The shortest notice is 30 s, and Azure recommends this rate.
 const POLL_EVERY: Duration = Duration::from_secs(1);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// The seconds that a request gets, after each failure in a row. The short limits come round again, since a request that
+/// hangs for longer would hide a notice.
+const LIMITS_S: [u64; 6] = [2, 2, 2, 4, 8, 16];
+/// Azure's usual notice is up to 15 minutes. It announces a predicted failure days ahead, and the machine works until then.
+const LONGEST_NOTICE: Duration = Duration::from_secs(15 * 60);
 const LONGEST_ANSWER: usize = 1 << 20;
 /// Failures in a row until the first warning, and between warnings.
 const FAILURES_FOR_A_WARNING: u32 = 3;
@@ -74,10 +80,11 @@ impl Notices {
     pub(crate) async fn wait(&self) -> String {
         let (mut aws_token, mut failures) = (None, 0);
         loop {
+            let limit = Duration::from_secs(LIMITS_S[failures as usize % LIMITS_S.len()]);
             let answer = match self {
-                Self::Aws(endpoint) => ask_aws(endpoint, &mut aws_token).await,
-                Self::Gcp(endpoint) => ask_gcp(endpoint).await,
-                Self::Azure(endpoint) => ask_azure(endpoint).await,
+                Self::Aws(endpoint) => ask_aws(endpoint, &mut aws_token, limit).await,
+                Self::Gcp(endpoint) => ask_gcp(endpoint, limit).await,
+                Self::Azure(endpoint) => ask_azure(endpoint, limit).await,
                 Self::File(path) => look_for(path.clone()).await,
             };
             match answer {
@@ -103,8 +110,14 @@ async fn look_for(path: PathBuf) -> Result<Option<String>> {
     Ok(answered.await?.map_err(|error| format!("{name}: {error}"))?.then(|| format!("{name} exists")))
 }
 
-/// Returns the answer's text, or `None` for a 404.
-async fn send(request: Builder) -> Result<Option<String>> {
+struct Reply {
+    text: String,
+    /// The service's time, if it gives it. This machine's clock may be wrong.
+    date: SystemTime,
+}
+
+/// Returns `None` for a 404.
+async fn send(request: Builder, limit: Duration) -> Result<Option<Reply>> {
     let request = request.body(Empty::<Bytes>::new())?;
     let uri = request.uri().clone();
     let exchange = async {
@@ -113,17 +126,19 @@ async fn send(request: Builder) -> Result<Option<String>> {
         match response.status() {
             StatusCode::NOT_FOUND => Ok(None),
             StatusCode::OK => {
+                let date = response.headers().get(DATE).and_then(|date| parse_http_date(date.to_str().ok()?).ok());
                 let body = Limited::new(response.into_body(), LONGEST_ANSWER).collect().await?.to_bytes();
-                Ok(Some(String::from_utf8_lossy(&body).trim().to_owned()))
+                let text = String::from_utf8_lossy(&body).trim().to_owned();
+                Ok(Some(Reply { text, date: date.unwrap_or_else(SystemTime::now) }))
             }
             status => Err(status.to_string().into()),
         }
     };
-    let answer: Result<_> = timeout(REQUEST_TIMEOUT, exchange).await.unwrap_or_else(|_| Err("no answer".into()));
+    let answer: Result<_> = timeout(limit, exchange).await.unwrap_or_else(|_| Err("no answer".into()));
     Ok(answer.map_err(|error| format!("{uri}: {error}"))?)
 }
 
-async fn ask_aws(endpoint: &Endpoint, token: &mut Option<String>) -> Result<Option<String>> {
+async fn ask_aws(endpoint: &Endpoint, token: &mut Option<String>, limit: Duration) -> Result<Option<String>> {
     #[derive(Deserialize)]
     struct InstanceAction {
         action: String,
@@ -132,27 +147,28 @@ async fn ask_aws(endpoint: &Endpoint, token: &mut Option<String>) -> Result<Opti
     if token.is_none() {
         let request = endpoint.get("/latest/api/token").method("PUT").header("Content-Length", 0);
         // A hop limit of 1 keeps the token from reaching a container. IMDSv1 may work all the same.
-        *token = send(request.header("X-aws-ec2-metadata-token-ttl-seconds", 21_600)).await.ok().flatten();
+        let reply = send(request.header("X-aws-ec2-metadata-token-ttl-seconds", 21_600), limit).await;
+        *token = reply.ok().flatten().map(|reply| reply.text);
     }
     let mut request = endpoint.get("/latest/meta-data/spot/instance-action");
     if let Some(token) = token {
         request = request.header("X-aws-ec2-metadata-token", token.as_str());
     }
-    let Some(text) = send(request).await.inspect_err(|_| *token = None)? else { return Ok(None) };
+    let Some(Reply { text, .. }) = send(request, limit).await.inspect_err(|_| *token = None)? else { return Ok(None) };
     let InstanceAction { action } = serde_json::from_str(&text)?;
     Ok(Some(format!("AWS has announced the action {action:?}")))
 }
 
-async fn ask_gcp(endpoint: &Endpoint) -> Result<Option<String>> {
+async fn ask_gcp(endpoint: &Endpoint, limit: Duration) -> Result<Option<String>> {
     let request = endpoint.get("/computeMetadata/v1/instance/preempted").header("Metadata-Flavor", "Google");
-    match send(request).await?.as_deref() {
+    match send(request, limit).await?.map(|reply| reply.text).as_deref() {
         Some("TRUE") => Ok(Some("Google Cloud is preempting this machine".into())),
         Some("FALSE") => Ok(None),
         _ => Err(format!("{} is not Google Cloud's metadata service", endpoint.0).into()),
     }
 }
 
-async fn ask_azure(endpoint: &Endpoint) -> Result<Option<String>> {
+async fn ask_azure(endpoint: &Endpoint, limit: Duration) -> Result<Option<String>> {
     #[derive(Deserialize)]
     #[serde(rename_all = "PascalCase")]
     struct Schedule {
@@ -164,19 +180,25 @@ async fn ask_azure(endpoint: &Endpoint) -> Result<Option<String>> {
         event_type: String,
         #[serde(default)]
         resources: Vec<String>,
+        /// It is empty once the event has started.
+        not_before: Option<String>,
     }
 
-    let get = |path| send(endpoint.get(path).header("Metadata", "true"));
-    let text = get("/metadata/scheduledevents?api-version=2020-07-01").await?;
-    let text = text.ok_or_else(|| format!("{} is not Azure's metadata service", endpoint.0))?;
+    let get = |path| send(endpoint.get(path).header("Metadata", "true"), limit);
+    let reply = get("/metadata/scheduledevents?api-version=2020-07-01").await?;
+    let Reply { text, date } = reply.ok_or_else(|| format!("{} is not Azure's metadata service", endpoint.0))?;
     let Schedule { mut events } = serde_json::from_str(&text)?;
     // A `Freeze` is a pause of a few seconds, from which a host comes back by itself.
     events.retain(|event| ["Preempt", "Terminate", "Reboot", "Redeploy"].contains(&event.event_type.as_str()));
+    let start = |event: &Event| parse_http_date(event.not_before.as_deref()?).ok();
+    events.retain(|event| start(event).is_none_or(|start| start <= date + LONGEST_NOTICE));
     if events.is_empty() {
         return Ok(None);
     }
     // Every machine of a scale set sees the events of all the others.
-    if let Some(name) = get("/metadata/instance/compute/name?api-version=2021-02-01&format=text").await? {
+    if let Some(Reply { text: name, .. }) =
+        get("/metadata/instance/compute/name?api-version=2021-02-01&format=text").await?
+    {
         events.retain(|event| event.resources.iter().any(|resource| resource.eq_ignore_ascii_case(&name)));
     }
     Ok(events.first().map(|event| format!("Azure has scheduled a {} event", event.event_type)))

@@ -75,14 +75,14 @@ impl Uploader {
         self.store.as_ref().ok().map(|destination| destination.store.clone())
     }
 
-    /// If the URL can't be used here, every put and check fails with the reason.
+    /// For as long as the store can't be opened here, every put and check fails with the reason.
     pub fn use_store(&mut self, url: Option<String>) {
         if url == self.url {
             return;
         }
         let _runtime = self.data.enter();
         let store = match &url {
-            Some(url) => Store::open(url).map_err(|error| error.to_string()),
+            Some(url) => Store::open_lazily(url).map_err(|error| error.to_string()),
             None => Err(NO_STORE.into()),
         };
         self.store = store.map(|store| Arc::new(Destination::new(store)));

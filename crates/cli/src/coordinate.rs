@@ -133,7 +133,7 @@ impl JobArgs {
         };
         let config = Config {
             address: address.clone(),
-            limits: (purpose != Some(Purpose::Recover)).then_some(limits),
+            limits: purpose.is_none_or(|it| it == Purpose::Run).then_some(limits),
             copies: self.copies,
             save,
             keep_every: self.keep_every,
@@ -143,6 +143,7 @@ impl JobArgs {
             takeover_wait: self.takeover_wait,
             shared_ledger: ledger.is_shared(),
             embedded: purpose == Some(Purpose::Run),
+            is_for_dry_run: purpose == Some(Purpose::DryRun),
             listens_beyond_loopback: !listener.local_addr().ip().to_canonical().is_loopback(),
             grouping: Grouping { from_hosts: self.delegates_from, ..Grouping::default() },
             seed: instep_agent::random(),
@@ -234,6 +235,8 @@ pub enum Purpose {
     Run,
     /// It only carries out an operator's decision, and never creates a job.
     Recover,
+    /// It only says what that decision would give up, and writes no commit record.
+    DryRun,
 }
 
 /// Starts a coordinator on a thread of this process, and returns its address.

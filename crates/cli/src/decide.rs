@@ -107,20 +107,21 @@ pub fn init(args: Init) -> anyhow::Result<ExitCode> {
 pub fn recover(args: Recover) -> anyhow::Result<ExitCode> {
     if let Some(dir) = &args.target.dir {
         ensure!(args.store.is_some() || dir.join("pieces").is_dir(), "no job has run in {}", dir.display());
-        start_unless_running(dir, args.store, args.target.security()?)?;
+        let purpose = if args.accept_data_loss { Purpose::Recover } else { Purpose::DryRun };
+        start_unless_running(dir, args.store, args.target.security()?, purpose)?;
     }
     decide(&args.target, Decision::new(random(), DecisionKind::Recover, args.accept_data_loss), args.timeout)
 }
 
 pub fn change_store(args: ChangeStore) -> anyhow::Result<ExitCode> {
-    args.url.as_deref().map(instep_storage::Store::refuse_password).transpose()?;
+    args.url.as_deref().map(instep_storage::Store::check_url).transpose()?;
     let decision = Decision::new(random(), DecisionKind::Store(args.url), args.accept_data_loss);
     decide(&args.target, Decision { is_dry_run: args.dry_run, ..decision }, args.timeout)
 }
 
 /// Runs a coordinator and a host without workers on `dir`, for as long as this process lives.
-fn start_unless_running(dir: &Path, store: Option<String>, security: Security) -> anyhow::Result<()> {
-    let coordinator = match coordinate::embed(&JobArgs::with_store(store)?, dir, &security, Purpose::Recover) {
+fn start_unless_running(dir: &Path, store: Option<String>, security: Security, purpose: Purpose) -> anyhow::Result<()> {
+    let coordinator = match coordinate::embed(&JobArgs::with_store(store)?, dir, &security, purpose) {
         Err(error) if matches!(error.downcast_ref(), Some(instep_storage::Error::Locked(_))) => return Ok(()),
         other => other?,
     };
@@ -187,7 +188,7 @@ fn is_worth_showing(last: &str, age: Duration, reason: &str) -> bool {
 
 /// Repeats one decision, through changes of leader, until it is carried out or refused.
 fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Result<ExitCode> {
-    let client = Client::new(target.security()?);
+    let (client, dir) = (Client::new(target.security()?), target.dir.as_deref());
     // A URL with the store's own name may be of another server, and only a leader can tell.
     let is_move = matches!(&decision.kind, DecisionKind::Store(url) if !target.has_snapshot_in(url.as_deref()));
     crate::block_on(async {
@@ -202,23 +203,25 @@ fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Resu
             reason = match answer {
                 Ok(Answer::Done(outcome)) => {
                     println!("{outcome}");
-                    decision.bound.iter().for_each(|bound| forecasts::forget(bound.job));
+                    decision.bound.iter().for_each(|bound| forecasts::forget(bound.job, dir));
                     return Ok(ExitCode::SUCCESS);
                 }
                 Ok(Answer::Forecast(outcome, forecast)) => {
                     println!("{outcome}");
-                    if let Err(error) = forecasts::save(&forecast) {
-                        eprintln!("warning: only the ledger will remember this dry run: {error:#}");
+                    if let Err(error) = forecasts::save(&forecast, dir) {
+                        let who = if dir.is_some() { "at most the ledger" } else { "only the ledger" };
+                        eprintln!("warning: {who} will remember this dry run: {error:#}");
                     }
                     return Ok(ExitCode::SUCCESS);
                 }
                 Ok(Answer::Refused(why) | Answer::Incomplete(why)) => bail!(why),
                 Ok(Answer::Waiting(reason)) => reason,
                 Ok(Answer::Announced(text, forecast)) => {
-                    if decision.bound.is_none() && !forecast.loss.is_nothing() {
+                    let loses_nothing = forecast.loss.is_nothing() && forecast.loss.kept_steps_at_risk.is_empty();
+                    if decision.bound.is_none() && !loses_nothing {
                         eprintln!("{text}");
                     }
-                    decision.bind(&forecast, forecasts::load(forecast.job)?);
+                    decision.bind(&forecast, forecasts::load(forecast.job, dir)?);
                     continue;
                 }
                 Ok(_) => bail!("the leader's answer makes no sense"),

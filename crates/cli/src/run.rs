@@ -62,6 +62,11 @@ pub struct Args {
     /// The exit code of a host that has left on a notice before the end of the job.
     #[arg(long, value_name = "N", default_value_t = 0)]
     exit_code_on_notice: u8,
+    // Keeps a scheduler from taking an eviction for the job's end. It is 0 because most supervisors would start the host again
+    // on the machine that it was to leave. Set it under Kubernetes. See journal/bugs/evicted-host-exits-with-0.md.
+    /// The exit code of a host that `instep evict` has removed before the end of the job.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    exit_code_on_eviction: u8,
     // Lets a job go on that has stopped for an error in its program. It is off because an automatic restart would then
     // hide that error, and train a wrong model. Turn it on once the program is mended, with the step that the error
     // names. The gain was not measured. See journal/bugs/501-restart-hides-a-usage-error.md and
@@ -108,11 +113,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let temporary = args.dir.is_none().then(instep_worker::private_directory).transpose()?;
     let dir = args.dir.or(temporary.as_ref().map(|dir| dir.path().into())).unwrap_or_default();
     crate::fork::refuse_unfinished(&dir)?;
-    let coordinators = if args.join.is_empty() {
-        vec![coordinate::embed(&args.job, &dir, &security, Purpose::Run)?]
-    } else {
-        args.join
-    };
+    let is_alone = args.join.is_empty();
+    let coordinators =
+        if is_alone { vec![coordinate::embed(&args.job, &dir, &security, Purpose::Run)?] } else { args.join };
 
     let Addresses { listen, advertise } =
         Addresses::choose(args.listen.as_deref(), args.advertise, &coordinators, security.has_token())?;
@@ -153,7 +156,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(match outcome? {
         Outcome::Succeeded => ExitCode::SUCCESS,
         Outcome::Preempted => ExitCode::from(args.exit_code_on_notice),
-        Outcome::FailedAfterNotice => ExitCode::from(args.exit_code_on_notice.max(1)),
+        Outcome::PreemptedWithLastCopy if is_alone => ExitCode::from(args.exit_code_on_notice),
+        Outcome::PreemptedWithLastCopy | Outcome::FailedAfterNotice => ExitCode::from(args.exit_code_on_notice.max(1)),
+        Outcome::EvictedWithLastCopy if !is_alone => ExitCode::from(args.exit_code_on_eviction.max(1)),
+        Outcome::Evicted | Outcome::EvictedWithLastCopy => ExitCode::from(args.exit_code_on_eviction),
         Outcome::Failed => ExitCode::FAILURE,
         Outcome::ChangedState => ExitCode::from(3),
         Outcome::Interrupted => ExitCode::from(130),

@@ -35,6 +35,7 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     let mut row = |label: &str, text: String| rows.push([label.into(), text]);
     let when = match figures {
         _ if status.finished => ", and the job has finished".into(),
+        _ if status.stopped => ", and the job was stopped".into(),
         Some(_) => format!(", {:.1} s ago", status.since_commit_ms as f64 / 1e3),
         None => String::new(),
     };

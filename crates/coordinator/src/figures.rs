@@ -71,7 +71,7 @@ impl Figures {
 
         // A job that is stuck commits no step to show it, so the open one counts once it is overdue.
         let overdue = status.since_commit_ms as f64 - median(steps.iter().map(took));
-        let overdue = if status.finished { 0. } else { overdue.max(0.) };
+        let overdue = if status.finished || status.stopped { 0. } else { overdue.max(0.) };
         let seconds = (sum(&took) + overdue).max(1e-3) / 1e3;
         // The median, because a step whose gradients were carried into a new epoch shows no compute of its own.
         let compute = median(steps.iter().map(|step| step.compute_ms));

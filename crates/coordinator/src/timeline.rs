@@ -30,7 +30,7 @@ pub async fn collect(
         };
         match page.steps.last() {
             Some(last) => next = last.step.next(),
-            None if status.finished || status.committed >= *steps.end() => break,
+            None if status.finished || status.stopped || status.committed >= *steps.end() => break,
             None => tokio::time::sleep(ASK_EVERY).await,
         }
         whole.steps.extend(page.steps.into_iter().filter(|trace| steps.contains(&trace.step)));

@@ -46,6 +46,9 @@ pub fn exception(py: Python<'_>, error: Error) -> PyErr {
         // What `apply` or a signal handler raised comes back as the same object, with its traceback.
         Error::User(cause) => cause.downcast::<PyErr>().map_or_else(|_| misuse(message), |raised| *raised),
         Error::Mismatch(mismatch) => {
+            if mismatch.kind == instep_worker::Kind::NonFinite {
+                instep_worker::status::note_skipped_steps();
+            }
             let numbers = |ranks: &[instep_worker::Rank]| ranks.iter().map(|rank| rank.0).collect::<Vec<_>>();
             let groups = PyDict::new(py);
             for (sent, ranks) in &mismatch.groups {

@@ -41,10 +41,6 @@ impl Mirror {
         self.len - len..self.len
     }
 
-    pub fn has_tensors(&self) -> bool {
-        !self.tensors.is_empty()
-    }
-
     pub fn device_name(&mut self, tensor: &Bound<'_, PyAny>, device: Device) -> PyResult<Rc<str>> {
         let known = match self.last_device.take() {
             Some(known) if known.0 == device => known,

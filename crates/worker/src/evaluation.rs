@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use instep_protocol::evaluation::JobPosition;
+
 use crate::status::LoopPhase;
 use crate::{Error, EvaluationTask, Job, Replica, Sums};
 
@@ -27,6 +29,11 @@ impl<R: Replica> Job<R> {
     pub fn end_evaluation(&mut self, phase: LoopPhase) -> Result<(), Error> {
         self.process.link.status.set_phase(phase);
         self.machine.end_evaluation(&mut self.process)
+    }
+
+    /// Where the job stood when the last evaluation returned. `None` if this worker's state was not the job's.
+    pub fn position_at_evaluation(&self) -> Option<JobPosition> {
+        self.machine.position_at_evaluation()
     }
 
     /// Says that this worker is getting on. No member is removed as late for this long, or until the next call.

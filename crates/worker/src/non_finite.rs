@@ -3,16 +3,67 @@
 //! `apply` is called for such a step as for any other, since it may skip the update itself and lower a loss scale.
 //! Whether it is undone depends only on the state and the agreed step, so every worker and every replay does the same.
 
-use instep_protocol::non_finite::LossScale;
-use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+
+use instep_protocol::non_finite::{LossScale, UndoRule};
+use instep_protocol::tensor::GradientSign;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::chores::Guarded;
-use crate::{DType, Error, Image, Replica, Tensor};
+use crate::{Array, DType, Error, Image, Replica, Tensor, UnusualFloats};
+
+/// An averaged gradient that is not finite.
+#[derive(Clone, Copy)]
+pub(crate) struct Flaw<'a> {
+    count: Count,
+    /// So many elements are sure to reach a state that is updated with the step. Clipping mends an infinity, and no NaN.
+    lasting: usize,
+    /// So many elements can move a weight.
+    non_zero: usize,
+    /// Its bytes, if it may be a mask or a logarithm instead: it has only minus infinity among finite numbers, and no
+    /// gradient's name. Only what it does to the state can tell.
+    mask: Option<&'a [u8]>,
+}
+
+impl<'a> Flaw<'a> {
+    /// The one by which the state is judged.
+    pub fn worst(gradients: &[&Tensor<'a>], sign: GradientSign) -> Option<Self> {
+        let mut flaws = Vec::new();
+        for tensor in gradients {
+            let count = Count::of(tensor.dtype, tensor.data);
+            if count.non_finite > 0 {
+                let may_be_mask = sign != GradientSign::Name
+                    && count.minus_infinite == count.non_finite
+                    && count.non_finite < count.elements;
+                let elements = tensor.data.chunks_exact(tensor.dtype.size());
+                let non_zero = elements.filter(|element| top(element) & !SIGN != 0).count();
+                let mask = may_be_mask.then_some(tensor.data);
+                flaws.push(Self { count, lasting: count.non_finite, non_zero, mask });
+            }
+        }
+        let certain = flaws.iter().filter(|it| it.is_certain()).max_by_key(|it| (it.count.nans(), it.count));
+        let worst = *certain.or_else(|| flaws.iter().min_by_key(|it| it.count))?;
+        Some(if worst.count.nans() > 0 { Self { lasting: worst.count.nans(), ..worst } } else { worst })
+    }
+
+    /// The one that 0.2.0 judged by: the result with the most such elements, even if it is no gradient.
+    pub fn worst_of_any(results: &[Tensor]) -> Option<Self> {
+        let counts = results.iter().map(|tensor| Count::of(tensor.dtype, tensor.data));
+        let count = counts.filter(|count| count.non_finite > 0).max()?;
+        Some(Self { count, lasting: count.non_finite, non_zero: count.elements, mask: None })
+    }
+
+    pub fn is_certain(&self) -> bool {
+        self.mask.is_none()
+    }
+}
 
 /// A copy of the state from before such an `apply`.
 pub(crate) struct Savepoint {
     bytes: Vec<u8>,
     hash: u64,
+    unusual: Vec<UnusualFloats>,
+    rule: UndoRule,
 }
 
 /// What that `apply` has done to the state.
@@ -20,94 +71,260 @@ pub(crate) struct Savepoint {
 pub(crate) enum Effect {
     Nothing,
     Harmless,
+    /// It has left a number that is not finite, which may be just a record.
+    Recorded,
     Undone,
 }
 
 impl Effect {
     pub fn loss_scale(self) -> LossScale {
         match self {
-            Self::Harmless => LossScale::Unknown,
+            Self::Harmless | Self::Recorded => LossScale::Unknown,
             Self::Nothing | Self::Undone => LossScale::NoExcuse,
         }
     }
 }
 
 impl Savepoint {
-    pub fn of<R: Replica>(state: &mut Guarded<R>) -> Result<Self, Error> {
+    pub fn of<R: Replica>(state: &mut Guarded<R>, rule: UndoRule) -> Result<Self, Error> {
+        let unusual = unusual_floats(state, rule)?;
         let flat = state.flat()?;
         let mut bytes = Vec::with_capacity(flat.bytes as usize);
         flat.read(0..flat.bytes, |part| bytes.extend_from_slice(part));
-        Ok(Self { bytes, hash: flat.hash(0, 0..flat.bytes) })
+        Ok(Self { bytes, hash: flat.hash(0, 0..flat.bytes), unusual, rule })
     }
 
-    pub fn undo_if_spoilt<R: Replica>(self, state: &mut Guarded<R>, results: &[Tensor]) -> Result<Effect, Error> {
+    pub fn undo_if_spoilt<R: Replica>(
+        self,
+        state: &mut Guarded<R>,
+        mut worst: Flaw,
+        gradients: &[&Tensor],
+    ) -> Result<Effect, Error> {
         if state.flat().map(|flat| flat.hash(0, 0..flat.bytes))? == self.hash {
             return Ok(Effect::Nothing);
         }
-        let before = Image::parse(&self.bytes).expect("this process has just written it");
-        if !is_spoilt(&before, &state.get().view(), results) {
-            return Ok(Effect::Harmless);
+        let unusual = unusual_floats(state, self.rule)?;
+        let (before, after) =
+            (Image::parse(&self.bytes).expect("this process has just written it"), state.get().view());
+        worst.mask = worst.mask.filter(|_| !has_begun_sums(&before, &after, gradients));
+        let (earlier, now) = (counts(&before, &self.unusual, None), counts(&after, &unusual, worst.mask));
+        let has_grown = growth(&earlier, &now).any(|(_, added)| added > 0);
+        let has_leaked = has_grown
+            && self.rule != UndoRule::ByMembers
+            && worst.is_certain()
+            && (is_spread(&earlier, &now, worst, is_divided(&before, &after, worst, gradients))
+                || has_only_spoilt_numbers(&before, &after));
+        if !has_leaked && !is_spoilt(&earlier, &now, worst) {
+            return Ok(if has_grown { Effect::Recorded } else { Effect::Harmless });
         }
+        drop(after);
         state.restore(&before).map(|()| Effect::Undone)
     }
 }
 
+fn unusual_floats<R: Replica>(state: &Guarded<R>, rule: UndoRule) -> Result<Vec<UnusualFloats>, Error> {
+    match rule {
+        UndoRule::ByMembers => Ok(Vec::new()),
+        UndoRule::ByResults | UndoRule::KnownFinite => state.get().unusual_floats().map_err(Error::User),
+    }
+}
+
+/// An array of zeros to which a gradient is added has that gradient's bytes, as a stored mask has. But a step with a mask
+/// also has a gradient that is not stored so.
+fn has_begun_sums(before: &Image, after: &Image, gradients: &[&Tensor]) -> bool {
+    let zeros = before.arrays.iter().filter(|array| array.data.iter().all(|byte| *byte == 0));
+    let zeros: FxHashSet<&str> = zeros.map(|array| array.name).collect();
+    let is_summed = |data| after.arrays.iter().any(|array| array.data == data && zeros.contains(array.name));
+    gradients.iter().all(|gradient| is_summed(gradient.data))
+}
+
 /// An `apply` that skips the update may still record a norm, or a loss in an array of them. So a single new element
-/// counts only if a result has just one, and a scalar only if the model may be one.
-fn is_spoilt(before: &Image, after: &Image, results: &[Tensor]) -> bool {
-    let results = results.iter().map(|tensor| Count::of(tensor.dtype, tensor.data));
-    let Some(worst) = results.filter(|it| it.non_finite > 0).max() else { return false };
-    let (before, after) = (counts(before), counts(after));
+/// counts only if a result may leave just one, and a scalar only if the model may be one.
+fn is_spoilt(before: &Counts, after: &Counts, Flaw { count: worst, lasting, mask, .. }: Flaw) -> bool {
     let largest = after.values().map(|it| it.elements).max().unwrap_or(0);
     after.iter().any(|(name, now)| {
-        let earlier = before.get(name).map_or(0, |it| it.non_finite);
-        now.elements >= worst.elements.min(largest).min(2)
-            && now.non_finite >= earlier + worst.non_finite.min(now.elements).clamp(1, 2)
+        let earlier = before.get(name).copied().unwrap_or_default();
+        // A mask doesn't explain a NaN in an array of another size, such as a record of a metric.
+        (mask.is_none() || now.infinite > earlier.infinite || now.elements == worst.elements)
+            && now.elements >= worst.elements.min(largest).min(2)
+            && now.non_finite >= earlier.non_finite + lasting.min(now.elements).clamp(1, 2)
     })
 }
 
-/// For each array of floats, and under `None` for the scalars.
-fn counts<'a>(state: &Image<'a>) -> FxHashMap<Option<&'a str>, Count> {
-    let arrays = state.arrays.iter().filter_map(|array| {
-        let dtype = match array.dtype {
-            "F16" => DType::F16,
-            "BF16" => DType::Bf16,
-            "F32" | "C64" => DType::F32,
-            "F64" | "C128" => DType::F64,
-            _ => return None,
-        };
-        Some((Some(array.name), Count::of(dtype, array.data)))
-    });
-    // This is how the Python front writes a scalar that JSON has no number for.
-    let scalars = Count { non_finite: state.meta.matches(r#"{"float":"#).count(), elements: 1 };
-    arrays.chain([(None, scalars)]).collect()
+/// Whether all of a flat gradient's bad elements have reached the arrays among which `apply` divides it.
+/// A single number is such a part, like a bias, only if the gradient `is_divided`. Otherwise it may be a recorded norm.
+fn is_spread(before: &Counts, after: &Counts, flaw: Flaw, is_divided: bool) -> bool {
+    let sizes = if is_divided { 1 } else { 2 }..flaw.count.elements;
+    let parts = growth(before, after).filter(|(now, _)| sizes.contains(&now.elements));
+    parts.map(|(_, added)| added).sum::<usize>() >= flaw.lasting
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+/// Whether `apply` has updated smaller arrays with at least half of the gradient. One that skips the update may still move
+/// averages, but it leaves the weights, which have about the gradient's size, as they were.
+fn is_divided(before: &Image, after: &Image, flaw: Flaw, gradients: &[&Tensor]) -> bool {
+    let earlier: FxHashMap<&str, &[u8]> = before.arrays.iter().map(|array| (array.name, array.data)).collect();
+    let sizes = sizes(gradients);
+    let (mut changed, mut untouched) = (0, 0);
+    for array in &after.arrays {
+        let Some((dtype, &old)) = float_type(array).zip(earlier.get(array.name)) else { continue };
+        let (old, new) = (old.chunks_exact(dtype.size()), array.data.chunks_exact(dtype.size()));
+        let elements = new.len();
+        if !(2..flaw.count.elements).contains(&elements) {
+            continue;
+        }
+        let changes = old.zip(new).filter(|(old, new)| old != new).count();
+        if changes == 0 {
+            untouched += elements;
+        } else if !sizes.contains(&elements) {
+            changed += changes;
+        }
+    }
+    2 * changed >= flaw.non_zero && 2 * untouched < flaw.count.elements
+}
+
+fn sizes(gradients: &[&Tensor]) -> FxHashSet<usize> {
+    gradients.iter().map(|it| it.data.len() / it.dtype.size()).collect()
+}
+
+/// Whether all that `apply` did was to make single numbers not finite. A running norm can't be told from a record, but
+/// undoing such a step drops no loss scale, nor anything else that is finite.
+fn has_only_spoilt_numbers(before: &Image, after: &Image) -> bool {
+    let is_spoilt_number = |array: &Array| {
+        let count = float_type(array).map(|dtype| Count::of(dtype, array.data));
+        count.is_some_and(|count| (count.elements, count.non_finite) == (1, 1))
+    };
+    // An item without a letter or digit is an empty list, which has gained a record.
+    let is_spoilt_item = |old: &str, new: &str| old.contains(char::is_alphanumeric) && new.contains(NON_FINITE_SCALAR);
+    let (old_items, new_items) = (before.meta.split(','), after.meta.split(','));
+    before.arrays.len() == after.arrays.len()
+        && before.arrays.iter().zip(&after.arrays).all(|(old, new)| old.data == new.data || is_spoilt_number(new))
+        && old_items.clone().count() == new_items.clone().count()
+        && old_items.zip(new_items).all(|(old, new)| old == new || is_spoilt_item(old, new))
+}
+
+/// Each later count, with how many more of its elements are not finite than before.
+fn growth<'a>(before: &'a Counts, after: &'a Counts) -> impl Iterator<Item = (&'a Count, usize)> {
+    after.iter().map(|(name, now)| {
+        let earlier = before.get(name).map_or(0, |earlier| earlier.non_finite);
+        (now, now.non_finite.saturating_sub(earlier))
+    })
+}
+
+/// Where a state is not finite.
+pub(crate) struct Damage {
+    /// The arrays that have such an element. `None` stands for the scalars.
+    touched: Vec<Option<String>>,
+    /// The arrays that have a gradient's size, and no finite element.
+    ruined: BTreeSet<String>,
+}
+
+impl Damage {
+    /// An array that has been ruined since then, when another part of the state was not finite.
+    pub fn spread_since<'a>(&'a self, before: &'a Self) -> Option<&'a String> {
+        let has_source = |name: &&String| before.touched.iter().any(|source| source.as_ref() != Some(name));
+        self.ruined.difference(&before.ruined).find(has_source)
+    }
+}
+
+/// `None` if all of the state is finite.
+pub(crate) fn damage<R: Replica>(state: &mut Guarded<R>, gradients: &[&Tensor]) -> Result<Option<Damage>, Error> {
+    state.flat()?;
+    let sizes = sizes(gradients);
+    let counts = counts(&state.get().view(), &[], None);
+    let is_ruined = |count: &Count| {
+        let is_filled = count.non_finite == count.elements && count.minus_infinite < count.elements;
+        is_filled && count.elements > 1 && sizes.contains(&count.elements)
+    };
+    let names = counts.iter().filter(|(_, count)| is_ruined(count)).filter_map(|(name, _)| name.map(String::from));
+    let touched = counts.iter().filter(|(_, count)| count.non_finite > 0).map(|(name, _)| name.map(String::from));
+    let damage = Damage { touched: touched.collect(), ruined: names.collect() };
+    Ok((!damage.touched.is_empty()).then_some(damage))
+}
+
+/// For each array of floats, and under `None` for the scalars.
+type Counts<'a> = FxHashMap<Option<&'a str>, Count>;
+
+/// Copies of the `mask` are left out.
+fn counts<'a>(state: &Image<'a>, unusual: &'a [UnusualFloats], mask: Option<&[u8]>) -> Counts<'a> {
+    let unusual = unusual.iter().map(|&UnusualFloats { ref name, elements, nans, infinite }| {
+        (Some(name.as_str()), Count { non_finite: nans + infinite, elements, infinite, minus_infinite: 0 })
+    });
+    let arrays = state.arrays.iter().filter(|array| Some(array.data) != mask);
+    let arrays = arrays.filter_map(|array| Some((Some(array.name), Count::of(float_type(array)?, array.data))));
+    let scalars = Count { non_finite: state.meta.matches(NON_FINITE_SCALAR).count(), elements: 1, ..Count::default() };
+    arrays.chain(unusual).chain([(None, scalars)]).collect()
+}
+
+/// How the Python front begins a scalar that JSON has no number for.
+const NON_FINITE_SCALAR: &str = r#"{"float":"#;
+
+fn float_type(array: &Array) -> Option<DType> {
+    match array.dtype {
+        "F16" => Some(DType::F16),
+        "BF16" => Some(DType::Bf16),
+        "F32" | "C64" => Some(DType::F32),
+        "F64" | "C128" => Some(DType::F64),
+        _ => None,
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Count {
     non_finite: usize,
     elements: usize,
+    infinite: usize,
+    minus_infinite: usize,
 }
 
 impl Count {
+    fn nans(self) -> usize {
+        self.non_finite - self.infinite
+    }
+
     fn of(dtype: DType, bytes: &[u8]) -> Self {
         // The exponent, within an element's top 16 bits.
         let exponent: u16 = match dtype {
             DType::F16 => 0x7c00,
             DType::Bf16 | DType::F32 => 0x7f80,
             DType::F64 => 0x7ff0,
-            DType::I32 | DType::I64 => return Self { non_finite: 0, elements: 0 },
+            DType::I32 | DType::I64 => return Self::default(),
         };
         let size = dtype.size();
-        let tops = bytes.chunks_exact(size).map(|element| u16::from_le_bytes([element[size - 2], element[size - 1]]));
-        Self { elements: tops.len(), non_finite: tops.filter(|top| top & exponent == exponent).count() }
+        let mut count = Self { elements: bytes.len() / size, ..Self::default() };
+        let has_any = match size {
+            2 => has_exponent::<2>(bytes, exponent),
+            4 => has_exponent::<4>(bytes, exponent),
+            _ => has_exponent::<8>(bytes, exponent),
+        };
+        if !has_any {
+            return count;
+        }
+        for element in bytes.chunks_exact(size).filter(|element| top(element) & exponent == exponent) {
+            let is_infinite = top(element) & !SIGN == exponent && element[..size - 2].iter().all(|byte| *byte == 0);
+            count.non_finite += 1;
+            count.infinite += usize::from(is_infinite);
+            count.minus_infinite += usize::from(is_infinite && top(element) & SIGN != 0);
+        }
+        count
     }
+}
+
+const SIGN: u16 = 0x8000;
+
+#[inline(always)]
+fn top(element: &[u8]) -> u16 {
+    u16::from_le_bytes([element[element.len() - 2], element[element.len() - 1]])
+}
+
+/// Every step pays for this loop. It has no exit, so it vectorises.
+fn has_exponent<const SIZE: usize>(bytes: &[u8], exponent: u16) -> bool {
+    bytes.chunks_exact(SIZE).fold(false, |any, element| any | (top(element) & exponent == exponent))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Array, Shape};
+    use crate::Shape;
 
     const NAN: f32 = f32::NAN;
 
@@ -120,7 +337,13 @@ mod tests {
             Image { arrays: arrays.iter().copied().zip(["a", "b"]).map(array).collect(), ..Image::default() }
         };
         let result = Tensor { name: "w", dtype: DType::F32, shape: Shape::new(), data: bytes(gradient) };
-        is_spoilt(&image(before), &image(after), &[result])
+        let worst = Flaw::worst(&[&result], GradientSign::SeveralElements).unwrap();
+        is_spoilt(&counts(&image(before), &[], None), &counts(&image(after), &[], worst.mask), worst)
+    }
+
+    #[test]
+    fn a_nan_that_outlasts_clipping_is_undone() {
+        assert!(is_undone(&[f32::INFINITY, NAN, 1.0], &[&[1.0; 3]], &[&[0.0, NAN, 0.0]]));
     }
 
     #[test]
@@ -130,6 +353,16 @@ mod tests {
         assert!(is_undone(&[NAN], &[&[1.0, 1.0], &[1.0]], &[&[0.0, 0.0], &[NAN]]));
         assert!(is_undone(&[NAN, NAN], &[&[1.0], &[1.0]], &[&[NAN], &[NAN]]));
         assert!(is_undone(&[NAN, NAN], &[&[1.0, 1.0]], &[&[1.0, 1.0], &[NAN, NAN]]));
+    }
+
+    #[test]
+    fn minus_infinity_is_judged_by_what_it_does_to_the_state() {
+        let odd = &[1.0, f32::NEG_INFINITY];
+        for weight in [f32::INFINITY, f32::NEG_INFINITY, NAN] {
+            assert!(is_undone(odd, &[&[1.0, 1.0]], &[&[0.0, weight]]));
+        }
+        assert!(!is_undone(odd, &[&[1.0, 1.0]], &[odd]));
+        assert!(!is_undone(odd, &[&[1.0, 1.0, 1.0]], &[&[1.0, 1.0, NAN]]));
     }
 
     #[test]

@@ -300,7 +300,7 @@ impl Arena {
         self.header().weight.store(weight.to_bits(), Ordering::Release);
     }
 
-    /// The weight that the worker has set. It is final once the queue has a submission.
+    /// The weight that the worker has set. It is final once the queue has a mean.
     pub fn weight(&self) -> Option<f64> {
         Some(f64::from_bits(self.header().weight.load(Ordering::Acquire))).filter(|weight| !weight.is_nan())
     }

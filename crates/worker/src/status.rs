@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use instep_protocol::Step;
+use instep_protocol::local::Ending;
 
 use crate::shm::Mapping;
 
@@ -48,6 +49,8 @@ struct Fields {
     are_arguments_wrong: AtomicU64,
     has_left: AtomicU64,
     had_notice: AtomicU64,
+    has_finished_loop: AtomicU64,
+    was_preempted: AtomicU64,
     /// One more than the exit code, or zero if there is none.
     exit_code: AtomicU64,
 }
@@ -135,6 +138,22 @@ impl StatusPage {
         self.fields().had_notice.load(SeqCst) != 0
     }
 
+    /// Whether the worker's latest loop has reached its end.
+    pub fn has_finished_loop(&self) -> bool {
+        self.fields().has_finished_loop.load(SeqCst) != 0
+    }
+
+    /// Whether a notice has ended that loop before its end.
+    pub fn was_preempted(&self) -> bool {
+        self.fields().was_preempted.load(SeqCst) != 0
+    }
+
+    /// `None` while the loop runs.
+    pub(crate) fn set_ending(&self, ending: Option<Ending>) {
+        self.fields().has_finished_loop.store((ending == Some(Ending::Finished)).into(), SeqCst);
+        self.fields().was_preempted.store((ending == Some(Ending::Preempted)).into(), SeqCst);
+    }
+
     pub(crate) fn set_phase(&self, phase: LoopPhase) {
         let fields = self.fields();
         self.note_activity();
@@ -180,6 +199,13 @@ pub fn note_changed_state() {
 /// members have made too if they have not seen it yet. If the process then fails, they don't go on either.
 pub fn note_wrong_program() {
     with_latest(|page| page.fields().is_program_wrong.store(1, SeqCst));
+}
+
+/// To be called with an error for too many skipped steps. It is saved with the job, since new processes would count from
+/// zero, and use up samples until the job had finished.
+pub fn note_skipped_steps() {
+    note_wrong_program();
+    note_changed_state();
 }
 
 /// To be called with an error for arguments that don't suit the job, such as a loop's end at which it can't finish. If

@@ -50,6 +50,10 @@ impl Connections {
         let (security, inbox) = (self.shared.security.clone(), self.inbox.clone());
         let connection = self.open(host, id, async move {
             let post = |event| inbox.post(Input::Connection(host, id, event));
+            if !instep_net::has_addresses(&address) {
+                post(ConnectionEvent::LookingUp);
+                instep_net::look_up(&address).await?;
+            }
             let dial = instep_net::dial_within(&address, &security, DIAL, || post(ConnectionEvent::Accepted));
             dial.await.inspect(|_| post(ConnectionEvent::Established))
         });
@@ -113,6 +117,12 @@ impl Connections {
         self.in_use.values().chain(self.unadopted.values()).for_each(|it| it.outbox.push(frame.clone()));
     }
 
+    /// Tells the other lanes whose bytes have come since the last tick.
+    pub fn share_senders(&self) {
+        let peers = self.in_use.keys().chain(self.unadopted.keys()).copied();
+        self.shared.senders.add(peers.filter(|peer| self.is_flowing(*peer, instep_reduce::Links::TICK)).collect());
+    }
+
     fn flows(&self, from: HostId) -> impl Iterator<Item = &Flow> {
         self.in_use.get(&from).into_iter().chain(self.unadopted.get(&from)).map(|connection| &connection.flow)
     }
@@ -121,6 +131,10 @@ impl Connections {
 impl Inflow for Connections {
     fn is_flowing(&self, from: HostId, within: Duration) -> bool {
         self.flows(from).any(|flow| flow.moved_within(within))
+    }
+
+    fn is_flowing_in_any_lane(&self, from: HostId) -> bool {
+        self.shared.senders.contains(from)
     }
 
     fn is_in_payload(&self, from: HostId) -> bool {

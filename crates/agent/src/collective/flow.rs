@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_net::{Error, Reader};
+use instep_protocol::HostId;
 use instep_reduce::Links;
+use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
@@ -65,6 +67,24 @@ impl Flow {
     /// Whether part of a payload has come, so that anything else on this connection would wait behind the rest.
     pub fn is_busy(&self) -> bool {
         lock(&self.0).is_busy
+    }
+}
+
+/// The peers whose payloads are arriving in any of a host's lanes. Each lane adds its own at every tick.
+#[derive(Default)]
+pub struct RecentSenders(Mutex<FxHashMap<HostId, Instant>>);
+
+impl RecentSenders {
+    const MEMORY: Duration = Links::TICK.saturating_mul(2);
+
+    pub fn add(&self, peers: Vec<HostId>) {
+        let (mut senders, now) = (lock(&self.0), Instant::now());
+        senders.retain(|_, at| now - *at < Self::MEMORY);
+        senders.extend(peers.into_iter().map(|peer| (peer, now)));
+    }
+
+    pub fn contains(&self, peer: HostId) -> bool {
+        lock(&self.0).get(&peer).is_some_and(|at| at.elapsed() < Self::MEMORY)
     }
 }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use instep_net::{Frame, Reader, Writer};
 use instep_protocol::message::Ticket;
 use instep_protocol::piece::PieceKey;
+use instep_protocol::transfer::Failure;
 use instep_storage::Disk;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::timeout;
@@ -54,11 +55,14 @@ impl PieceServer {
                 }
             }
         }
-        let piece = timeout(IDLE, self.read(key)).await.ok()?;
-        let answer = if piece.is_some() { PieceAnswer::Found } else { PieceAnswer::Absent };
+        let (answer, piece) = match timeout(IDLE, self.read(key)).await.ok()? {
+            Ok(Some(piece)) => (PieceAnswer::Found, piece),
+            Ok(None) => (PieceAnswer::Absent, Bytes::new()),
+            Err(_) => (PieceAnswer::Unreadable, Bytes::new()),
+        };
         // Making a frame hashes its payload.
         let permit = PREPARING.acquire().await.ok()?;
-        let frame = tokio::task::spawn_blocking(move || Frame::new(&answer, piece.unwrap_or_default())).await.ok()?;
+        let frame = tokio::task::spawn_blocking(move || Frame::new(&answer, piece)).await.ok()?;
         drop(permit);
         writer.send(frame).await.ok()
     }
@@ -79,9 +83,9 @@ impl PieceServer {
         }
     }
 
-    async fn read(&self, key: PieceKey) -> Option<Bytes> {
+    async fn read(&self, key: PieceKey) -> Result<Option<Bytes>, Failure> {
         match self.result_buffers.piece(key) {
-            Some(shard) => Some(shard),
+            Some(shard) => Ok(Some(shard)),
             None => self.scheduler.clone().read(self.disk.clone(), key).await,
         }
     }

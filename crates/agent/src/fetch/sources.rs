@@ -165,8 +165,10 @@ impl Request<'_> {
         match self.source {
             Source::Disk(disk) => {
                 let read = async {
-                    let bytes = self.fetcher.scheduler.clone().read(disk.clone(), self.location.key).await;
-                    bytes.inspect(|bytes| self.moved(bytes.len())).map_or(Reply::Absent, Reply::Found)
+                    match self.fetcher.scheduler.clone().read(disk.clone(), self.location.key).await {
+                        Ok(bytes) => bytes.inspect(|bytes| self.moved(bytes.len())).map_or(Reply::Absent, Reply::Found),
+                        Err(error) => Reply::Failed(error),
+                    }
                 };
                 self.unless_stalled(read).await
             }
@@ -306,6 +308,7 @@ impl Request<'_> {
                 match answer {
                     PieceAnswer::Found => return Ok(Reply::Found(bytes)),
                     PieceAnswer::Absent => return Ok(Reply::Absent),
+                    PieceAnswer::Unreadable => return Ok(Reply::Failed("its disk gave an error".into())),
                     PieceAnswer::Coming => self.heard(),
                 }
             }

@@ -35,6 +35,13 @@ impl<'a> Contents<'a> {
             None => Err(anyhow!("the snapshot lacks the array {name:?}")),
         };
         let arrays = weights::find(outline.meta, module)?.into_iter().map(array).collect::<anyhow::Result<_>>()?;
+        let left_out = weights::left_out(outline.meta, module);
+        if !left_out.is_empty() {
+            eprintln!("warning: safetensors holds only tensors, so the file lacks {left_out:?}");
+            eprintln!(
+                "hint: `load_state_dict` needs `strict=False` for it. A file that is written with --all has those values"
+            );
+        }
         // Version 4 of transformers refuses a file whose metadata lacks this.
         let format = if weights::has_torch_tensors(outline.meta) { "pt" } else { "np" };
         Ok(Self::new(outline, arrays, ("format", format)))

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use instep_agent::fetch::Fetcher;
 use instep_net::SecurityArgs;
 use instep_protocol::Step;
@@ -21,7 +21,7 @@ use instep_worker::Outline;
 
 use self::file::Contents;
 use self::stream::Layout;
-use crate::saved_data::{Failure, Found, Source};
+use crate::saved_data::{Failure, Found, Source, Unrecorded};
 
 /// A running job may let its snapshot go before it has heard of our hold, or because it is short of room.
 const TRIES: usize = 5;
@@ -56,27 +56,45 @@ pub struct Args {
     // Rescues a state when the last one can't be read. It is off because a script would take the older model for the
     // final one. Turn it on when the last snapshot is lost, and read `step` in the file. The gain was not measured. See
     // journal/bugs/706-last-snapshot-waits-for-a-spare.md.
-    /// If the job has ended and no snapshot of its last step can be read from --dir or --store, write an older one instead of failing.
-    #[arg(long, conflicts_with = "join")]
+    /// If the job has ended and no snapshot of its last step can be read, write an older one instead of failing.
+    #[arg(long)]
     allow_older: bool,
     #[command(flatten)]
     security: SecurityArgs,
+}
+
+struct Exported {
+    manifest: Arc<Manifest>,
+    found: Found,
+    unrecorded: Option<Unrecorded>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cannot_write = |error| anyhow!("can't write {}: {error}", args.out.display());
     let out = destination(&args.out).map_err(cannot_write)?;
     // Dropping the export removes its draft, which may be large.
-    let (manifest, found) = crate::saved_data::run("nothing was written", export(&args, &out))?;
+    let Exported { manifest, found, unrecorded } = crate::saved_data::run("nothing was written", export(&args, &out))?;
     eprintln!("exported step {} to {}", manifest.step, args.out.display());
     if args.step.is_some() {
         return Ok(ExitCode::SUCCESS);
     } else if found.committed > manifest.step {
         eprintln!("warning: steps up to {} are committed, but only as a log, so the file lacks them", found.committed);
+        if found.newest.step > found.committed {
+            eprintln!("warning: the log goes on to step {}, which may be committed too", found.newest.step);
+        }
     } else if let Some(last) = found.ended_at.filter(|last| *last > manifest.step) {
         eprintln!("warning: the job has ended at step {last}, so the file lacks its last steps");
     } else if found.newest.step > manifest.step {
         eprintln!("warning: step {} may be committed, but only as a log, so the file lacks it", found.newest.step);
+    } else if let Some(Unrecorded::Written(step)) = unrecorded {
+        eprintln!(
+            "warning: the store has data of step {step}, but no commit record of it, so the file may be out of date"
+        );
+        eprintln!(
+            "hint: that is normal if the job is running or was killed. Otherwise the store has lost records, so add the \
+             --dir of the hosts that the job last ran on"
+        );
+        return Ok(ExitCode::SUCCESS);
     } else {
         return Ok(ExitCode::SUCCESS);
     }
@@ -97,21 +115,43 @@ fn destination(out: &Path) -> anyhow::Result<PathBuf> {
     }
 }
 
+/// The snapshots that may be exported, best first.
+async fn candidates(args: &Args, found: &Found, tried: &[u64]) -> anyhow::Result<Vec<Arc<Manifest>>> {
+    // A store that is down must not delay an export from running hosts.
+    let may_hosts_do = !args.join.is_empty() && tried.is_empty() && !found.manifests.is_empty();
+    match args.step {
+        Some(step) => Ok(vec![found.of_step(Step(step)).await?]),
+        None if args.allow_older && !may_hosts_do => found.all_states().await,
+        None => Ok(found.manifests.clone()),
+    }
+}
+
 /// Exports the step that was asked for, or else the newest snapshot that can be read.
-async fn export(args: &Args, out: &Path) -> anyhow::Result<(Arc<Manifest>, Found)> {
+async fn export(args: &Args, out: &Path) -> anyhow::Result<Exported> {
     let mut source = Source::new(&args.join, args.dir.clone(), args.store.as_deref(), &args.security)?;
     let (mut tried, mut first_missing) = (Vec::new(), None);
-    while tried.len() < TRIES {
-        let found = source.look().await?;
-        let manifests = match args.step {
-            Some(step) => vec![found.of_step(Step(step))?],
-            None => found.manifests.clone(),
-        };
-        let Some(manifest) = manifests.into_iter().find(|manifest| !tried.contains(&manifest.id)) else { break };
-        let must_be_last = !args.allow_older && args.step.is_none();
+    let must_be_last = !args.allow_older && args.step.is_none();
+    let mut found = source.look().await?;
+    let unrecorded = if args.step.is_none() { found.unrecorded().await? } else { None };
+    if let Some(Unrecorded::Committed(last)) = unrecorded {
+        ensure!(
+            args.allow_older,
+            "the store has lost its commit records after step {}, and its log shows that steps up to {last} were \
+             committed\nhint: add the --dir of the hosts that the job last ran on, which have those records. \
+             --allow-older exports an earlier step",
+            found.newest.step
+        );
+        found.committed = last;
+    }
+    let mut manifests = candidates(args, &found, &tried).await?;
+    while args.allow_older || tried.len() < TRIES {
+        let Some(manifest) = manifests.iter().find(|manifest| !tried.contains(&manifest.id)).cloned() else { break };
         if let Some(last) = found.ended_at.filter(|last| manifest.step < *last && must_be_last) {
-            let elsewhere =
-                if args.store.is_some() { "" } else { "give the --dir of every host that it last ran on, or " };
+            let elsewhere = if args.dir.is_empty() || args.store.is_some() {
+                ""
+            } else {
+                "give the --dir of every host that it last ran on, or "
+            };
             bail!(
                 "the job has ended at step {last}, and no snapshot of that step can be read here\nhint: {elsewhere}run it \
                  again to save that snapshot, unless it is still saving it. --allow-older exports step {}",
@@ -119,16 +159,23 @@ async fn export(args: &Args, out: &Path) -> anyhow::Result<(Arc<Manifest>, Found
             );
         }
         match found.holding(&manifest, write_file(args, out, &found.fetcher, &manifest)).await {
-            Ok(()) => return Ok((manifest, found)),
+            Ok(()) => return Ok(Exported { manifest, found, unrecorded }),
             Err(Failure::Write(error)) => bail!("can't write {}: {error}", args.out.display()),
             Err(Failure::Other(error)) => return Err(error),
-            Err(Failure::Missing(_)) if source.look_closer() => continue,
+            Err(Failure::Missing(_)) if source.look_closer() => {}
             Err(Failure::Missing(missing)) => {
                 eprintln!("warning: found no sound copy of {missing}");
                 first_missing.get_or_insert(missing);
+                tried.push(manifest.id);
             }
         }
-        tried.push(manifest.id);
+        // A running job may have a newer snapshot by now. Each look reads the directories in full.
+        if tried.len() < TRIES {
+            let committed = found.committed;
+            found = source.look().await?;
+            found.committed = found.committed.max(committed);
+            manifests = candidates(args, &found, &tried).await?;
+        }
     }
     let missing = first_missing.map_or("no snapshot was found".into(), |missing| format!("{missing} is missing"));
     bail!("{missing}\nhint: give the --dir of every host that the job last ran on, or its --store")

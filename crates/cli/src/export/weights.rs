@@ -45,6 +45,18 @@ pub fn find(meta: &str, module: Option<&str>) -> anyhow::Result<Weights> {
     }
 }
 
+/// The names of the `_extra_state` entries that [`find`] leaves out, since they are not tensors.
+pub fn left_out(meta: &str, module: Option<&str>) -> Vec<String> {
+    let tree: Value = serde_json::from_str(meta).unwrap_or_default();
+    let (holder, first) = model_in(&tree);
+    let extras = entries(holder, first).filter(|entry| entry.is_extra_state() && !entry.node["array"].is_string());
+    let all: Weights = extras.filter_map(|entry| Some((own_name(entry.key.as_str()?), entry.first))).collect();
+    let pretrained = pretrained_modules(&tree);
+    let module = module.or(pretrained.first().map(String::as_str)).filter(|module| *module != WHOLE);
+    let part = module.map(|module| of_module(&all, module));
+    part.unwrap_or(all).into_iter().map(|(name, _)| name).collect()
+}
+
 fn pretrained_modules(tree: &Value) -> Vec<String> {
     let note = PRETRAINED.iter().try_fold(tree, |node, key| Some(entries(node, 0).find(|it| it.key == key)?.node));
     note.and_then(|text| serde_json::from_str(text.as_str()?).ok()).unwrap_or_default()
@@ -55,18 +67,21 @@ fn of_module(weights: &Weights, module: &str) -> Weights {
     weights.iter().filter_map(|(name, index)| Some((name.strip_prefix(&prefix)?.into(), *index))).collect()
 }
 
-/// All of the model's tensors, which are at least one.
+/// The model's dict, and the index of the first array in it.
 ///
 /// The model is the state's entry `"model"`, as the PyTorch adapter saves it. Without one, it is the state itself if
 /// all arrays are directly in that, as they are if a module is the state.
-fn of_model(tree: &Value) -> anyhow::Result<Weights> {
+fn model_in(tree: &Value) -> (&Value, usize) {
     let model = entries(tree, 0).find(|entry| entry.key == "model" && entry.node["dict"].is_array());
-    let (holder, first) = model.as_ref().map_or((tree, 0), |entry| (entry.node, entry.first));
+    model.map_or((tree, 0), |entry| (entry.node, entry.first))
+}
+
+/// All of the model's tensors, which are at least one.
+fn of_model(tree: &Value) -> anyhow::Result<Weights> {
+    let (holder, first) = model_in(tree);
     let tensors = entries(holder, first).filter(|entry| entry.node["array"].is_string());
     let weights: Vec<_> = tensors.filter_map(|entry| Some((own_name(entry.key.as_str()?), entry.first))).collect();
-    // A module's `get_extra_state` may return a container of tensors. Those are no weights.
-    let is_extra = |entry: &Entry| entry.key.as_str().is_some_and(|key| key.ends_with("_extra_state"));
-    let mut nested = entries(holder, first).filter(|entry| !entry.node["array"].is_string() && !is_extra(entry));
+    let mut nested = entries(holder, first).filter(|entry| !entry.node["array"].is_string() && !entry.is_extra_state());
     if weights.is_empty() || nested.any(|entry| count_arrays(entry.node) > 0) {
         bail!(
             "the job's state doesn't say which of its arrays are the model's\n\
@@ -91,6 +106,13 @@ struct Entry<'a> {
     node: &'a Value,
     /// The index of the first array in it.
     first: usize,
+}
+
+impl Entry<'_> {
+    /// A module's `get_extra_state` may return anything, such as a container of tensors. Those are no weights.
+    fn is_extra_state(&self) -> bool {
+        self.key.as_str().is_some_and(|key| key.ends_with("_extra_state"))
+    }
 }
 
 fn entries(dict: &Value, mut next: usize) -> impl Iterator<Item = Entry<'_>> {

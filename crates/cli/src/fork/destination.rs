@@ -45,7 +45,7 @@ impl fmt::Display for Place {
 
 impl Place {
     pub fn store(url: &str) -> anyhow::Result<Self> {
-        Ok(Self::Store(Store::open(url)?, store_name(url)))
+        Ok(Self::Store(Store::open_patiently(url)?, store_name(url)))
     }
 
     /// The newest commit record of the job that is there, if any is. This changes nothing.
@@ -94,6 +94,7 @@ impl Destination {
     pub async fn open(place: &Place, snapshot: u64) -> anyhow::Result<Self> {
         let (sink, job) = match place {
             Place::Dir(dir) => {
+                ensure!(!Store::has_job_in(dir), place.refusal());
                 let pieces = dir.join("pieces");
                 let found = if pieces.exists() { Disk::open_unverified(&pieces)?.keys() } else { Vec::new() };
                 // A run that has met an incomplete fork leaves a ledger without a job.
@@ -107,6 +108,8 @@ impl Destination {
             }
             Place::Store(store, name) => {
                 let is_begun = with_retries(|| store.has_unfinished_fork()).await?;
+                // A run that has met the unfinished fork may have had this folder as its `--dir` too.
+                ensure!(is_begun || !store.folder().is_some_and(is_used_as_dir), place.refusal());
                 let request = if is_begun { StoreRequest::ListObjects } else { StoreRequest::Prepare };
                 let objects = match ask(store, name, request).await? {
                     StoreAnswer::Objects(objects) => objects,
@@ -143,9 +146,11 @@ impl Destination {
                 let disk = disk.clone();
                 spawn_blocking(move || disk.write(&[(slice.key, &bytes)])).await?.map_err(io::Error::other)
             }
-            Sink::Store { store, .. } => with_retries(|| store.put(slice.object, vec![(slice.key, bytes.clone())]))
-                .await
-                .map_err(io::Error::other),
+            Sink::Store { store, .. } => {
+                with_retries(|| store.put_and_find(slice.object, vec![(slice.key, bytes.clone())]))
+                    .await
+                    .map_err(io::Error::other)
+            }
         }
     }
 
@@ -164,6 +169,11 @@ impl Destination {
             }
         }
     }
+}
+
+/// Whether a host, a coordinator or a fork has had this folder as its `--dir`.
+fn is_used_as_dir(folder: &Path) -> bool {
+    ["pieces", "ledger"].iter().any(|name| folder.join(name).is_dir())
 }
 
 async fn ask(store: &Store, name: &str, request: StoreRequest) -> anyhow::Result<StoreAnswer> {

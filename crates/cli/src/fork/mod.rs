@@ -11,6 +11,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use instep_net::SecurityArgs;
+use instep_protocol::commit::CommitRecord;
 use instep_protocol::cursor::{Cursor, Samples};
 use instep_protocol::fork::{self, Origin};
 use instep_protocol::saved::Manifest;
@@ -94,11 +95,12 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
         if record.origin.as_ref() != Some(&origin) {
             return Err(place.refusal().into());
         }
+        check_earlier_fork(args, place, &record).await?;
         place.remove_mark().await?;
         eprintln!("{place} has this fork already, and is at step {}", record.step);
         return Ok(());
     }
-    let source = found.of_step(step)?;
+    let source = found.of_step(step).await?;
     let cursor = skip(&source, &origin.skipped)?;
     let destination = Destination::open(place, fork::snapshot_id(&source)).await?;
     let job = destination.job.unwrap_or_else(|| JobId(instep_agent::random().max(1)));
@@ -114,10 +116,27 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
     found.holding(&source, transfer::slices("forking", &found.fetcher, lacking, total, save)).await?;
 
     let next = copy.cursor.next;
-    destination.commit(fork::first_record(copy, origin, found.newest.kept.policy, destination.home())).await?;
+    let mut record = fork::first_record(copy, origin, found.newest.kept.policy, destination.home());
+    record.changed_after = fork::inherited_error(&found.newest, &source);
+    let has_error = record.changed_after.is_some();
+    destination.commit(record).await?;
     place.remove_mark().await?;
     eprintln!("forked step {step} into {place} as job {job}, with the cursor at sample {next}");
+    if has_error {
+        eprintln!("warning: the old job's program made a mistake after step {step}, and the fork has the same error");
+        eprintln!("hint: mend the program as that error says, and run the fork with `--mended {step}`");
+    }
     Ok(())
+}
+
+/// Reads the copy that an earlier command has made, if the new job still rests on it. The old job may be deleted after a success.
+async fn check_earlier_fork(args: &Args, place: &Place, record: &CommitRecord) -> anyhow::Result<()> {
+    let Some(copy) = record.snapshot.as_ref().filter(|snapshot| fork::is_copy(snapshot)) else { return Ok(()) };
+    let found =
+        Source::new(&[], Vec::from_iter(args.dir.clone()), args.store.as_deref(), &args.security)?.look().await?;
+    found.fetcher.slices(copy.locations().collect(), |_, _| async {}).await.map_err(|missing| {
+        anyhow!("{place} has this fork already, but {missing} is missing there\nhint: fork into an empty place")
+    })
 }
 
 /// The snapshot's cursor, without those samples.

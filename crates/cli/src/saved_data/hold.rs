@@ -26,6 +26,13 @@ pub enum Route {
     None,
 }
 
+impl Route {
+    /// The store, if the job is read from that and not through its leader.
+    pub fn store(&self) -> Option<&Store> {
+        if let Self::Store(store) = self { Some(store) } else { None }
+    }
+}
+
 pub struct Hold {
     route: Route,
     hold: ExportHold,

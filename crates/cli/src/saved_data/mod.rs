@@ -1,6 +1,7 @@
 //! Reading a job's snapshots from outside the job, for `instep export` and `instep fork`.
 
 mod hold;
+mod older;
 pub mod transfer;
 
 use std::cmp::Reverse;
@@ -18,12 +19,14 @@ use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::message::{Answer, Command};
 use instep_protocol::piece::ExportHold;
+use instep_protocol::reserve::KeptReserve;
 use instep_protocol::saved::Manifest;
 use instep_storage::{Disk, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use self::hold::{Hold, Route};
+pub use self::older::Unrecorded;
 
 /// How long a leader that is starting is waited for, and how often it is asked meanwhile.
 const TAKEOVER: Duration = Duration::from_secs(10);
@@ -81,7 +84,7 @@ impl Source {
         store: Option<&str>,
         security: &SecurityArgs,
     ) -> anyhow::Result<Self> {
-        let store = store.map(Store::open).transpose()?;
+        let store = store.map(Store::open_patiently).transpose()?;
         let client = Client::new(if coordinators.is_empty() { Default::default() } else { security.load()? });
         Ok(Self { coordinators: coordinators.to_vec(), client, dirs, store, is_thorough: false, has_warned: false })
     }
@@ -113,19 +116,28 @@ pub struct Found {
     pub committed: Step,
     /// The newest commit record, which not every host may have saved.
     pub newest: Arc<CommitRecord>,
-    /// The job's last step, if a host's directory or the store says that it has ended.
+    /// The job's last step, if its leader, a host's directory or the store says that it has ended.
     pub ended_at: Option<Step>,
     warnings: Vec<String>,
+    /// The newest records of the store and of each disk, and those of the older states that disks keep.
+    records: Vec<Arc<CommitRecord>>,
+    reserves: Vec<KeptReserve>,
 }
 
 impl Found {
-    /// The snapshot of a kept step, or the newest if that is of this step.
-    pub fn of_step(&self, step: Step) -> anyhow::Result<Arc<Manifest>> {
+    /// The snapshot of a kept step, or the newest if that is of this step. An old disk or a backup may have one that the
+    /// job no longer keeps.
+    pub async fn of_step(&self, step: Step) -> anyhow::Result<Arc<Manifest>> {
         let newest = self.newest.snapshot.as_ref();
         if let Some(snapshot) = newest.filter(|it| it.step == step).or(self.newest.kept.of_step(step)) {
             return Ok(snapshot.clone());
         }
         let Some(newest) = newest else { bail!("no snapshot was found") };
+        for older in self.all_states().await?.into_iter().filter(|older| older.step == step) {
+            if self.fetcher.slices(Vec::from_iter(older.location(0)), |_, _| async {}).await.is_ok() {
+                return Ok(older);
+            }
+        }
         let kept = Vec::from_iter(self.newest.kept.iter().map(|kept| kept.step.to_string()));
         let others = match kept.join(", ") {
             list if list.is_empty() && self.newest.kept.policy.every > 0 => "the job has kept no step yet".into(),
@@ -135,6 +147,14 @@ impl Found {
         let is_missed = self.newest.kept.missed().contains(&step);
         let why = if is_missed { ", since every copy of one of its slices was lost" } else { "" };
         bail!("step {step} is not kept{why}\nhint: {others}. The newest snapshot is of step {}", newest.step)
+    }
+
+    /// The newest step that the store's objects show, if neither the store nor a disk has its record.
+    pub async fn unrecorded(&self) -> anyhow::Result<Option<Unrecorded>> {
+        match self.route.store() {
+            Some(store) => older::unrecorded(store, &self.newest).await,
+            None => Ok(None),
+        }
     }
 
     /// Reads a snapshot, while a running job is asked to keep it. A job that has ended needs no hold, so the reading never
@@ -164,19 +184,21 @@ async fn ask_leader(coordinators: &[String], client: &Client, store: Option<Stor
         answer = client.ask(coordinators, &Command::Snapshot).await?;
     }
     match answer {
-        Answer::Snapshot { record, hosts, store: url } => {
+        Answer::Snapshot { record, hosts, store: url, ended_at } => {
             let mut fetcher = Fetcher::new(client.security().clone(), []);
             fetcher.peers = Arc::new(hosts);
             // The hosts may well be enough on a machine that can't open the job's store.
-            fetcher.store = store.or_else(|| Store::open(&url?).ok());
+            fetcher.store = store.or_else(|| Store::open_patiently(&url?).ok());
             Ok(Found {
                 manifests: Vec::from_iter(record.snapshot.clone()),
                 fetcher,
                 route: Route::Coordinators(coordinators.to_vec(), Box::new(client.clone())),
                 committed: record.step,
                 newest: record,
-                ended_at: None,
+                ended_at,
                 warnings: Vec::new(),
+                records: Vec::new(),
+                reserves: Vec::new(),
             })
         }
         Answer::Refused(why) => bail!(why),
@@ -198,7 +220,8 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>, is_thorough: bool) -> a
         openings.into_iter().map(join).collect::<anyhow::Result<Vec<_>>>()
     })?;
     let mut warnings = Vec::new();
-    let mut records: Vec<Arc<CommitRecord>> = disks.iter().filter_map(|disk| disk.record()).collect();
+    let mut records: Vec<Arc<CommitRecord>> =
+        disks.iter().flat_map(|disk| [disk.record(), disk.older_record()]).flatten().collect();
     if let Some(store) = &store
         && let Some(found) = store.newest_record().await?
     {
@@ -208,6 +231,15 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>, is_thorough: bool) -> a
         records.push(found.record);
     }
     records.sort_by_key(|record| Reverse(record.id));
+    // A backup on which a leader has merely started has a later term than the job itself.
+    let has_all = |record: &Arc<CommitRecord>| !records.iter().any(|other| record.lacks_steps_of(other, None));
+    match records.iter().position(has_all) {
+        Some(place) => records[..=place].rotate_right(1),
+        None => ensure!(
+            records.is_empty(),
+            "these hold two histories of the job, and both have committed steps\nhint: give the directories or the store of only one"
+        ),
+    }
     let newest = records.first().cloned().unwrap_or_default();
     ensure!(records.iter().all(|record| record.job == newest.job), "these hold snapshots of different jobs");
     if newest.is_closing {
@@ -219,14 +251,16 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>, is_thorough: bool) -> a
     let kept_snapshot = |record: &Arc<CommitRecord>| {
         record.snapshot.clone().filter(|snapshot| newest.contains(record, Some(snapshot.step)))
     };
-    let manifests = records.iter().filter_map(kept_snapshot).collect();
+    let mut manifests = Vec::from_iter(records.iter().filter_map(kept_snapshot));
+    manifests.sort_by_key(|manifest| Reverse(manifest.step));
     let mut ended_at = newest.is_of_an_end().then_some(newest.step);
     for disk in &disks {
         ended_at = ended_at.max(disk.last_step(&newest)?);
     }
+    let reserves = disks.iter().filter_map(|disk| disk.reserve()).collect();
     let mut fetcher = Fetcher::new(Security::default(), disks);
     let route = store.clone().map_or(Route::None, Route::Store);
     fetcher.store = store;
     let committed = newest.confirmed.unwrap_or_default();
-    Ok(Found { manifests, fetcher, route, committed, newest, ended_at, warnings })
+    Ok(Found { manifests, fetcher, route, committed, newest, ended_at, warnings, records, reserves })
 }

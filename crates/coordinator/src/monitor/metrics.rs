@@ -53,7 +53,8 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals, scala
     gauge("term", "The current leader's term", status.term.0 as f64);
     gauge("members", "Workers in the current epoch", status.members.len() as f64);
     gauge("min_workers", "No step runs with fewer members", status.min_workers.into());
-    gauge("finished", "1 once the job has ended", status.finished.into());
+    gauge("finished", "1 once the job has finished", status.finished.into());
+    gauge("stopped", "1 once an operator has stopped the job before it finished", status.stopped.into());
     if let Some(step) = status.snapshot {
         gauge("snapshot_step", "The step of the newest snapshot", step.0 as f64);
     }

@@ -20,6 +20,7 @@ function condition(status, figures) {
   if (status.job === null) return ["no job yet", "warn"];
   if (status.recovering) return ["recovering", "warn"];
   if (status.finished) return ["finished", "good"];
+  if (status.stopped) return ["stopped", "warn"];
   if (!status.leading) return ["standby", "warn"];
   if (status.store !== null && status.snapshot !== null && !status.stored) return ["the store is incomplete", "warn"];
   if (status.failed_snapshots >= 2) return ["snapshots are failing", "warn"];
