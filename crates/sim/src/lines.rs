@@ -27,6 +27,8 @@ pub enum Route {
     Hosts,
     /// Writes of pieces. Each disk has the whole rate, and takes them in turn.
     Disks,
+    /// Puts alone, as on a thin uplink. They leave the line to the store while this one is thin.
+    Puts,
 }
 
 /// A line while it is thin.
@@ -48,7 +50,7 @@ pub struct Use {
 
 #[derive(Default)]
 pub struct Lines {
-    pub lines: [Line; 3],
+    pub lines: [Line; 4],
     /// What each agent moved at its last tick, and when that was.
     users: BTreeMap<Pid, (Time, Vec<Use>)>,
     /// Since when the leader has spoken of a loss while an agent that it hears has moved bytes.
@@ -59,6 +61,10 @@ impl Lines {
     /// The line, if it is thin now.
     pub fn thin(&self, route: Route, now: Time) -> Option<Line> {
         Some(self.lines[route as usize]).filter(|line| now < line.until)
+    }
+
+    pub fn route_of_puts(&self, now: Time) -> Route {
+        if self.thin(Route::Puts, now).is_some() { Route::Puts } else { Route::Store }
     }
 
     pub fn set_uses(&mut self, agent: Pid, now: Time, uses: Vec<Use>) {

@@ -202,7 +202,12 @@ impl Cluster {
         let is_reached = |disk| world.storage.disks[absent].id == disk && world.answers(lone, absent) && !is_cut_off;
         record.store.is_none()
             && world.scenario.copies > 1
-            && record.quorums.all().flatten().any(|disk| *disk != own && !is_reached(*disk))
+            && record
+                .quorums
+                .all()
+                .flatten()
+                .chain(record.quorums.silent.get(&world.storage.disks[absent].id))
+                .any(|disk| *disk != own && !is_reached(*disk))
             && record.needed().all(|location| world.oracle.copies.has_had_two(location.key))
     }
 
@@ -279,6 +284,13 @@ impl Cluster {
                 Saved as SecondHistory,
                 "the job goes on beside a host that has another history"
             );
+            let unexportable = self.unexportable_kept_step();
+            demand!(
+                now < calm + GATHER_WITHIN || unexportable.is_none(),
+                Saved,
+                "status lists the kept {unexportable:?}, which can't be exported"
+            );
+            let is_store_whole = is_store_whole && unexportable.is_none();
             if running.is_none() && is_store_whole && has_all_copies && waiting.is_none() && ignored.is_none() {
                 self.stop_or_leave_it();
                 return Ok(());

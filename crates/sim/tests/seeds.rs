@@ -155,9 +155,8 @@ fn a_joiner_gets_in_without_a_log_although_shards_are_dropped() {
     }
 }
 
-/// An open bug: journal/bugs/open-seeds-of-the-overtaking-sweep.md. A change of timing may hide either.
+/// See journal/bugs/open-seeds-of-the-overtaking-sweep.md. A change of timing may hide either.
 #[test]
-#[should_panic(expected = "open seeds fail")]
 fn the_open_seeds_of_the_overtaking_sweep_pass() {
     let seeds = [(7_414_144, vec![Rarity::Overtaking, Rarity::Ending]), (7_300_639, vec![Rarity::Overtaking])];
     let failure = |(seed, rarities)| run(seed, &Mix::Always(rarities, Box::new(Mix::Full)), Verbosity::Silent).err();

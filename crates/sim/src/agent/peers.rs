@@ -64,6 +64,11 @@ impl Inflow for Arrivals {
         self.is_in_payload(from) || self.last.get(&from).is_some_and(|at| self.now < *at + within)
     }
 
+    /// Simulated lanes don't crowd each other out, so they need not know of each other.
+    fn is_flowing_in_any_lane(&self, from: HostId) -> bool {
+        self.is_flowing(from, Links::TICK)
+    }
+
     fn is_in_payload(&self, from: HostId) -> bool {
         self.trickling.contains(&from)
     }

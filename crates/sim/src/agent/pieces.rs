@@ -78,11 +78,6 @@ impl Agent {
     }
 
     pub(super) fn keep_slice(&mut self, world: &mut World, key: PieceKey, source: &Source) {
-        if matches!(source, Source::Slice { .. }) && world.scenario.keep.is_some_and(|policy| policy.wants(key.step)) {
-            world.oracle.slice_holders.add(key, self.id);
-        }
-        let is_of_earlier_try = matches!(source, Source::Kept(held) if held.origin != !key.origin);
-        world.tally.add("slices of kept steps that outlasted their snapshot", is_of_earlier_try.into());
         let piece = self.read_source(world, key, source);
         self.slices.extend(piece.map(|piece| (key, piece)));
     }
@@ -94,8 +89,7 @@ impl Agent {
     fn read_source(&mut self, world: &World, key: PieceKey, source: &Source) -> Option<Piece> {
         match *source {
             Source::Shard { round, shard } => self.buffers.get(&round)?.pieces.get(shard as usize).cloned(),
-            Source::Slice { .. } | Source::Kept(_) if let Some(kept) = self.slices.get(&key) => Some(kept.clone()),
-            Source::Kept(other) => self.slices.get(&other).cloned(),
+            Source::Slice { .. } if let Some(kept) = self.slices.get(&key) => Some(kept.clone()),
             Source::Slice { serial, place, len, hash } => {
                 let slice = world.arenas[self.workers[&serial].pid].slices.get(&place)?;
                 (part_hash(key.index.into(), slice) == hash).then(|| Piece { bytes: slice.clone(), len })
@@ -169,7 +163,7 @@ impl Agent {
         let is_remote = matches!(write, Unsynced::Object(..) | Unsynced::Probe(..));
         self.writes += 1;
         if let Unsynced::Object(_, put) = &write
-            && world.lines.thin(Route::Store, world.now).is_some()
+            && world.lines.thin(world.lines.route_of_puts(world.now), world.now).is_some()
         {
             let (store, bytes) = (Remote::Store(put.store), bytes_of(&put.pieces));
             self.unsynced.insert(self.writes, write);

@@ -65,7 +65,7 @@ impl Agent {
             (_, Remote::Store(_)) => Kind::get(bytes),
             (_, Remote::Machine(_)) => Kind::from_host(bytes),
         };
-        let put = self.use_of(&cargo, remote).put;
+        let put = self.use_of(world, &cargo, remote).put;
         if put.is_some() && world.lines.uses(world.now).any(|(_, other)| other.put == put) {
             world.count("puts doubled while they moved");
         }
@@ -78,8 +78,9 @@ impl Agent {
         if let Unsynced::Object(id, put) = self.unsynced.get(number)? { Some((*id, put)) } else { None }
     }
 
-    fn use_of(&self, cargo: &Cargo, remote: Remote) -> Use {
-        Use { route: remote.route(), put: self.put_of(cargo).map(|(_, put)| put.name) }
+    fn use_of(&self, world: &World, cargo: &Cargo, remote: Remote) -> Use {
+        let put = self.put_of(cargo).map(|(_, put)| put.name);
+        Use { route: if put.is_some() { world.lines.route_of_puts(world.now) } else { remote.route() }, put }
     }
 
     /// Moves each transfer's share of its line, for one tick.
@@ -87,7 +88,8 @@ impl Agent {
         if self.transfers.in_flight.is_empty() {
             return world.lines.set_uses(self.pid, world.now, Vec::new());
         }
-        let shares = [Route::Store, Route::Hosts].map(|route| world.lines.share(route, world.now, period));
+        let shares = [Route::Store, Route::Hosts, Route::Disks, Route::Puts]
+            .map(|route| world.lines.share(route, world.now, period));
         let mut uses = Vec::new();
         for mut it in std::mem::take(&mut self.transfers.in_flight) {
             if matches!(&it.cargo, Cargo::Piece(download, _) if !self.keep.covers(download.buffer())) {
@@ -97,8 +99,9 @@ impl Agent {
                 Remote::Store(store) => world.storage.store(store).down_until <= world.now,
                 Remote::Machine(machine) => world.answers(self.machine, machine),
             };
+            let usage = self.use_of(world, &it.cargo, it.remote);
             if is_moving {
-                let bytes = shares[it.remote.route() as usize].min(it.bytes_left);
+                let bytes = shares[usage.route as usize].min(it.bytes_left);
                 it.bytes_left -= bytes;
                 it.transfer.handle_moved(world.now);
                 self.count_transfer(world, &it.cargo, bytes.ceil() as u64);
@@ -113,7 +116,7 @@ impl Agent {
                 self.transfers.timing(it.kind).handle_stalled(&it.transfer);
                 self.give_up(world, it.cargo, it.remote);
             } else {
-                uses.extend(is_moving.then(|| self.use_of(&it.cargo, it.remote)));
+                uses.extend(is_moving.then_some(usage));
                 self.transfers.in_flight.push(it);
             }
         }

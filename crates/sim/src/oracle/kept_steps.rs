@@ -1,64 +1,54 @@
 //! Kept steps: every record lists exactly the last multiples before its step, each with the true state, and no disk of a
 //! job without a store lets one go. The store's deletions are judged in `storage/store.rs`.
+//! Once the faults are over, every step that `status` lists can be exported.
 //!
-//! A record may name a step as missed only if faults have struck every host that had one of its slices in memory.
+//! A record may name a step as missed only if an operator gives it up in order to leave a store.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
+use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::kept::KeepPolicy;
-use instep_protocol::piece::PieceKey;
-use instep_protocol::{HostId, Step, Time};
+use instep_protocol::piece::{Location, PieceKey};
+use rustc_hash::FxHashSet;
 
 use super::{Oracle, Violation, demand};
-use crate::world::{World, ms};
-
-/// A host that has run and been in reach for this long has told the leader what it holds.
-const UNDISTURBED: Duration = ms(8_000);
-
-/// The hosts whose workers have copied each slice, in the last snapshot of a step that is to be kept.
-#[derive(Default)]
-pub struct SliceHolders {
-    by_step: BTreeMap<Step, (u64, BTreeMap<u32, Vec<HostId>>)>,
-    judged: BTreeSet<Step>,
-    /// An operator may give one up in order to leave a store.
-    was_one_given_up: bool,
-}
-
-impl SliceHolders {
-    pub fn add(&mut self, key: PieceKey, host: HostId) {
-        let (origin, slices) = self.by_step.entry(key.step).or_default();
-        if std::mem::replace(origin, key.origin) != key.origin {
-            slices.clear();
-        }
-        slices.entry(key.index).or_default().push(host);
-    }
-}
+use crate::cluster::Cluster;
+use crate::storage::StoreId;
+use crate::world::World;
 
 impl World {
     pub fn judge_missed_steps(&mut self, record: &CommitRecord) -> Result<(), Violation> {
         for step in record.kept.missed() {
-            let is_new = self.oracle.slice_holders.judged.insert(*step);
-            self.oracle.slice_holders.was_one_given_up |= is_new && record.is_closing;
-            if is_new && !record.is_closing {
-                self.count("kept steps that were missed");
-                let slices = self.oracle.slice_holders.by_step.get(step).into_iter();
-                let mut holders = slices.flat_map(|(_, slices)| slices.values());
-                let is_lost = holders.any(|hosts| !hosts.iter().any(|host| self.could_save(*host)));
-                demand!(is_lost, Saved, "step {step} is missed, though healthy hosts had all of its slices");
-            }
+            let is_new = self.oracle.missed_steps.insert(*step);
+            demand!(!is_new || record.is_closing, Saved, "step {step} is missed");
         }
         Ok(())
     }
+}
 
-    fn could_save(&self, host: HostId) -> bool {
-        let is_long_over = |end: Time| end == Time::ZERO || end < self.now.saturating_sub(UNDISTURBED);
-        self.machine_of(host).is_some_and(|machine| {
-            self.machines[machine].mistake.is_none()
-                && is_long_over(self.machines[machine].paused_until)
-                && (0..self.seats.len()).all(|seat| is_long_over(self.net.cut_until(machine, self.net.seat(seat))))
-        })
+impl Cluster {
+    /// A step that `status` lists, and that lacks a slice where an export would look: in the store, or on the running hosts.
+    ///
+    /// The simulated agents don't look for lost files. So a disk's copy that a fault has destroyed is excused while the process that wrote it runs.
+    pub fn unexportable_kept_step(&self) -> Option<Step> {
+        let (world, leader) = (&self.world, self.leader()?);
+        let record = &leader.machine.record().commit;
+        record.kept.iter().next()?;
+        let stored =
+            StoreId::of(record).map(|store| FxHashSet::from_iter(world.storage.store(store).contents.pieces()));
+        let is_on_a_host = |slice: &Location| {
+            world.fleet().any(|machine| {
+                let Some(agent) = world.machines[machine].process.and_then(|pid| self.agents[pid].as_ref()) else {
+                    return false;
+                };
+                let is_unnoticed = slice.replicas.contains(&agent.id) && world.storage.destroyed.contains(&slice.key);
+                is_unnoticed || world.storage.disks[machine].contents.pieces.contains_key(&slice.key)
+            })
+        };
+        let is_there = |slice: Location| {
+            stored.as_ref().map_or_else(|| is_on_a_host(&slice), |stored| stored.contains(&slice.key))
+        };
+        let is_whole = |step: &Step| record.kept.of_step(*step).is_none_or(|kept| kept.locations().all(is_there));
+        leader.machine.status().kept.into_iter().find(|step| !is_whole(step))
     }
 }
 
@@ -81,7 +71,7 @@ impl Oracle {
         multiples.retain(|step| !record.kept.missed().contains(&Step(*step)));
         let expected = &multiples[multiples.len().saturating_sub(last as usize)..];
         // Going back, or giving a kept step up in a move, doesn't bring back the steps that had been deleted.
-        let has_lost = record.last_loss.0 > 1 || self.slice_holders.was_one_given_up;
+        let has_lost = record.last_loss.0 > 1 || !self.missed_steps.is_empty();
         let is_exact = if has_lost { expected.ends_with(&steps) } else { steps == expected };
         demand!(is_exact, Saved, "the record of step {} keeps {steps:?}, and not {expected:?}", record.step);
         // A deposed leader's ledger may still take records. Its generation may be the higher, if it has accepted a loss.

@@ -84,7 +84,7 @@ struct Seen {
 
 #[derive(Default)]
 pub struct Oracle {
-    pub slice_holders: kept_steps::SliceHolders,
+    pub missed_steps: std::collections::BTreeSet<Step>,
     /// The newest record, and the ids of the snapshots that it keeps if the job has no store.
     kept_on_disks: (instep_protocol::commit::RecordId, Vec<u64>),
     pace: Pace,

@@ -373,8 +373,10 @@ impl Oracle {
             self.agreed.get(attempt).is_some_and(|agreed| agreed.step == step && agreed.after.as_ref() == Some(state))
         };
         let saved = self.manifests.iter().rev().map(|manifest| manifest.attempt).find(leads_to_it);
-        // Only the agreement of the next step makes a frozen state as good as a snapshot.
-        let is_settled = |attempt: &AttemptId| self.records.has_agreed_successor(*attempt);
+        // Only the agreement of the next step, or a kept step's recorded hash, makes a frozen state as good as a snapshot.
+        let is_settled = |attempt: &AttemptId| {
+            self.records.has_agreed_successor(*attempt) || self.records.hashed_kept_steps.contains(attempt)
+        };
         let frozen = self.frozen.iter().rev().copied().find(leads_to_it).filter(is_settled);
         let attempt = saved.or(frozen);
         let is_known = attempt.is_some() || step == Step(0);

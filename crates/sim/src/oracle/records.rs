@@ -35,6 +35,8 @@ pub struct Landing {
     id: RecordId,
     pub ballot: Ballot,
     pub witnesses: Witnesses,
+    /// The disks of all its sets, and its silent ones.
+    named: Witnesses,
     /// The store that it names. It is not the authority if the record closes that.
     pub store: Option<StoreId>,
     state: Option<Step>,
@@ -100,6 +102,8 @@ pub struct Records {
     syncs: FxHashMap<AttemptId, BTreeSet<DiskId>>,
     /// Authorities from which a fault has taken a record.
     damaged: BTreeSet<Authority>,
+    /// The attempts of steps that are to be kept, and whose results a record has had the hash of.
+    pub hashed_kept_steps: BTreeSet<AttemptId>,
 }
 
 /// The disks that a starting leader has heard.
@@ -250,10 +254,24 @@ impl Records {
         if let Some(initial) = record.snapshot.as_ref().filter(|it| it.step == Step(0) && fence.kept.is_none()) {
             self.founding_terms.insert(initial.state_hash, fence.ballot);
         }
+        let last = record.position().attempt;
+        if record.kept.policy.wants(record.step) && record.result_hash.is_some_and(|it| it.attempt == last) {
+            self.hashed_kept_steps.insert(last);
+        }
         for attempt in self.newest_attempts(record, is_new) {
             self.namings.entry(attempt).or_default().push(self.landings.len());
         }
+        let silent = &record.quorums.silent;
+        let mut before = self.landings.iter().rev().filter(|it| {
+            fence.sequence == record.id.sequence
+                || (it.ballot == fence.ballot && it.id.sequence.checked_add(1) == Some(record.id.sequence))
+        });
+        assert!(
+            silent.is_empty() || before.any(|it| silent.is_subset(&it.named)),
+            "a silent disk is not in the record before"
+        );
         self.landings.push(Landing {
+            named: record.quorums.all().flatten().chain(silent).copied().collect(),
             authority,
             ledger,
             id: record.id,

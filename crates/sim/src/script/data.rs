@@ -84,6 +84,16 @@ impl Script {
         self.cluster.replace_disk(host, rest);
     }
 
+    /// Something deletes a running host's files of these pieces, and its agent notices.
+    pub fn delete_files(&mut self, host: usize, is_deleted: impl Fn(&instep_protocol::piece::PieceKey) -> bool) {
+        let lost = Vec::from_iter(self.disk(host).pieces.keys().copied().filter(&is_deleted));
+        self.damage_disk(host, |disk| disk.pieces.retain(|key, _| !is_deleted(key)));
+        if let Some(agent) = self.cluster.world.machines[host].process.and_then(|pid| self.cluster.agents[pid].as_mut())
+        {
+            agent.host.handle_pieces_lost(lost);
+        }
+    }
+
     /// A host loses every piece that it has, on its disk and among the slices in its workers' arenas.
     pub fn lose_pieces(&mut self, host: usize) {
         self.damage_disk(host, |disk| disk.pieces.clear());
@@ -224,6 +234,11 @@ impl Script {
     pub fn remount_store(&mut self, host: usize) {
         self.note(&format!("the store of m{host} is another from now on"), Reach::Machine(host));
         self.cluster.remount_store(host);
+    }
+
+    /// After [`Self::remount_store`], the next store that the host is told of is the right one again.
+    pub fn mount_next_store(&mut self, host: usize) {
+        self.cluster.world.machines[host].mistake = None;
     }
 
     /// The store loses its newest commit record.

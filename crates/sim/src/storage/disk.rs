@@ -15,6 +15,7 @@ use super::{Piece, foreign_record};
 pub struct DiskContents {
     pub pieces: BTreeMap<PieceKey, Piece>,
     pub record: Option<Arc<CommitRecord>>,
+    pub older_record: Option<Arc<CommitRecord>>,
     pub promised: Option<Ballot>,
     pub reserve: Option<KeptReserve>,
     pub archived_hashes: Vec<ResultHash>,

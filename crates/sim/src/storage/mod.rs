@@ -96,7 +96,7 @@ pub fn foreign_record(store: Option<StoreId>, disk: DiskId) -> Arc<CommitRecord>
         job: FOREIGN_JOB,
         id: RecordId { generation: Generation(3), term, sequence, hash: 1 },
         store: store.map(StoreId::name),
-        quorums: Quorums { witnesses: [disk].into(), earlier: Vec::new() },
+        quorums: Quorums::after([], [disk].into()),
         confirmed: Some(step),
         step,
         keep_from: step,

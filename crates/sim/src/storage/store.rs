@@ -375,6 +375,7 @@ impl World {
             }
             StoreRequest::CopyObject { from, object } => self.copy_object(StoreId::parse(from), call.store, *object),
             StoreRequest::FillReserve(_) => self.fill_reserve(call.store),
+            StoreRequest::DeleteDrafts(_) => StoreAnswer::Done,
             StoreRequest::DrawOnReserve => {
                 contents.fillers = contents.fillers.saturating_sub(1);
                 StoreAnswer::Done

@@ -112,3 +112,15 @@ fn a_member_is_not_late_while_it_is_excused_and_is_afterwards() {
         });
     }
 }
+
+#[test]
+fn a_share_is_kept_for_a_member_while_it_is_excused() {
+    Setup { hosts: 2, ..setup() }.play(|job| {
+        job.run_steps(5);
+        job.run_into_next_step();
+        job.make_evaluate(0, 0, secs(1));
+        job.make_work_excused(1, 0, secs(20), secs(600));
+        job.expect_throughout(secs(19), "the first waits", |job| job.count(SHARES) <= 1);
+        job.expect_within(secs(6), "it takes over once the other is in its step", |job| job.count(RETURNED) == 1);
+    });
+}

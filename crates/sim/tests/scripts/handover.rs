@@ -39,6 +39,25 @@ fn a_leader_that_is_restarted_beside_a_standby_does_not_lift_a_stop() {
     });
 }
 
+/// An open bug: journal/bugs/late-pulse-keeps-a-stop.md.
+#[test]
+#[should_panic(expected = "the stop is lifted")]
+fn a_standby_that_starts_just_before_the_leader_dies_does_not_lift_a_stop() {
+    Setup { coordinators: 2, store: true, timings: 1, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.command(Command::Stop);
+        job.run_until("the hosts have left", |job| (0..3).all(|host| !job.is_running(host)));
+        job.run_for(secs(1));
+        let leader = job.leader().unwrap();
+        job.kill_coordinator(1 - leader);
+        job.start_coordinator(1 - leader);
+        job.run_for(secs(1) / 20);
+        job.kill_coordinator(leader);
+        job.run_for(secs(20));
+        assert!(job.ledger().stopped, "the stop is lifted");
+    });
+}
+
 #[test]
 fn a_leader_that_hears_too_few_hosts_hands_over() {
     Setup { coordinators: 2, hosts: 4, min_workers: 3, store: true, ..Setup::default() }.play(|job| {

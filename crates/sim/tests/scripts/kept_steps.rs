@@ -118,6 +118,33 @@ fn a_step_that_nobody_can_repair_is_reported_and_holds_up_neither_steps_nor_a_mo
 }
 
 #[test]
+fn a_move_succeeds_without_a_kept_step_only_if_the_last_dry_run_has_named_it() {
+    for (gets_store, changes_machine) in [(false, false), (false, true), (true, false)] {
+        setup(true).play(|job| {
+            let kept = first_kept(job);
+            let url = gets_store.then(|| job.new_store().url());
+            let ask = |job: &mut Script| format!("{:?}", job.ask_what_changing_store_loses(url.clone()));
+            assert!(ask(job).contains("Nothing would be given up"));
+            if changes_machine {
+                job.change_operators_machine();
+            }
+            let slice = kept.locations().next().unwrap();
+            for host in 0..3 {
+                job.damage_disk(host, |disk| drop(disk.pieces.remove(&slice.key)));
+            }
+            job.damage_store(|store| store.objects.get_mut(&slice.object).unwrap()[0].is_damaged = true);
+            let command = DecisionKind::Store(url.clone());
+            let (Answer::Incomplete(why) | Answer::Refused(why)) = job.decide(command.clone(), true) else {
+                panic!("the command has succeeded")
+            };
+            assert!(why.contains("--dry-run") && job.ledger().commit.kept.with_id(kept.id).is_some(), "{why}");
+            assert!(ask(job).contains("all of it: 5."));
+            assert!(matches!(job.decide(command, true), Answer::Done(_)));
+        });
+    }
+}
+
+#[test]
 fn kept_steps_move_with_the_job() {
     for (had_store, gets_store) in [(false, true), (true, true), (true, false)] {
         setup(had_store).play(|job| {
@@ -231,6 +258,49 @@ fn a_move_fails_until_the_stopped_host_with_a_kept_step_has_put_it_in_the_store(
         assert!(matches!(job.decide(command, false), Answer::Done(_)));
         assert!(is_in_store(job, &kept));
     });
+}
+
+#[test]
+fn a_move_fails_for_as_long_as_the_store_keeps_no_put_of_a_kept_slice() {
+    setup(false).play(|job| {
+        let kept = first_kept(job);
+        let (object, store) = (kept.locations().next().unwrap().object, job.new_store());
+        let command = DecisionKind::Store(Some(store.url()));
+        job.begin_decision(command.clone(), false);
+        job.run_until("the job has the store", |job| job.ledger().commit.announces_store());
+        let has_failed =
+            |job: &Script| matches!(job.answer(), Some(Answer::Incomplete(why)) if why.contains("mend the store"));
+        for _ in 0..10 {
+            job.run_until("the slice is put", |job| has_failed(job) || job.store().objects.contains_key(&object));
+            job.edit_other_store(store, |contents| drop(contents.objects.remove(&object)));
+        }
+        assert!(has_failed(job));
+        assert!(matches!(job.decide(command, false), Answer::Done(_)));
+        assert!(is_in_store(job, &kept));
+    });
+}
+
+#[test]
+fn a_move_that_accepts_a_loss_leaves_a_slice_behind_that_the_store_never_keeps() {
+    for has_lost_store in [false, true] {
+        setup(has_lost_store).play(|job| {
+            let kept = first_kept(job);
+            let (object, store) = (kept.locations().next().unwrap().object, job.new_store());
+            if has_lost_store {
+                job.stop_store();
+            }
+            job.begin_decision(DecisionKind::Store(Some(store.url())), true);
+            job.run_until("the job has the store", |job| job.ledger().commit.store == Some(store.name()));
+            job.run_until("the store has the fence", |job| !job.ledger().commit.is_closing);
+            let has_ended =
+                |job: &Script| matches!(job.answer(), Some(Answer::Done(report)) if report.contains("left behind"));
+            for _ in 0..10 {
+                job.run_until("the slice is put", |job| has_ended(job) || job.store().objects.contains_key(&object));
+                job.edit_other_store(store, |contents| drop(contents.objects.remove(&object)));
+            }
+            assert!(has_ended(job));
+        });
+    }
 }
 
 #[test]

@@ -133,7 +133,7 @@ fn a_leader_whose_clock_stood_still_does_not_commit_its_successors_steps_again()
         job.restore_ledger(ledger);
         job.hide_pause(first, job.now() - since);
         job.end(pause);
-        job.run_for(secs(30));
+        job.run_for(secs(70));
     });
 }
 
@@ -147,7 +147,7 @@ fn two_ledgers_on_two_sides_of_a_partition_do_not_both_commit_steps() {
         job.cut(&[Node::Coordinator(0), minority[0], minority[1]], &majority);
         job.cut(&[Node::Coordinator(job.rival())], &minority);
         job.start_rival(job.back_up_ledger());
-        job.run_for(secs(30));
+        job.run_for(secs(70));
     });
 }
 

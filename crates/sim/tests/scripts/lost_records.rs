@@ -276,9 +276,7 @@ fn a_host_with_an_old_disk_does_not_end_the_wait_for_records_that_the_log_has_sh
     });
 }
 
-/// An open bug: journal/bugs/log-of-lost-records.md.
 #[test]
-#[should_panic(expected = "the operator is asked again")]
 fn they_are_given_up_once_although_the_store_has_also_lost_the_record_of_an_earlier_recover() {
     with_a_store().play(|job| {
         job.run_steps(3);

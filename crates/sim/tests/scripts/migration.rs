@@ -39,9 +39,23 @@ fn a_failed_replay_leaves_everything_in_format_4_even_if_the_ledger_is_lost() {
 fn a_snapshot_follows_the_first_step_so_that_the_old_log_is_not_replayed_again() {
     play(Setup { timings: 2, ..Setup::default() }, |job| {
         let last_old_step = job.ledger().commit.step.0;
+        job.start_coordinator(0);
+        job.run_for(secs(5));
         job.start_all();
         job.run_steps(1);
         job.expect_within(secs(10), "a new snapshot", |job| job.snapshot() > Some(last_old_step));
+    });
+}
+
+/// The wait for old hosts makes a snapshot due, so it may be of the last old step.
+#[test]
+fn nor_is_it_replayed_again_if_all_start_at_once() {
+    play(Setup { timings: 2, ..Setup::default() }, |job| {
+        let old = job.ledger().agreed;
+        job.start_all();
+        job.run_until("the first new step", |job| job.ledger().agreed > old);
+        job.expect_within(secs(10), "a new snapshot", |job| job.snapshot() >= Some(old.0));
+        job.run_steps(1);
     });
 }
 

@@ -95,9 +95,7 @@ fn an_agreed_step_is_kept_if_a_host_that_no_record_names_has_it() {
     lose_the_members_and_the_leader_beside_a_new_host(ms(500));
 }
 
-/// An open bug: journal/bugs/agreed-step-on-an-unnamed-host.md.
 #[test]
-#[should_panic(expected = "the agreed step is given up")]
 fn it_is_kept_if_that_host_needs_three_seconds_to_notice_that_its_leader_has_gone() {
     lose_the_members_and_the_leader_beside_a_new_host(secs(3));
 }

@@ -333,6 +333,8 @@ fn a_fence_that_is_put_again_is_judged_by_what_its_leader_knew_when_it_made_it()
     let setup = Setup { hosts: 1, late_hosts: 1, store: true, finish: Finish::Advance, ..Setup::default() };
     Setup { steady: true, ..setup }.play(|job| {
         job.run_steps(3);
+        job.run_until("every step is committed", |job| job.ledger().pending.is_empty());
+        let ledger = job.back_up_ledger();
         let is_record = |it: Request| matches!(it, Request::Store { request: StoreRequest::CreateRecord { .. }, .. });
         let records = job.hold(is_record);
         job.run_until("a step waits for its record", |job| job.is_holding(records));
@@ -345,6 +347,8 @@ fn a_fence_that_is_put_again_is_judged_by_what_its_leader_knew_when_it_made_it()
         job.kill_coordinator(0);
         job.kill_host(0);
         [records, agreements].into_iter().for_each(|hold| job.discard(hold));
+        // A leader whose ledger had the step would wait for that host.
+        job.restore_ledger(ledger);
         job.start_host(0);
         let learner = job.hold(|request| matches!(request, Request::ToHost { host: 1, .. }));
         job.start_coordinator(0);

@@ -181,3 +181,17 @@ fn a_starting_job_gathers_the_hosts_that_keep_arriving() {
         assert_eq!((members(job), job.ledger().agreed.0), (WIDE, 0));
     });
 }
+
+/// An open bug: journal/bugs/starved-host-removed-from-a-wide-fleet.md.
+#[test]
+#[should_panic(expected = "a healthy host is removed")]
+fn a_host_stays_although_its_machine_gets_no_processor_for_half_a_second() {
+    Setup { timings: 1, ..fleet(WIDE) }.play(|job| {
+        job.run_steps(10);
+        let starved = job.pause_host(7);
+        let is_removed = job.run_at_most(ms(500), |job| members(job) < WIDE);
+        assert!(!is_removed, "a healthy host is removed");
+        job.end(starved);
+        go_on(job, 5, WIDE);
+    });
+}

@@ -880,6 +880,20 @@ fn expect_the_job_to_go_on_from(job: &mut Script, step: u64) {
 }
 
 #[test]
+fn such_a_reserve_outlasts_the_ledger_and_the_only_disk_that_has_all_of_it() {
+    six_hosts(Finish::Commit).play(|job| {
+        let (cut, step) = leave_only_an_old_reserve(job, 0);
+        job.end(cut);
+        job.run_at_most(secs(30), |job| !job.is_running(0));
+        job.run_for(secs(2));
+        job.lose_disk(0);
+        lose_the_ledger(job);
+        job.start_all();
+        expect_the_job_to_go_on_from(job, step);
+    });
+}
+
+#[test]
 fn such_a_reserve_outlasts_every_disk_if_they_are_replaced_one_by_one() {
     for finish in FINISHES {
         for newer_snapshots in [0, 1] {
@@ -1281,5 +1295,18 @@ fn a_starting_leader_repeats_an_order_that_was_ignored() {
         job.expect_within(secs(15), "the host has a copy", has_copy_of_reserve);
         job.lose_disk(0);
         expect_the_job_to_go_on_from(job, step);
+    });
+}
+
+/// A limit: journal/bugs/reserve-whose-hash-was-dropped.md.
+#[test]
+#[should_panic(expected = "is lost")]
+fn a_reserve_is_used_although_no_disk_that_had_its_hash_is_left() {
+    with_short_steps().play(|job| {
+        let step = leave_for_long(job, false);
+        (1..6).for_each(|host| job.lose_disk(host));
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        expect_recovery_from(job, step);
     });
 }

@@ -173,9 +173,7 @@ fn a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_me
     }
 }
 
-/// What is left of journal/bugs/710-slow-download-starts-again.md.
 #[test]
-#[should_panic(expected = "in vain until the learner is admitted")]
 fn such_a_download_is_finished_without_a_store_too() {
     const STATE: u64 = 100 << 20;
     let setup = Setup { hosts: 1, late_hosts: 1, copies: 1, state_bytes: STATE, ..Setup::default() };
@@ -551,9 +549,7 @@ fn the_whole_log_of_a_job_with_large_and_slow_steps_is_twice_the_state() {
     });
 }
 
-/// An open bug: journal/bugs/store-that-deletes-slowly.md.
 #[test]
-#[should_panic(expected = "the store keeps")]
 fn the_store_stays_bounded_although_it_deletes_more_slowly_than_the_job_writes() {
     const FOR_EACH_OBJECT: Duration = ms(200);
     Setup { timings: 1, ..small_state() }.play(|job| {
@@ -572,5 +568,44 @@ fn the_store_stays_bounded_although_it_deletes_more_slowly_than_the_job_writes()
             job.release(deletion);
         }
         assert!(stored(job) < 10 * usual, "the store keeps {} times its usual size", stored(job) / usual);
+    });
+}
+
+/// Host 1 begins a download that takes so long, while a step takes about 10 ms.
+fn download_for(time: Duration, meanwhile: impl Fn(&mut Script)) {
+    // It is one slice, since any later one would come from the store, whose line is not thin.
+    const STATE: u64 = 15 << 20;
+    let setup = Setup { hosts: 1, late_hosts: 1, store: true, state_bytes: STATE, ..Setup::default() };
+    Setup { compute: ms(10), finish: Finish::Advance, steady: true, timings: 1, ..setup }.play(|job| {
+        job.run_steps(5);
+        job.make_line_thin(Route::Hosts, STATE / time.as_secs(), Duration::ZERO);
+        let (loads, end) = (job.count("snapshots loaded"), job.now() + time * 3 / 2);
+        job.start_host(1);
+        meanwhile(job);
+        let is_admitted = job.run_at_most(end - job.now(), |job| job.ledger().membership.len() == 2);
+        assert!(is_admitted && job.count("snapshots loaded") == loads + 1, "the download was in vain");
+    });
+}
+
+#[test]
+fn a_download_may_last_thirty_thousand_steps() {
+    download_for(secs(400), |_| {});
+}
+
+/// An open bug: journal/bugs/710-slow-download-starts-again.md.
+#[test]
+#[should_panic(expected = "the download was in vain")]
+fn a_download_may_last_any_number_of_steps() {
+    download_for(secs(900), |_| {});
+}
+
+/// An open bug: journal/bugs/710-slow-download-starts-again.md.
+#[test]
+#[should_panic(expected = "the download was in vain")]
+fn a_long_download_outlasts_its_leader() {
+    download_for(secs(400), |job| {
+        job.run_for(secs(200));
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
     });
 }

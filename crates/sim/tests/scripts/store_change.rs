@@ -40,6 +40,29 @@ fn play_routes(timings: u64, script: impl Fn(&mut Script, Option<StoreId>)) {
 }
 
 #[test]
+fn a_job_moves_on_from_a_store_that_is_too_small() {
+    for (finish, is_known) in
+        [(Finish::Commit, true), (Finish::Commit, false), (Finish::Advance, true), (Finish::Advance, false)]
+    {
+        Setup { finish, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            let small = job.new_store();
+            job.begin_decision(change_to(Some(small)), false);
+            run_until_closed(job);
+            job.run_until("the new store has the fence", |job| !job.ledger().commit.is_closing);
+            job.set_store_flag(Some(small));
+            job.limit_store(4 << 20, is_known);
+            job.run_until_waiting_for("room");
+            job.interrupt_decision();
+            let larger = job.new_store();
+            change(job, Some(larger));
+            replace_hosts(job);
+            job.run_steps(3);
+        });
+    }
+}
+
+#[test]
 fn a_running_job_changes_its_store_once_and_no_worker_reloads() {
     play_routes(4, |job, target| {
         let loads = job.count("snapshots loaded");
@@ -459,9 +482,7 @@ fn a_finished_job_that_is_run_again_saves_its_snapshot_after_its_store_is_lost()
     });
 }
 
-/// Known issue: journal/bugs/finished-job-moves-without-its-snapshot.md. Its workers load the state, and leave at once.
 #[test]
-#[should_panic(expected = "the command has ended")]
 fn a_finished_job_that_is_run_again_can_leave_its_store() {
     Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
         run_until_the_hosts_have_left(job);
@@ -471,6 +492,157 @@ fn a_finished_job_that_is_run_again_can_leave_its_store() {
         let snapshot = job.ledger().commit.snapshot.clone().unwrap();
         assert!(snapshot.replicas.iter().all(|copies| copies.len() >= 2), "a slice has one copy");
     });
+}
+
+/// A host that exits is started again, and one that is killed is not.
+fn finish_and_keep_the_hosts_away(job: &mut Script) {
+    run_until_the_hosts_have_left(job);
+    for host in 0..3 {
+        job.run_until("the host runs again", |job| job.is_running(host));
+        job.kill_host(host);
+    }
+    job.expect_throughout(secs(5), "no host runs", |job| (0..3).all(|host| !job.is_running(host)));
+}
+
+#[test]
+fn a_finished_job_leaves_its_store_for_hosts_that_come_one_by_one() {
+    Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+        finish_and_keep_the_hosts_away(job);
+        job.begin_decision(change_to(None), false);
+        job.start_host(0);
+        job.run_for(secs(5));
+        job.start_host(1);
+        job.expect_within(secs(40), "the command succeeds", has_left_its_store);
+        assert!(job.ledger().commit.needed_replicas().all(|copies| copies.len() >= 2));
+        run_until_the_hosts_have_left(job);
+    });
+}
+
+#[test]
+fn a_finished_job_stays_in_its_store_if_only_one_host_comes() {
+    Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+        finish_and_keep_the_hosts_away(job);
+        job.begin_decision(change_to(None), false);
+        job.start_host(0);
+        job.expect_within(secs(40), "the command is refused", |job| matches!(job.answer(), Some(Answer::Refused(_))));
+        run_until_the_hosts_have_left(job);
+        assert!(job.ledger().commit.store.is_some());
+    });
+}
+
+#[test]
+fn the_workers_of_a_finished_job_exit_whenever_its_move_to_the_disks_is_disturbed() {
+    for (delay, fault) in (0..1_200).step_by(40).zip((0..3).cycle()) {
+        Setup { last_step: Some(10), store: true, timings: 1, ..Setup::default() }.play(|job| {
+            run_until_the_hosts_have_left(job);
+            job.begin_decision(change_to(None), false);
+            job.start_all();
+            job.run_for(ms(delay));
+            match fault {
+                0 => job.interrupt_decision(),
+                1 if job.is_running(0) => job.kill_host(0),
+                _ => {
+                    if job.ledger().commit.store.is_none() {
+                        job.set_store_flag(None);
+                    }
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                }
+            }
+            (0..3).for_each(|host| job.expect_within(secs(90), "the host exits", |job| !job.is_running(host)));
+            assert!(!has_left_its_store(job) || job.ledger().commit.needed_replicas().all(|copies| copies.len() >= 2));
+        });
+    }
+}
+
+#[test]
+fn a_finished_job_that_is_run_again_can_give_up_its_store_for_none() {
+    Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+        run_until_the_hosts_have_left(job);
+        job.stop_store();
+        job.start_all();
+        assert!(matches!(job.decide(change_to(None), true), Answer::Done(_)));
+    });
+}
+
+#[test]
+fn the_first_host_alone_does_not_replace_that_jobs_copies() {
+    for hosts in [1, 2] {
+        Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+            run_until_the_hosts_have_left(job);
+            let snapshot = job.ledger().commit.snapshot_id();
+            job.stop_store();
+            job.start_all();
+            job.run_for(secs(3));
+            (hosts..3).for_each(|host| job.kill_host(host));
+            job.begin_decision(change_to(None), true);
+            job.run_until("the store is given up", |job| job.ledger().commit.store.is_none());
+            job.expect_within(secs(60), "the host exits", |job| !job.is_running(0));
+            if hosts == 1 {
+                assert_eq!(job.ledger().commit.snapshot_id(), snapshot);
+                job.start_all();
+            }
+            assert!(matches!(job.await_decision(), Answer::Done(_)));
+            assert!(job.ledger().commit.needed_replicas().all(|copies| copies.len() >= 2));
+        });
+    }
+}
+
+#[test]
+fn a_finished_job_of_one_host_can_give_up_its_store_for_none() {
+    Setup { hosts: 1, last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+        job.run_until("the host has left", |job| job.snapshot() == Some(10) && !job.is_running(0));
+        job.stop_store();
+        job.start_all();
+        assert!(matches!(job.decide(change_to(None), true), Answer::Done(_)));
+        assert_eq!(job.snapshot(), Some(10));
+    });
+}
+
+/// Leaves a job without hosts or a coordinator, just after it has closed its store for the one that is returned.
+fn stop_between_stores(job: &mut Script) -> StoreId {
+    job.run_steps(3);
+    job.command(Command::Stop);
+    run_until_the_hosts_have_left(job);
+    (0..3).for_each(|host| job.lose_disk(host));
+    let store = job.new_store();
+    job.begin_decision(change_to(Some(store)), false);
+    run_until_closed(job);
+    job.kill_coordinator(0);
+    job.set_store_flag(Some(store));
+    store
+}
+
+#[test]
+fn a_restart_between_two_stores_needs_no_former_host() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        stop_between_stores(job);
+        job.start_coordinator(0);
+        assert!(matches!(job.await_decision(), Answer::Done(_)));
+    });
+}
+
+#[test]
+fn it_does_if_the_new_store_has_been_emptied_or_has_lost_later_records() {
+    for has_gone_on in [false, true] {
+        Setup { store: true, ..Setup::default() }.play(|job| {
+            let store = stop_between_stores(job);
+            job.interrupt_decision();
+            let ledger = job.back_up_ledger();
+            job.start_all();
+            job.run_steps(3);
+            job.black_out();
+            job.run_until_requests_land();
+            job.restore_ledger(ledger);
+            job.edit_other_store(store, |contents| {
+                contents.records.clear();
+                contents.objects.retain(|_, _| has_gone_on);
+            });
+            job.start_coordinator(0);
+            job.run_until_waiting_for("more of the last 3 hosts");
+            job.expect_throughout(secs(10), "it waits", |job| job.ledger().commit.is_closing);
+        });
+    }
 }
 
 fn has_left_its_store(job: &Script) -> bool {

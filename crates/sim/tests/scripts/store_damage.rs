@@ -2,6 +2,7 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
+use instep_protocol::message::DecisionKind;
 use instep_protocol::piece::{ObjectName, PieceKind};
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
@@ -127,5 +128,22 @@ fn a_new_object_that_cannot_be_looked_up_is_soon_written_again_while_the_store_a
         job.make_unreadable(object);
         job.release(lookup);
         job.expect_within(secs(3), "the step is committed", |job| job.committed() >= object.step.0);
+    });
+}
+
+/// A limit: journal/bugs/damage-that-the-scrub-has-not-reached.md.
+#[test]
+#[should_panic(expected = "committed steps are lost")]
+fn damage_that_nobody_has_read_costs_no_step_although_the_hosts_are_gone() {
+    Setup { timings: 1, ..with_store() }.play(|job| {
+        job.run_steps(10);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.run_for(secs(1));
+        let (committed, object) = (job.committed(), first_needed(job));
+        job.damage_store(|store| store.objects.get_mut(&object).unwrap()[0].is_damaged = true);
+        job.start_all();
+        job.run_for(secs(10));
+        job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().commit.step.0 >= committed, "committed steps are lost");
     });
 }

@@ -11,8 +11,8 @@ fn have_all_left(job: &Script, hosts: usize) -> bool {
     (0..hosts).all(|host| !job.is_running(host))
 }
 
-#[test]
-fn a_copy_whose_source_has_vanished_is_fetched_at_once_from_the_sources_of_a_repeated_order() {
+/// Host 2 wakes up to an order for a copy from host 0, which is lost meanwhile. `check` gets the snapshot before that one.
+fn lose_the_source_of_a_copy(lose: fn(&mut Script), check: fn(&mut Script, Option<u64>)) {
     Setup { hosts: 1, spares: 2, state_bytes: 64, finish: Finish::Advance, ..Setup::default() }.play(|job| {
         job.run_for(secs(3));
         let old = job.snapshot();
@@ -23,11 +23,42 @@ fn a_copy_whose_source_has_vanished_is_fetched_at_once_from_the_sources_of_a_rep
         let pause = job.pause_host(2);
         job.release(order);
         job.run_for(ms(100));
-        job.kill_host(0);
+        lose(job);
         job.run_for(ms(700));
         job.end(pause);
-        job.expect_within(secs(2), "the snapshot has its copies", |job| job.snapshot() > old);
+        check(job, old);
     });
+}
+
+fn expect_a_new_snapshot(job: &mut Script, old: Option<u64>) {
+    job.expect_within(secs(2), "the snapshot has its copies", |job| job.snapshot() > old);
+}
+
+#[test]
+fn a_copy_whose_source_has_vanished_is_fetched_at_once_from_the_sources_of_a_repeated_order() {
+    lose_the_source_of_a_copy(
+        |job| job.power_off_host(0),
+        |job, _| {
+            let woken = job.now();
+            job.intercept("the report of the copy", |request| {
+                matches!(request, Request::ToCoordinator { host: 2, message: ToLeader::Copied { id, error: None }, .. }
+                if id.kind == PieceKind::Slice)
+            });
+            assert!(job.now() - woken < ms(500), "the copy took {:?}", job.now() - woken);
+        },
+    );
+}
+
+#[test]
+fn a_snapshot_is_committed_at_once_if_one_of_its_holders_is_killed() {
+    lose_the_source_of_a_copy(|job| job.kill_host(0), expect_a_new_snapshot);
+}
+
+/// See journal/bugs/snapshot-waits-for-a-silent-holder.md.
+#[test]
+#[should_panic(expected = "in vain until the snapshot has its copies")]
+fn a_snapshot_is_committed_at_once_if_one_of_its_holders_loses_power() {
+    lose_the_source_of_a_copy(|job| job.power_off_host(0), expect_a_new_snapshot);
 }
 
 #[test]
@@ -44,7 +75,7 @@ fn recover_reads_the_store_while_it_waits_for_the_last_leader() {
         job.start_all();
         job.begin_decision(DecisionKind::Recover, true);
         job.expect_within(
-            setup.takeover_wait + secs(6),
+            setup.takeover_wait + secs(4),
             "the operator is told of the object",
             |job| matches!(job.answer(), Some(Answer::Refused(why)) if why.contains("is unreadable in the store")),
         );

@@ -987,19 +987,28 @@ fn a_host_keeps_the_snapshot_too_in_case_its_worker_dies_during_the_replay() {
     });
 }
 
-/// A limit: journal/bugs/drift-that-nobody-else-has-hashed.md.
-#[test]
-#[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
-fn a_drift_is_healed_although_part_of_the_log_is_only_on_hosts_that_are_away() {
+fn heal_with_two_hosts_for(seconds: u64) {
     Setup { store: false, timings: 1, ..with_store(6) }.play(|job| {
         apply_unconfirmed(job, true);
         kill_the_others(job, 6);
         job.run_for(secs(10));
         job.start_host(1);
-        job.run_for(secs(10));
+        job.run_for(secs(seconds));
         job.start_all();
         expect_healing(job);
     });
+}
+
+#[test]
+fn a_drift_is_healed_although_part_of_the_log_is_only_on_hosts_that_are_away() {
+    heal_with_two_hosts_for(10);
+}
+
+/// A limit: journal/bugs/drift-that-nobody-else-has-hashed.md.
+#[test]
+#[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
+fn so_it_is_if_they_are_away_for_longer_than_silent_hosts_are_awaited() {
+    heal_with_two_hosts_for(40);
 }
 
 /// Returns once host 0 is believed, and has waited for a second host.

@@ -235,7 +235,7 @@ fn heal_a_sole_survivor(state_bytes: u64, have_reported: bool) {
 
 #[test]
 fn a_sole_survivor_of_many_hosts_that_has_drifted_gets_no_error() {
-    for (state_bytes, have_reported) in [(1 << 30, false), (32 << 20, false), (32 << 20, true)] {
+    for (state_bytes, have_reported) in [(1 << 30, false), (1 << 30, true), (32 << 20, false), (32 << 20, true)] {
         heal_a_sole_survivor(state_bytes, have_reported);
     }
 }
@@ -245,18 +245,16 @@ fn small_state_on_hosts_of_two() -> Setup {
     Setup { workers_per_host: 2, state_bytes: 12 << 20, ..twelve_hosts() }
 }
 
-/// The second worker of each host applies step 6 late, and relies on the first's hash. Then all but `kept` hosts die with their reports.
-fn rely_on_the_first_worker(job: &mut Script, kept: &'static [usize]) {
+/// The second worker of each host applies step 6 late. Then all but `kept` hosts die with their reports.
+fn lose_hosts_after_a_late_apply(job: &mut Script, kept: &'static [usize]) {
     job.hold(
         move |it| matches!(it, Request::ToCoordinator { host, message: ToLeader::Hashed { .. }, .. } if !kept.contains(&host)),
     );
     job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
-    let whole_hashes = job.count("results hashed whole by one of many members");
     (0..12).for_each(|host| job.delay_worker(host, 1, ms(20)));
     job.run_until("the step is applied", |job| {
         (0..12).all(|host| job.applied_on(host).iter().all(|step| *step == Step(6)))
     });
-    assert_eq!(job.count("results hashed whole by one of many members"), whole_hashes + 12);
     (0..12).filter(|host| !kept.contains(host)).for_each(|host| job.power_off_host(host));
 }
 
@@ -269,7 +267,7 @@ fn after_a_change_and_a_mass_loss(last_step: Option<u64>, expect: fn(&mut Script
             for (host, worker) in kept.iter().flat_map(|host| [(*host, 0), (*host, 1)]) {
                 job.make_change_state(host, worker, block);
             }
-            rely_on_the_first_worker(job, kept);
+            lose_hosts_after_a_late_apply(job, kept);
             kept.iter().take(lost_hashers).for_each(|host| job.kill_worker(*host, 0));
             expect(job);
         });
@@ -277,11 +275,11 @@ fn after_a_change_and_a_mass_loss(last_step: Option<u64>, expect: fn(&mut Script
 }
 
 #[test]
-fn one_member_of_each_host_hashes_a_small_result_whole_and_nobody_replays_after_a_mass_loss() {
+fn nobody_replays_a_small_result_after_a_mass_loss() {
     for loses_first_hashers in [false, true] {
         small_state_on_hosts_of_two().play(|job| {
             run_into_step_six(job);
-            rely_on_the_first_worker(job, &[0, 2]);
+            lose_hosts_after_a_late_apply(job, &[0, 2]);
             [0, 2].into_iter().filter(|_| loses_first_hashers).for_each(|host| job.kill_worker(host, 0));
             // The oracle objects to any reload of a sound member.
             job.expect_within(secs(5), "the job goes on", |job| job.committed() >= 9);
@@ -312,7 +310,7 @@ fn nor_into_a_kept_step_that_too_few_members_save() {
             (0..3).for_each(|worker| job.make_change_state(0, worker, block));
             job.run_until("step 6 is agreed", |job| job.status().agreed == Step(6));
             (0..12).for_each(|host| job.delay_worker(host, 2, ms(20)));
-            rely_on_the_first_worker(job, &[0]);
+            lose_hosts_after_a_late_apply(job, &[0]);
             job.pause_worker(0, 0);
             job.run_for(secs(30));
         });
@@ -325,21 +323,20 @@ fn a_first_hasher_or_another_that_drifts_during_a_mass_loss_is_healed() {
         Setup { timings: 4, ..small_state_on_hosts_of_two() }.play(|job| {
             run_into_step_six(job);
             job.make_drift(0, worker);
-            rely_on_the_first_worker(job, kept);
+            lose_hosts_after_a_late_apply(job, kept);
             job.run_until_committed(20);
             assert_eq!(job.count("drifts healed"), 1);
         });
     }
 }
 
-/// A limit: journal/bugs/drift-taken-for-a-change.md.
+/// See journal/bugs/drift-taken-for-a-change.md.
 #[test]
-#[should_panic(expected = "the state was changed outside `apply`")]
-fn a_drifted_sole_survivor_that_has_relied_on_anothers_hash_gets_no_error() {
+fn a_drifted_sole_survivor_that_was_the_last_on_its_host_to_apply_gets_no_error() {
     small_state_on_hosts_of_two().play(|job| {
         run_into_step_six(job);
         job.make_drift(0, 1);
-        rely_on_the_first_worker(job, &[0]);
+        lose_hosts_after_a_late_apply(job, &[0]);
         job.kill_worker(0, 0);
         job.run_until_committed(9);
     });
