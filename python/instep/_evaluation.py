@@ -19,11 +19,15 @@ _MOST_BYTES = 1 << 20
 """Sums pass through the leader, which must carry no bulk data."""
 
 
-def evaluate(job: _native.Job, fn: Evaluator, items: int, name: str | None) -> Sums:
+def evaluate(job: _native.Job, fn: Evaluator, items: int, name: str | None, passed_until: int | None) -> Sums:
+    """`passed_until` is the `until` of the worker's last loop, if the job was already beyond it.
+
+    A restarted worker runs through such loops with the newest state, so their evaluations are not those of that step.
+    """
     items = whole_number("items", items)
     if not callable(fn):
         raise UnsupportedType(f"evaluate takes a function of one range, not {reprlib.repr(fn)}")
-    job.begin_evaluation(_label(name), items)
+    job.begin_evaluation(_label(name, passed_until), items)
     try:
         task = job.continue_evaluation(None)
         while isinstance(task, tuple):
@@ -35,11 +39,11 @@ def evaluate(job: _native.Job, fn: Evaluator, items: int, name: str | None) -> S
     return _as_sums(fn(range(items))) if task is None else task
 
 
-def _label(name: str | None) -> int:
+def _label(name: str | None, passed_until: int | None) -> int:
     """A worker that has just joined has missed some calls, so counting them can't tell which are the same."""
     if name is None:
         name = repr([(frame.f_code.co_name, line) for frame, line in traceback.walk_stack(sys._getframe())])
-    return int.from_bytes(hashlib.blake2b(repr(name).encode(), digest_size=8).digest(), "little")
+    return int.from_bytes(hashlib.blake2b(repr((name, passed_until)).encode(), digest_size=8).digest(), "little")
 
 
 def _as_sums(result: object) -> Sums:

@@ -30,8 +30,8 @@ class Entry:
     may_keep_memory: bool = True
     array_class: type = np.ndarray
     """For a tensor, the default stands for a plain one."""
-    device: Any = "cpu"
-    """Where a new tensor goes."""
+    device: Any = None
+    """Where a new tensor goes. It is chosen here unless an adapter has saved it."""
 
     def old_layout(self) -> Layout | None:
         """Where the old value lies, if it is of the saved kind, type and shape, and may be kept."""
@@ -168,19 +168,20 @@ def _settle_ties(entries: list[Entry], allocations: list[int], priorities: dict[
 
 
 def _choose_devices(entries: list[Entry]) -> None:
-    """A snapshot names no device, so that a job can move to other hardware.
+    """A new tensor goes where the old one was, or else where an adapter has saved that it belongs.
 
-    A new tensor goes where the old one was. One that `apply` made late goes to the accelerator of the others, if they
-    use only one. Counts without an axis and the bytes of a generator's state stay in host memory, as in PyTorch.
+    Any other goes to the accelerator of the others, if they use only one.
+    Counts without an axis and the bytes of a generator's state stay in host memory, as in PyTorch.
     """
     accelerators = {entry.old.device for entry in entries if entry.is_on_accelerator()}
     for entry in entries:
         if entry.kind != "torch":
-            continue
-        if is_torch(entry.old):
+            entry.device = "cpu"
+        elif is_torch(entry.old):
             entry.device = entry.old.device
-        elif len(accelerators) == 1 and entry.saved.ndim > 0 and entry.saved.dtype != np.uint8:
-            entry.device = next(iter(accelerators))
+        elif entry.device is None:
+            is_with_others = len(accelerators) == 1 and entry.saved.ndim > 0 and entry.saved.dtype != np.uint8
+            entry.device = next(iter(accelerators)) if is_with_others else "cpu"
 
 
 def _restore_alone(entry: Entry, claims: _Claims) -> Any:

@@ -63,7 +63,7 @@ class Step(_native.Submitter):
     def weight(self) -> float:
         """This worker's weight in `sample_mean`, such as its number of tokens. Unless set, it is its number of samples.
 
-        Set it before the step's first submission. That doesn't tie the step. At zero this worker's tensors are left
+        Set it before the step's first mean. That doesn't tie the step. At zero this worker's tensors are left
         out, even if they hold NaN. If every member's weight is zero, the result is zeros.
         """
         return self._weight

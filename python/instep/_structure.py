@@ -10,8 +10,21 @@ from ._origins import Origins
 from ._places import Places, places
 from ._ties import Targets, Ties
 
-_LAYOUT = 5
-"""A tree without this number is of format 4."""
+_LAYOUT, _EARLIER_LAYOUT = 6, 5
+"""A job that began under 0.2.0 or earlier keeps the second. A tree with neither is of format 4."""
+
+
+class _Box(list[Any]):
+    """Holds a state that is a number, a string or `None`, since the node of such a value can have no further keys."""
+
+
+def boxed(state: Any) -> Any:
+    is_plain = isinstance(state, str | None) or type(state) in (bool, int, float)
+    return _Box([state]) if is_plain else state
+
+
+def unboxed(tree: Any, state: Any) -> Any:
+    return state[0] if isinstance(tree, dict) and "boxed" in tree else state
 
 
 class Structure:
@@ -24,6 +37,7 @@ class Structure:
         self.origins = Origins(places(state), follows_apply=follows_arrays)
         self._ties: Ties | Format4Ties = Ties.at_join(places(current()), is_loaded_in_place=is_loaded_in_place)
         self._constants: Constants | None = None
+        self.began_earlier = False
 
     @property
     def is_format_4(self) -> bool:
@@ -31,12 +45,13 @@ class Structure:
 
     def json(self, state: Any) -> str:
         """The further keys of the outermost node, each after a comma."""
-        if not isinstance(state, dict if self.is_format_4 else (dict, list, tuple)):
+        if self.began_earlier and not isinstance(state, dict if self.is_format_4 else (dict, list, tuple)):
             return ""
         keys = {
             "kept": self.origins.kept_json,
             "ties": self._ties.json,
-            "layout": None if self.is_format_4 else _LAYOUT,
+            "layout": None if self.is_format_4 else _EARLIER_LAYOUT if self.began_earlier else _LAYOUT,
+            "boxed": int(isinstance(state, _Box)),
         }
         return "".join(f',"{key}":{value}' for key, value in keys.items() if value)
 
@@ -44,6 +59,7 @@ class Structure:
         """Takes over what the job's state records."""
         self._constants = None
         root = tree if isinstance(tree, dict) else {}
+        self.began_earlier = root.get("layout") != _LAYOUT
         self.origins.load(root.get("kept", []))
         self._ties = (Ties.parse if "layout" in root else Format4Ties.parse)(root.get("ties", {}))
 

@@ -18,6 +18,7 @@ class _Names(NamedTuple):
     of_globals: list[str]
     of_imports: list[str]
     of_attributes: list[str]
+    quoted: list[str]
 
 
 class Variables:
@@ -34,6 +35,10 @@ class Variables:
     def _find_globals(self, function: types.FunctionType, is_own: Callable[[str | None], bool]) -> None:
         names = _names_in(function.__code__)
         self._globals = {name: (function.__globals__, name) for name in names.of_globals}
+        if "globals" in names.of_globals:
+            # The code may compute a name, so every number and string counts. Larger objects count if it quotes them.
+            plain = [name for name, value in function.__globals__.items() if isinstance(value, int | float | str)]
+            self._globals |= {name: (function.__globals__, name) for name in (*names.quoted, *plain)}
         package = function.__globals__.get("__package__") or ""
         imported = (each for name in names.of_imports for each in (name, f"{package}.{name}".rstrip(".")))
         found = [*self.read().items(), *((name, sys.modules.get(name)) for name in imported)]
@@ -73,7 +78,7 @@ class Variables:
 
 @functools.cache
 def _names_in(code: types.CodeType) -> _Names:
-    names = _Names([], [], [])
+    names = _Names([], [], [], [])
     for instruction in _instructions(code):
         if instruction.opname == "IMPORT_NAME":
             names.of_imports.append(instruction.argval)
@@ -81,6 +86,8 @@ def _names_in(code: types.CodeType) -> _Names:
             names.of_globals.append(instruction.argval)
         elif instruction.opcode in dis.hasname:
             names.of_attributes.append(instruction.argval)
+        elif instruction.opcode in dis.hasconst and type(instruction.argval) is str:
+            names.quoted.append(instruction.argval)
     return _Names(*(list(dict.fromkeys(each)) for each in names))
 
 

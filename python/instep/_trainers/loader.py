@@ -15,12 +15,23 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from torch.utils.data import BatchSampler, DataLoader, Dataset, IterableDataset, RandomSampler, SequentialSampler
+from torch.utils.data import (
+    BatchSampler,
+    DataLoader,
+    Dataset,
+    IterableDataset,
+    RandomSampler,
+    SequentialSampler,
+)
 
 from .._errors import UsageError, whole_number
 from ..data import Shards
 from ..data._sampler import KeyedSampler
 from ..torch import Job, Step
+from .previews import copy_batch_sampler, keeping_generators
+
+_CACHED_INDICES = 1 << 20
+"""Short epochs are kept up to this many indices in all, since the job may go back by several of them."""
 
 
 class MicroBatch(NamedTuple):
@@ -44,13 +55,30 @@ def batch_size_of(loader: Any) -> int:
             "it would start again after each restart. Wrap a stream in instep.data.from_huggingface or "
             "instep.data.Shards, which use each sample once",
         )
+    if type(loader).__iter__.__module__.partition(".")[0] not in ("torch", "torchdata", "accelerate"):
+        raise unsupported(
+            f"a DataLoader with an __iter__ of its own, as {type(loader).__name__} has,",
+            "the job fetches the batches without it. Move its work to the collate_fn or to the training step",
+        )
     size: int | None = getattr(loader.batch_sampler, "batch_size", None)
     if size is None:
         raise unsupported("a DataLoader without a batch_size", "give it one, or give one to its batch_sampler")
     return size
 
 
+class _EpochSampler(KeyedSampler):
+    """It fetches nothing ahead beyond an epoch, since the next one's hooks may change the data."""
+
+    last_step = 0
+
+    def _guess(self, step: Step, ahead: int) -> list[int]:
+        return super()._guess(step, ahead) if step.number + ahead <= self.last_step else []
+
+
 class StepLoader:
+    _sampler: _EpochSampler
+    _dealt: DataLoader[Any]
+
     def __init__(self, loader: Any, global_batch: int, seed: int, most_batches: int | None = None) -> None:
         self.batch_size = batch_size_of(loader)
         self.global_batch = whole_number("global_batch", global_batch, 1)
@@ -59,12 +87,20 @@ class StepLoader:
         self.is_accumulating = global_batch > self.batch_size
         self.micro_batch = self.batch_size if self.is_accumulating else 1
         """A step of a single batch is split among the workers. Otherwise they get whole batches."""
+        self.is_splitting = not self.is_accumulating
+        """Unless its loss forbids that. Then the worker with its first sample gets all of it."""
+        self._batches: Iterator[Any] | None = None
         self._loader = loader
         self._seed = seed
         self._most_samples = (len(loader) if most_batches is None else most_batches) * self.batch_size
         self._generator_seed: int | None = None
-        self._order = functools.lru_cache(2)(self._draw_order)
-        self.samples = len(self._order(0))
+        self._digests: dict[int, bytes] = {}
+        """Of each epoch's order that this process has drawn from the program's own sampler."""
+        self._order = functools.lru_cache(2 + _CACHED_INDICES // max(1, self._most_samples))(self._draw_order)
+        self.is_drawn_ahead = False
+        first = self._preview_order()
+        self._fingerprint = _fingerprint(first)
+        self.samples = len(first)
         """In an epoch."""
         if not self.samples:
             raise UsageError("the training data has no batch")
@@ -85,31 +121,99 @@ class StepLoader:
         return min(in_step, self.batches_in_epoch - self.index_in_epoch(batch) // in_step * in_step)
 
     def check_has_whole_batches(self, step: Step) -> None:
-        size = self.micro_batch
-        if any(position % size != index % size for index, position in enumerate(step.samples)):
+        size = 1 if self.is_splitting else self.batch_size
+        has_batch = self.is_accumulating or any(position % size == 0 for position in step.samples)
+        if has_batch and any(position % size != index % size for index, position in enumerate(step.samples)):
             raise unsupported(
                 "skipping a part of a batch", f"fork again, with --skip-samples between multiples of {size}"
             )
 
-    def steps(self, job: Job, until: int | None) -> Iterator[tuple[Step, list[MicroBatch] | None]]:
-        first = np.asarray(self._order(0)[:4096], np.int64).tobytes()
-        fingerprint = int.from_bytes(hashlib.blake2b(first, digest_size=4).digest(), "little")
-        sampler, stock = KeyedSampler(job, self.samples, fingerprint, self._key), self._loader
+    def draw_ahead(self) -> None:
+        """For a job that began under 0.2.0, where Lightning opened the loader once before the first epoch was drawn."""
+        was_ahead, self.is_drawn_ahead = self.is_drawn_ahead, True
+        if was_ahead or self._stock_order(0) is not None:
+            return
+        if not self._digests:
+            self._loader._get_iterator()
+        elif not self._loader.num_workers:
+            return
+        # A sampler that can't be copied has made that draw for the preview.
+        self._digests.clear()
+        self._order.cache_clear()
+        self._fingerprint = _fingerprint(self._preview_order())
+        self._open(self._sampler._job)
+
+    def _open(self, job: Job) -> None:
+        stock, content = self._loader, 0
+        if isinstance(shards := stock.dataset, Shards):
+            content = int.from_bytes(_digest([shards.content, shards.fingerprint])[:4], "little") or 1
+        self._sampler = _EpochSampler(job, self.samples, self._fingerprint, self._keys, content)
+        self._dealt = self._make_loader(self._sampler)
+
+    def _make_loader(self, batch_sampler: Any) -> DataLoader[Any]:
+        stock = self._loader
         names = "num_workers pin_memory timeout worker_init_fn multiprocessing_context prefetch_factor".split()
-        loader = DataLoader(
-            _MicroBatches(stock.dataset, stock.collate_fn, self.batch_size if self.is_accumulating else None),
-            batch_sampler=sampler,
+        return DataLoader(
+            _MicroBatches(
+                stock.dataset, stock.collate_fn, self.batch_size if self.is_accumulating else None, self._seed
+            ),
+            batch_sampler=batch_sampler,
+            persistent_workers=stock.persistent_workers,
             collate_fn=list,
             **{name: getattr(stock, name) for name in names},
         )
-        return sampler.steps(loader, until)
 
-    def _key(self, position: int) -> tuple[int, int] | None:
+    def steps(self, job: Job, until: int | None) -> Iterator[Step]:
+        self._open(job)
+        try:
+            yield from job.steps(until)
+        finally:
+            # This ends the loader's processes.
+            self._batches = self._dealt._iterator = None
+
+    def fetch(self, step: Step) -> list[MicroBatch]:
+        """As in the stock trainers, each epoch has a new iterator, whose processes see the data set as it is then."""
+        self._sampler._begin_step(step)
+        last_step = (self.position_after(step.number)[0] + 1) * self.steps_in_epoch
+        if last_step != self._sampler.last_step:
+            self._sampler.last_step, self._batches = last_step, None
+            # Accelerate's loader passes it on to the data set. Any other sampler gets it when its order is drawn.
+            if type(getattr(self._loader.batch_sampler, "sampler", None)) in (SequentialSampler, RandomSampler):
+                getattr(self._loader, "set_epoch", int)(self.position_after(step.number)[0])
+        # A new iterator draws its processes' seeds.
+        with (
+            seeded_for(self._seed, min(step.samples, default=0)) if self._batches is None else contextlib.nullcontext()
+        ):
+            self._batches, batches = self._sampler._fetch(step, self._dealt, self._batches)
+        return batches or []
+
+    def stop_splitting(self) -> None:
+        if self.is_splitting:
+            self.is_splitting, self._batches = False, None
+
+    def _keys(self, position: int) -> list[tuple[int, int]]:
+        """The positions that the worker with this one trains on, each with its item's index."""
         epoch, place = divmod(position, self.steps_in_epoch * self.global_batch)
-        return (position, int(self._order(epoch)[place])) if place < self.samples else None
+        count = 1 if self.is_accumulating or self.is_splitting else self.batch_size * (place % self.batch_size == 0)
+        order = self._order(epoch)
+        if len(order) < self.samples:
+            raise unsupported(
+                f"a shorter later epoch (epoch {epoch} has {len(order)} samples, and the first had {self.samples})",
+                "let the sampler repeat items until it has as many. The job then goes on from here",
+            )
+        return [(position + at, int(index)) for at, index in enumerate(order[place : min(place + count, self.samples)])]
 
-    def _draw_order(self, epoch: int) -> Any:
-        """The indices of an epoch's items. They depend on nothing but the epoch, whichever this process has seen."""
+    def _preview_order(self) -> Any:
+        """The first epoch's order before any hook has run. A copy draws it, so the sampler itself draws after them."""
+        if (order := self._stock_order(0)) is not None:
+            return order
+        if (batches := copy_batch_sampler(self._loader)) is None:
+            return self._order(0)
+        with keeping_generators(self._loader):
+            return self._ask_sampler(batches, 0)
+
+    def _stock_order(self, epoch: int) -> Any:
+        """`None` if the program's sampler must be asked."""
         loader, batches = self._loader, self._loader.batch_sampler
         sampler, size = getattr(batches, "sampler", None), len(loader.dataset)
         if isinstance(loader.dataset, Shards):
@@ -121,52 +225,99 @@ class StepLoader:
             # The order of the `DistributedSampler` that would take its place under DDP.
             generator = torch.Generator().manual_seed(self._seed + epoch)
             return torch.randperm(size, generator=generator).numpy()[: self._most_samples]
-        for part in loader, batches, sampler:
+        return None
+
+    def _draw_order(self, epoch: int) -> Any:
+        """The indices of an epoch's items. They depend on nothing but the epoch, whichever this process has seen."""
+        if (order := self._stock_order(epoch)) is not None:
+            return order
+        self._catch_up(epoch)
+        order = self._ask_sampler(self._loader.batch_sampler, epoch)
+        if self._digests.setdefault(epoch, digest := _digest(order)) != digest:
+            raise unsupported(
+                f"going back to epoch {epoch} with a sampler that can't repeat its order",
+                "seed its generator in a set_epoch method",
+            )
+        return order
+
+    def _catch_up(self, epoch: int) -> None:
+        """A sampler that keeps state between epochs must draw once for each epoch that this process has missed."""
+        for missed in range(max(self._digests, default=-1) + 1, epoch):
+            self._digests[missed] = _digest(self._ask_sampler(self._loader.batch_sampler, missed))
+
+    def _ask_sampler(self, batches: Any, epoch: int) -> Any:
+        sampler = getattr(batches, "sampler", None)
+        for part in self._loader, batches, sampler:
             getattr(part, "set_epoch", int)(epoch)
         if isinstance(own := getattr(sampler, "generator", None), torch.Generator):
             self._generator_seed = own.initial_seed() if self._generator_seed is None else self._generator_seed
             own.manual_seed(self._generator_seed + epoch)
-        with _seeded(self._seed + epoch):
-            return np.fromiter(itertools.islice(self._indices(), self._most_samples), np.int64)
+        with seeded(self._seed + epoch):
+            return np.fromiter(itertools.islice(self._indices(batches), self._most_samples), np.int64)
 
-    def _indices(self) -> Iterator[int]:
+    def _indices(self, batches: Any) -> Iterator[int]:
         was_short = False
-        for batch in self._loader.batch_sampler:
+        for batch in batches:
             if was_short or len(batch) > self.batch_size:
                 raise unsupported("a batch_sampler whose batches differ in size", "only the last may be short")
             was_short = len(batch) < self.batch_size
             yield from batch
 
 
+def _fingerprint(order: Any) -> int:
+    digest = hashlib.blake2b(np.asarray(order[:4096], np.int64).tobytes(), digest_size=4).digest()
+    return int.from_bytes(digest, "little")
+
+
+def _digest(numbers: Any) -> bytes:
+    return hashlib.blake2b(np.asarray(numbers, np.int64).tobytes(), digest_size=8).digest()
+
+
 @contextlib.contextmanager
-def _seeded(seed: int) -> Iterator[None]:
-    """For a sampler that draws from a global generator."""
+def seeded_outside_torch(seed: int) -> Iterator[None]:
     python, numpy = random.getstate(), np.random.get_state()
-    with torch.random.fork_rng(devices=[]):
-        random.seed(seed)
-        np.random.seed(seed % 2**32)
+    random.seed(seed)
+    np.random.seed(seed % 2**32)
+    try:
+        yield
+    finally:
+        random.setstate(python)
+        np.random.set_state(numpy)
+
+
+@contextlib.contextmanager
+def seeded(seed: int) -> Iterator[None]:
+    """For a sampler or a data set that draws from a global generator."""
+    with torch.random.fork_rng(devices=[]), seeded_outside_torch(seed):
         torch.default_generator.manual_seed(seed)
-        try:
-            yield
-        finally:
-            random.setstate(python)
-            np.random.set_state(numpy)
+        yield
+
+
+def seeded_for(seed: int, position: int) -> contextlib.AbstractContextManager[None]:
+    """Stock loaders seed their processes by rank, which workers lack."""
+    return seeded(int.from_bytes(_digest([seed % 2**63, position]), "little"))
+
+
+def fetch_items(dataset: Any, indices: list[int]) -> Any:
+    fetch = getattr(dataset, "__getitems__", None)
+    return fetch(indices) if fetch else [dataset[index] for index in indices]
 
 
 class _MicroBatches(Dataset[Any]):
     """Fetches and collates one worker's samples of one step."""
 
-    def __init__(self, dataset: Any, collate: Any, batch_size: int | None) -> None:
+    def __init__(self, dataset: Any, collate: Any, batch_size: int | None, seed: int) -> None:
         """Without a `batch_size`, they are one batch."""
         self._dataset = dataset
         self._collate = collate
         self._batch_size = batch_size
+        self._seed = seed
 
     def __getitems__(self, keys: list[Any]) -> list[MicroBatch]:
         batches, size = [], self._batch_size
-        for _, group in itertools.groupby(filter(None, keys), lambda key: size and key[0] // size):
+        for _, group in itertools.groupby(itertools.chain(*filter(None, keys)), lambda key: size and key[0] // size):
             positions, indices = zip(*group, strict=True)
-            fetch = getattr(self._dataset, "__getitems__", None)
-            items = fetch(list(indices)) if fetch else [self._dataset[index] for index in indices]
-            batches.append(MicroBatch(positions[0], len(indices), self._collate(items)))
+            with seeded_for(self._seed, positions[0]):
+                items = fetch_items(self._dataset, list(indices))
+                batches.append(MicroBatch(positions[0], len(indices), self._collate(items)))
         return batches

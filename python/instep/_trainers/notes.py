@@ -57,7 +57,8 @@ class Notes:
 
     def submit(self, step: Step, numbers: Numbers, latest: Mapping[str, str] | None, history: Sequence[object]) -> None:
         """Exactly one member gives `latest` and `history`."""
-        words = np.zeros(self._words, np.int32)
+        # A checkpoint changes most entries at once, and a job that resumes in the next step needs them.
+        words = np.zeros(self._words + min(sum(map(len, self.latest.values())), _MOST_BYTES) // 4, np.int32)
         if latest is not None:
             changed = {name: text for name, text in latest.items() if self.latest.get(name) != text}
             data = zlib.compress(json.dumps([changed, list(map(to_json, history[self._entries :]))]).encode(), 1)

@@ -6,19 +6,27 @@ is a member, so every member does the same, and all know who has rank 0. A job t
 
 import abc
 import contextlib
+import enum
 import json
 import os
 import sys
+import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any
 
 import torch
 
-from .._errors import Refused
+from .._errors import Refused, StateMismatch
+from .._local import Local
+from .._native import note_wrong_arguments
 from ..torch import Job, Step
-from .loader import MicroBatch, StepLoader, unsupported
+from .callback_states import CallbackStates
+from .hooks import HookChanges
+from .loader import MicroBatch, StepLoader, seeded, seeded_outside_torch, unsupported
+from .losses import Unsplittable, has_batch_norm, weight_of_part
+from .members import Members, call_site
 from .notes import Notes, Numbers, to_json
+from .saving import SavesAfterJob, Write, save_in_job
 
 EXCUSE_SECONDS = 600
 """How long the others wait for a worker's callbacks, or for its next batch of a validation."""
@@ -30,23 +38,63 @@ def is_first_on_host() -> bool:
     return int(os.environ.get("LOCAL_RANK", 0)) <= 0
 
 
+class Author(enum.Enum):
+    """Which job has written the notes."""
+
+    THIS_JOB = enum.auto()
+    ANOTHER_JOB = enum.auto()
+    """This one is its fork, and has taken no step."""
+    UNKNOWN = enum.auto()
+    """Either of those, since 0.2.0 did not say and no checkpoint shows it."""
+
+
+class Hooks(enum.IntEnum):
+    """The groups of hooks that have random numbers of their own."""
+
+    BEFORE_EPOCH = enum.auto()
+    IN_STEP = enum.auto()
+    AFTER_STEP = enum.auto()
+
+
 class Run(abc.ABC):
     """One call of `train` or `fit`."""
 
     job: Job
+    members: Members
+    callback_states: CallbackStates
 
-    def __init__(self, loader: StepLoader, last_step: int | None, seed: int) -> None:
+    def __init__(
+        self, model: torch.nn.Module, loader: StepLoader, last_step: int | None, seed: int, local: Sequence[object]
+    ) -> None:
         self.loader = loader
+        if loader.is_splitting and has_batch_norm(model):
+            self._stop_splitting("BatchNorm needs all of a batch")
         self.notes = Notes()
         self.is_writer = False
         """Whether this worker is the one that logs and saves."""
         self.is_between_steps = False
+        self.author_of_notes = Author.THIS_JOB
+        self.is_fork = False
+        """Whether the job is known to be one, so that its folders may hold another job's checkpoints."""
         self._last_step = last_step
         self._seed = seed
+        self._whole_model = model
+        self._device = next(model.parameters(), torch.empty(0)).device
         self._ended: int | None = None
         """The last step that `end_step` was called for."""
         self._has_written = False
-        self._members = 0
+        self._taken: int | None = None
+        """The last step that this worker has computed and applied."""
+        self._taken_at = 0.0
+        self._has_missed = False
+        """Whether it has missed a step since it last loaded complete notes."""
+        self._samples = 0, 0
+        """An epoch, and how many of its samples this process has trained on."""
+        self.epoch: int | None = None
+        """The last one whose first hooks this process has called."""
+        self._hook_changes = HookChanges(model, Local(local))
+        self._unlogged: list[Callable[[], object]] = []
+        """What the writer was to log after the last step, unless it is known to have done so."""
         self._is_advancing = False
         self._wants_to_stop = False
 
@@ -65,6 +113,14 @@ class Run(abc.ABC):
         """This worker has begun without being the writer, and is that for the first time."""
 
     @abc.abstractmethod
+    def begin_step(self, step: int) -> None:
+        """Calls the first hooks of this step's epoch, unless it is `epoch` already."""
+
+    @abc.abstractmethod
+    def resume_epoch(self, step: int) -> None:
+        """Does the same for a step that has been taken."""
+
+    @abc.abstractmethod
     def compute(self, step: Step, batches: list[MicroBatch]) -> Numbers:
         """Computes the gradients. Returns numbers to be reduced over all members for `end_step`."""
 
@@ -76,88 +132,253 @@ class Run(abc.ABC):
     def write_notes(self) -> tuple[dict[str, str], Sequence[object]]: ...
 
     @abc.abstractmethod
-    def read_notes(self) -> None: ...
+    def read_notes(self, *, has_missed: bool) -> None:
+        """`has_missed` says that this worker has loaded or replayed the step, and so has run none of its hooks."""
 
-    def train(self) -> None:
+    @abc.abstractmethod
+    def has_later_checkpoint(self) -> bool:
+        """Whether an output folder has one that may continue this job beyond the step that it has reached."""
+
+    def end(self) -> None:  # noqa: B027
+        """Does what needs all members after the last step."""
+
+    def train(self) -> SavesAfterJob:
         """Exits the program unless the job has finished, since a script would go on to publish the model."""
         with self.join() as self.job:
+            self.members, self._taken_at = Members(self.job), time.monotonic()
             self._take_steps()
             if self.job.outcome == "finished":
-                self._between_steps(self.once("writer", lambda: self.job.worker) == self.job.worker)
+                self._between_steps(self._is_last_writer())
+                with self._calling_hooks():
+                    self.end()
+                # The writer may have been lost meanwhile.
+                self._between_steps(self._is_last_writer())
+                self.job.excuse(0)
         if self.job.outcome != "finished":
             print(f"instep: this worker is {self.job.outcome} after step {self.job.applied}", file=sys.stderr)
             raise SystemExit(0)
+        return SavesAfterJob(self.job.applied, self._taken_at, is_writer=self.is_writer)
+
+    def _is_last_writer(self) -> bool:
+        return bool(self.members.once("writer", lambda: self.job.worker) == self.job.worker)
 
     def _take_steps(self) -> None:
-        for step, batches in self.loader.steps(self.job, self._last_step):
-            self._members = len(step.membership.members)
-            if not self._between_steps(step.membership.rank == 0):
+        for step in self.loader.steps(self.job, self._last_step):
+            if (batches := self._prepare(step)) is None:
                 break
-            self.loader.check_has_whole_batches(step)
-            if not step.samples:
-                warnings.warn("this worker is idle, since global_batch has too few batches for all", stacklevel=1)
             try:
-                sums, maxima = self.compute(step, batches or [])
+                with self._seeded_for_hooks(Hooks.IN_STEP, step.number):
+                    sums, maxima = self.compute(step, batches)
             except Refused:
                 continue
-            numbers = Numbers([self._wants_to_stop, *sums], maxima)
-            self.notes.submit(step, numbers, *(self.write_notes() if self.is_writer else (None, ())))
-            self._is_advancing = True
-            step.advance()
-            self._is_advancing = False
+            except Unsplittable:
+                step.abort()
+                continue
+            self._advance(step, Numbers([self._wants_to_stop, *sums], maxima), sum(it.size for it in batches))
         else:
             return
+        self.job.excuse(0)
         # A loop that has reached its end finishes the job, which a `break` doesn't.
         next(self.job.steps(until=self.job.applied), None)
 
-    def _between_steps(self, is_writer: bool) -> bool:
-        step, goes_on = self.job.applied, True
+    def _prepare(self, step: Step) -> list[MicroBatch] | None:
+        """Calls the hooks that come before an attempt, and only then fetches its batches. `None` ends the training."""
+        membership, is_retry = step.membership, self._ended == self.job.applied
+        is_new_epoch = self.loader.position_after(step.number)[0] != self.epoch
+        with contextlib.nullcontext() if is_retry else self._hook_changes.recording(compares_values=is_new_epoch):
+            self._between_steps(membership.rank == 0)
+            if self._do_all_stop(step):
+                return None
+            self.begin_step(step.number)
+        if is_retry:
+            self._hook_changes.repeat()
+            if not self.loader.is_accumulating and not all(self.members.gather("splits", self.loader.is_splitting)):
+                self.loader.stop_splitting()
+        self.loader.check_has_whole_batches(step)
+        if not step.samples:
+            warnings.warn("this worker is idle, since global_batch has too few batches for all", stacklevel=1)
+        # The others wait for a loader's start, and not for a slow one.
+        self.job.excuse(EXCUSE_SECONDS * is_new_epoch)
+        batches = self.loader.fetch(step)
+        if is_new_epoch:
+            self.job.excuse(0)
+        return batches
+
+    def _advance(self, step: Step, numbers: Numbers, samples: int) -> None:
+        self.callback_states.note()
+        if self.is_writer:
+            latest, history = self.write_notes()
+            own = {"job": self.members.job_id, "splits": self.loader.is_splitting, "batch": self.loader.global_batch}
+            own["fork"] = self.is_fork
+            self.notes.submit(step, numbers, latest | {name: to_json(it) for name, it in own.items()}, history)
+        else:
+            self.notes.submit(step, numbers, None, ())
+        self._is_advancing = True
+        if step.advance():
+            self._taken, self._taken_at = step.number, time.monotonic()
+            self._samples = self.loader.position_after(step.number)[0], self.samples_in_epoch() + samples
+        self._is_advancing = False
+
+    def _entering_again(self, step: int) -> contextlib.AbstractContextManager[None]:
+        """For the first hooks of an epoch that the job has begun already, whose effect on the buffers it has."""
+        is_new = self.loader.position_after(step)[0] != self.epoch
+        return self._hook_changes.keeping_buffers() if is_new else contextlib.nullcontext()
+
+    def samples_in_epoch(self) -> int:
+        """This process's own."""
+        return self._samples[1] if self._samples[0] == self.epoch else 0
+
+    def _find_author(self) -> Author:
+        if "job" not in self.notes.latest:
+            # The notes of a new job's first step may not have fitted into it.
+            is_fork = "callbacks" in self.notes.latest and self.members.once("fork", self.has_later_checkpoint)
+            return Author.ANOTHER_JOB if is_fork else Author.UNKNOWN
+        theirs = json.loads(self.notes.latest["job"])
+        is_another = None not in (theirs, self.members.job_id) and theirs != self.members.job_id
+        return Author.ANOTHER_JOB if is_another else Author.THIS_JOB
+
+    @contextlib.contextmanager
+    def _calling_hooks(self) -> Iterator[None]:
         self.job.excuse(EXCUSE_SECONDS)
-        self.is_writer, self.is_between_steps = is_writer, True
-        self.set_writer(is_writer)
-        if step and step != self._ended and (self.notes.is_complete or self._ended != step - 1):
-            self.read_notes()
-        if self._ended is None:
-            self.begin(step)
-        elif is_writer and not self._has_written:
-            self.begin_writing()
-        self._has_written |= is_writer
-        if step and step != self._ended:
-            must_stop, *sums = self.notes.sums.tolist()
+        self.is_between_steps = True
+        yield
+        self.is_between_steps = False
+
+    def _between_steps(self, is_writer: bool) -> None:
+        step, self.is_writer = self.job.applied, is_writer
+        is_new = bool(step) and step != self._ended
+        with self._calling_hooks():
+            self.set_writer(is_writer)
+            if self.members.job_id is None:
+                self.members.ask_position()
+            if is_new:
+                self._follow_notes(step)
+            if self._ended is None:
+                self.begin(step)
+            elif is_writer and not self._has_written:
+                self.begin_writing()
+            self._has_written |= is_writer
+            while self.is_writer and self._unlogged:
+                self._unlogged.pop(0)()
+            if is_new:
+                self._end_step(step)
+            self._ended = step
+
+    def _follow_notes(self, step: int) -> None:
+        if (jobs := int(self.notes.latest.get("batch", 0))) not in (0, self.loader.global_batch):
+            note_wrong_arguments()
+            raise StateMismatch(
+                f"this worker has global_batch={self.loader.global_batch}, but the job has trained with {jobs}. Its "
+                f"epochs are counted in steps, so it would end too early or too late\nhint: pass global_batch={jobs}. "
+                "The loader's batch size may be any divisor of that"
+            )
+        has_just_missed = self._taken != step
+        if has_just_missed or self.notes.is_complete:
+            self.author_of_notes = self._find_author()
+            self.is_fork = self.author_of_notes is Author.ANOTHER_JOB or self.notes.latest.get("fork") == "true"
+            self.read_notes(has_missed=has_just_missed or self._has_missed)
+            self._has_missed = not self.notes.is_complete
+        if self.notes.latest.get("splits") == "false":
+            self.loader.stop_splitting()
+
+    def _end_step(self, step: int) -> None:
+        must_stop, *sums = self.notes.sums.tolist()
+        self._unlogged = []
+        with self._entering_again(step):
+            self.resume_epoch(step)
+        self.callback_states.after_first_hooks()
+        with self._seeded_for_hooks(Hooks.AFTER_STEP, step):
             self._wants_to_stop = self.end_step(step, sums, must_stop=must_stop > 0)
-            goes_on = not (must_stop or step == self._last_step or (self._wants_to_stop and self._do_all_stop()))
-        self._ended, self.is_between_steps = step, False
-        self.job.excuse(0)
-        return goes_on
 
-    def _do_all_stop(self) -> bool:
+    def confirm_log(self, log_again: Callable[[], object]) -> None:
+        """Follows each log. Unless the writer has got this far too, the worker that takes over from it logs again."""
+        if not self.is_between_steps:
+            return
+        is_logged = self.members.once(f"logged {call_site()}", lambda: self.is_writer)
+        if not (is_logged or self.is_writer):
+            self._unlogged.append(log_again)
+        self._resign_if_overtaken()
+
+    def _resign_if_overtaken(self) -> None:
+        """A writer that was paused has a successor, so its remaining hooks must not write."""
+        if self.is_writer and self.members.is_overtaken():
+            self.is_writer = False
+            self.set_writer(False)
+            self._unlogged.clear()
+
+    def _do_all_stop(self, step: Step) -> bool:
         """A callback may stop only one worker. The others go on, so the next step carries the wish to them."""
-        return len(self.gather("stop", True)) == self._members
+        if self.job.applied and self.notes.sums[0] > 0:
+            return True
+        name, count = f"stop {step.membership.epoch}", len(step.membership.members)
+        return self._wants_to_stop and len(self.members.gather(name, True)) >= count
 
-    def gather(self, name: str, own: object) -> list[Any]:
-        """The values of all members that call this, as JSON.
+    @contextlib.contextmanager
+    def evaluating(self, device: torch.device, batch: int = 0) -> Iterator[None]:
+        """An evaluation draws the same numbers on every worker, and again when it is repeated."""
+        with self._seeded(device, -1 - self.job.applied, batch):
+            yield
+        self.job.excuse(EXCUSE_SECONDS * self.is_between_steps)
 
-        Each of them gets one item. Those of members that don't call it are dealt to the others.
-        """
-        texts = self.job.evaluate(lambda _: {to_json([self.job.worker, own]): 1}, max(1, self._members), name=name)
-        return [json.loads(text)[1] for text in sorted(texts)]
+    @contextlib.contextmanager
+    def _seeded(self, device: torch.device, *place: int) -> Iterator[None]:
+        seed = hash((self._seed, *place)) % 2**63
+        with seeded(seed):
+            if device.type != "cpu":
+                torch.manual_seed(seed)
+            yield
 
-    def once(self, name: str, work: Callable[[], object]) -> Any:
-        """Has one worker do the work, usually the writer, and another if that is lost. All get its result as JSON."""
-        (text,) = self.job.evaluate(lambda _: {to_json(work()): 1}, 1, name=name)
-        return json.loads(text)
+    def _seeded_for_hooks(self, hooks: Hooks, number: int) -> contextlib.AbstractContextManager[None]:
+        """They then draw the same on every worker, whichever batches it has had and whenever it has joined."""
+        return self._seeded(self._device, number, int(hooks))
+
+    def entering_epoch(self, epoch: int) -> contextlib.AbstractContextManager[None]:
+        """For its first hooks. No batch precedes those of epoch 0, so they draw as they do without instep."""
+        self.epoch = epoch
+        return self._seeded_for_hooks(Hooks.BEFORE_EPOCH, epoch) if epoch else contextlib.nullcontext()
+
+    def can_save(self) -> bool:
+        """Not inside the optimizer's step or inside another worker's wait, where the job can't be asked."""
+        return not (self._is_advancing or self.members.is_working_alone)
+
+    def save(self, folder: str, write: Write) -> None:
+        """Between two steps all members call this. In a step, only the writer's call counts."""
+        if self.is_between_steps or self.is_writer:
+            save_in_job(self.members, self.job.applied, folder, write)
+            self._resign_if_overtaken()
+
+    def weigh_part(self, step: Step, loss: torch.Tensor, samples: int, labels: int | None = None) -> None:
+        """Sets the weight of a split batch's part from its loss, or gives up splitting."""
+        if not self.loader.is_splitting or len(step.membership.members) == 1:
+            return
+        if (weight := weight_of_part(loss, samples, labels, self._whole_model)) is None:
+            self._stop_splitting("this loss is not known to be a mean over the samples")
+            raise Unsplittable
+        if weight != step.weight:
+            step.weight = weight
+
+    def _stop_splitting(self, reason: str) -> None:
+        self.loader.stop_splitting()
+        warnings.warn(
+            f"{reason}, so one worker computes each whole batch and any others are idle. To use them, give "
+            "global_batch several batches",
+            stacklevel=1,
+        )
 
     def weights(self, batches: list[MicroBatch]) -> list[int]:
         """The stock trainers take the mean of the batches' losses. The parts of a split batch count by their sizes."""
         return [batch.size if self.loader.micro_batch == 1 else 1 for batch in batches]
 
-    def seed_for(self, batch: MicroBatch, device: torch.device) -> None:
-        """Dropout then depends on the batch, and not on the worker that has it or on when that was started."""
+    @contextlib.contextmanager
+    def seeded_for(self, batch: MicroBatch, device: torch.device) -> Iterator[None]:
+        """Random draws then depend on the batch, and not on the worker that has it or on when that was started."""
         seed = hash((self._seed, batch.position)) % 2**63
         if device.type == "cpu":
             torch.default_generator.manual_seed(seed)
         else:
             torch.manual_seed(seed)
+        with seeded_outside_torch(seed):
+            yield
 
     @contextlib.contextmanager
     def observing(self, hook: str, optimizer: torch.optim.Optimizer) -> Iterator[bool]:

@@ -26,6 +26,8 @@ Chunk = list[int]
 """The offset, the size and the checksum of some lines. A row group needs none of these."""
 Tables = Iterator[tuple[Any, Any]]
 """Arrow tables, each after its key."""
+_RECORDS_AFTER_THE_END = 1000
+"""This many are parsed to see whether a file has grown, since some may be comments and give no row."""
 
 
 def changed_data(what: str) -> UsageError:
@@ -40,7 +42,7 @@ def from_chunk(source: Any, chunks: list[Chunk], first: int) -> Any:
         return _with_tables(source, _read_lines(source, chunks, first))
     if len(groups := _row_groups(source)) != len(chunks):
         raise changed_data(f"lengths has {len(chunks)} row groups for a shard that has {len(groups) or 1}")
-    return _with_tables(source, (table for group in groups[first:] for table in source.generate_tables_fn(**group)))
+    return _with_tables(source, (table for group in groups[first:] for table in _read_group(source, group)))
 
 
 class ChunkFinder:
@@ -61,7 +63,7 @@ class ChunkFinder:
         for group in groups:
             self.chunks.append([])
             self.first_rows.append(rows)
-            for key, table in source.generate_tables_fn(**group):
+            for key, table in _read_group(source, group):
                 rows += len(table)
                 yield key, table
 
@@ -108,6 +110,15 @@ def _row_groups(source: Any) -> list[dict[str, Any]]:
         return []
     split = source.reshard_data_sources()
     return list(_split_gen_kwargs(split.kwargs, split.num_shards))
+
+
+def _read_group(source: Any, group: dict[str, Any]) -> Tables:
+    """`datasets` takes a group's number of rows for its batch size, which Arrow refuses if the group is empty."""
+    try:
+        yield from source.generate_tables_fn(**group)
+    except pyarrow.ArrowInvalid as error:
+        if "BatchSize must be greater than 0" not in str(error) or _builder(source).config.batch_size:
+            raise
 
 
 def _builder(source: Any) -> Any:
@@ -180,3 +191,13 @@ def _read_lines(source: Any, chunks: list[Chunk], first: int) -> Tables:
             if zlib.crc32(data := header + file.read(size)) != checksum:
                 raise changed_data(f"{path} has changed since it was counted")
             yield from _parse(source, data)
+        rest = b"".join(itertools.islice(_records(source, file), _RECORDS_AFTER_THE_END))
+        has_more = rest.strip() and any(len(table) for _, table in _parse(source, header + rest))
+        if has_more and not _ends_with(source, len(chunks), data):
+            raise changed_data(f"{path} has grown since it was counted")
+
+
+def _ends_with(source: Any, chunks: int, data: bytes) -> bool:
+    """Whether these bytes are the last of so many chunks. Options such as `nrows` end a source before its file."""
+    last = list(itertools.islice(source.generate_tables_fn(**source.kwargs), chunks - 1, chunks + 1))
+    return len(last) == 1 and _parses_as(source, data, last[0][1])

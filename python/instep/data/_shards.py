@@ -8,14 +8,18 @@ resize, which moves whole lanes. An item depends on nothing but its position, so
 import functools
 import hashlib
 import itertools
+import os
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from .. import _item_order
 from .._errors import UsageError, whole_number
 from .._tensors import Array
+from ._spares import NO_SPARE, spare_of
 
 if TYPE_CHECKING:
     from ..torch import Job, Sampler
@@ -25,6 +29,10 @@ _LONGEST_SKIP = 4096
 _IDLE_STEPS = 64
 """A reader that has not been used for this many steps is closed."""
 _END = object()
+_NUMPY_POSITIONS = (
+    "this job has begun under 0.2.0, where a NumPy integer gives another item of a window than Python's. It keeps "
+    "that order, so go on with one type of position"
+)
 
 
 @dataclass
@@ -74,7 +82,10 @@ class Shards:
         described = repr((self._step, self._run, self._seed, self._window)).encode() + self._lengths.tobytes()
         self.fingerprint = int.from_bytes(hashlib.blake2b(described, digest_size=4).digest(), "little")
         """Stands for the order. It must be the same on every worker and in every run."""
-        self._readers: dict[int, _Reader] = {}
+        self.content = 0
+        """Stands for which shard has which items, or is 0 if that is not known. It is compared like the order."""
+        self._readers: dict[int, dict[int, _Reader]] = {}
+        """By process and lane. A forked process shares its parent's open files, and must not read or close them."""
         self._passes: dict[int, tuple[Array, Array]] = {}
 
     def __len__(self) -> int:
@@ -89,13 +100,19 @@ class Shards:
 
     def sampler(self, job: "Job") -> "Sampler":
         """For a `DataLoader` over this data set, in place of `instep.torch.Sampler`. The job compares the order."""
-        from ._sampler import KeyedSampler
+        from ._sampler import ShardsSampler
 
-        return KeyedSampler(job, self._size, self.fingerprint, int)
+        return ShardsSampler(job, self._size, self.fingerprint, int, self.content)
 
     def locate(self, position: int) -> tuple[int, int]:
         """The shard of a position's item, and its index there."""
-        lap = whole_number("a position", position) // self._size
+        plain = whole_number("a position", position)
+        lap = plain // self._size
+        # The `repr` of what is derived from a position seeds its window's order, so its type would change that.
+        if self._window > 1 and isinstance(position, np.integer) and _item_order.is_old():
+            warnings.warn(_NUMPY_POSITIONS, stacklevel=1)
+        else:
+            position = plain
         begin, column = lap * self._size, position % self._step // self._run * self._run
         in_earlier_lanes = self._count(begin, begin + self._size, column)
         in_lane = self._count(begin, position, column + self._run) - self._count(begin, position, column)
@@ -123,18 +140,28 @@ class Shards:
         return self._passes[lap]
 
     def __getitem__(self, position: int) -> Any:
-        shard, index = self.locate(position)
+        shard, index = map(int, self.locate(position))
+        position = int(position)
         lane, start = position % self._step // self._run, index - index % self._window
+        readers = self._readers.setdefault(os.getpid(), {})
         # A reader that fails is not used again.
-        reader = self._readers.pop(lane, None)
-        if reader is None or reader.shard != shard or not 0 <= start - reader.start <= self._window + _LONGEST_SKIP:
+        reader = readers.pop(lane, None)
+        if (
+            reader is None
+            or reader.shard != shard
+            or not 0 <= start - reader.start <= self._window + _LONGEST_SKIP
+            or (start == reader.start and reader.window[index - start] is NO_SPARE)
+        ):
             oldest = position - _IDLE_STEPS * self._step
-            self._readers = {lane: it for lane, it in self._readers.items() if it.last_position > oldest}
+            for idle in [other for other, it in readers.items() if it.last_position <= oldest]:
+                del readers[idle]
             reader = _Reader(shard, iter(self._read(shard, start)), start, [])
         if start != reader.start or not reader.window:
             self._fill(reader, start)
-        reader.last_position, self._readers[lane] = position, reader
-        return reader.window[index - start]
+        reader.last_position, readers[lane] = position, reader
+        item = reader.window[index - start]
+        reader.window[index - start] = spare_of(item)
+        return item
 
     def _fill(self, reader: _Reader, start: int) -> None:
         length, skipped = int(self._lengths[reader.shard]), start - reader.start - len(reader.window)

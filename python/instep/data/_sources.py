@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -10,7 +11,9 @@ from typing import Any
 import numpy as np
 
 from .._errors import UsageError, whole_number
+from .._misread_data import refuse_in_a_new_job
 from .._tensors import Array
+from ._content import sample_rows, with_content
 from ._shards import Shards
 
 File = str | os.PathLike[str]
@@ -18,6 +21,8 @@ File = str | os.PathLike[str]
 _LEAST_BLOCK, _MOST_BLOCKS = 64, 1 << 16
 """Data that can be read anywhere is cut into blocks, and those are its shards."""
 _NOT_RAW = ".7z .arrow .bz2 .gz .json .jsonl .lz4 .npy .npz .parquet .pt .safetensors .tar .xz .zip .zst .zstd".split()
+_HEADER_MARKS = tuple(mark.to_bytes(4, "little") for mark in (20240520, 20240801))
+"""The shards of llm.c begin with one of these, for GPT-2 and for Llama 3."""
 
 
 def from_tokens(files: File | Iterable[File], length: int, *, dtype: Any = None, **options: Any) -> Shards:
@@ -27,17 +32,41 @@ def from_tokens(files: File | Iterable[File], length: int, *, dtype: Any = None,
         dtype: The tokens' type in a raw file. An `.npy` file has its own.
     """
     paths, length = _sorted(files), whole_number("length", length, 1)
-    blocks = _blocks([len(_map_tokens(path, dtype)) // length for path in paths])
-    return Shards([len(rows) for _, rows in blocks], partial(_read_tokens, paths, dtype, length, blocks), **options)
+    counts, first_rows = [], []
+    for tokens in (_map_tokens(path, dtype) for path in paths):
+        counts.append(tokens.size // length)
+        first_rows.append(zlib.crc32(tokens.flat[:length].astype("<i8").tobytes()))
+    if flaw := next(filter(None, map(_flaw_of, paths)), None):
+        refuse_in_a_new_job(flaw)
+    blocks = _blocks(counts)
+    read = partial(_read_tokens, paths, dtype, length, blocks)
+    return with_content(Shards([len(rows) for _, rows in blocks], read, **options), first_rows)
+
+
+def _beginning(path: Path) -> bytes:
+    with path.open("rb") as file:
+        return file.read(len(np.lib.format.MAGIC_PREFIX))
+
+
+def _flaw_of(path: Path) -> str | None:
+    """Why `_map_tokens` would give other tokens than the file is meant to have."""
+    if (beginning := _beginning(path)).startswith(_HEADER_MARKS):
+        return f"{path} begins with a header of llm.c, not with tokens\nhint: remove its first 1,024 bytes"
+    if beginning == np.lib.format.MAGIC_PREFIX:
+        tokens = np.load(path, mmap_mode="r")
+        if tokens.offset + tokens.nbytes < path.stat().st_size:
+            return f"{path} goes on after its first array\nhint: save each array in a file of its own"
+    return None
 
 
 def _map_tokens(path: Path, dtype: Any) -> Array:
-    with path.open("rb") as file:
-        is_numpy = file.read(len(np.lib.format.MAGIC_PREFIX)) == np.lib.format.MAGIC_PREFIX
-    if is_numpy:
-        return np.asarray(np.load(path, mmap_mode="r")).reshape(-1)
+    if _beginning(path) == np.lib.format.MAGIC_PREFIX:
+        return np.asarray(np.load(path, mmap_mode="r"))
     if path.suffix.lower() in _NOT_RAW:
-        raise UsageError(f"{path} has neither raw tokens nor one NumPy array\nhint: unpack or convert it first")
+        raise UsageError(
+            f"{path} has neither raw tokens nor one NumPy array, to judge by its name\n"
+            "hint: unpack or convert it first. If it does have raw tokens, give it a name that ends in .bin"
+        )
     if dtype is None:
         raise UsageError(f'{path} doesn\'t say which type its tokens have\nhint: pass it, as in dtype="uint16"')
     if (size := path.stat().st_size) % np.dtype(dtype).itemsize:
@@ -50,7 +79,9 @@ def _read_tokens(
 ) -> Iterator[Array]:
     file, rows = blocks[block]
     tokens = _map_tokens(paths[file], dtype)
-    return (tokens[row * length : (row + 1) * length].astype(np.int64) for row in rows[start:])
+    # Reshaping an array in Fortran order would copy all of it.
+    flat = tokens.reshape(-1) if tokens.flags.c_contiguous else tokens.flat
+    return (flat[row * length : (row + 1) * length].astype(np.int64) for row in rows[start:])
 
 
 def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None = None, **options: Any) -> Shards:
@@ -64,7 +95,8 @@ def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None 
             raise UsageError(f"{path} has no column {lacking[0]!r}\nhint: it has {', '.join(names)}")
     groups = [(path, group) for path, footer in footers.items() for group in range(footer.num_row_groups)]
     lengths = [footers[path].row_group(group).num_rows for path, group in groups]
-    return Shards(lengths, partial(_read_parquet, groups, columns), **options)
+    sizes = [footers[path].row_group(group).total_byte_size for path, group in groups]
+    return with_content(Shards(lengths, partial(_read_parquet, groups, columns), **options), sizes)
 
 
 def _read_parquet(
@@ -78,7 +110,9 @@ def _read_parquet(
     return itertools.chain.from_iterable(batch.to_pylist() for batch in rows.to_batches(_LEAST_BLOCK))
 
 
-def from_huggingface(dataset: Any, *, lengths: Sequence[Any] | File | None = None, **options: Any) -> Shards:
+def from_huggingface(
+    dataset: Any, *, lengths: Sequence[Any] | File | None = None, shards: int | None = None, **options: Any
+) -> Shards:
     """A `datasets.Dataset`, or a `datasets.IterableDataset` such as `streaming=True` gives. Don't shuffle it first.
 
     A resume opens each lane's present row group, or its present chunk of JSON lines, CSV or text. A compressed file is
@@ -87,15 +121,18 @@ def from_huggingface(dataset: Any, *, lengths: Sequence[Any] | File | None = Non
     Args:
         lengths: The number of items in each of a stream's shards, or a JSON file that keeps them. Without it, or if
             the file is missing, the whole stream is read to count them. Only the file keeps where the chunks begin.
+        shards: Joins a stream's shards into this many. A batched `map` ends a batch with each, so one that packs
+            short files needs this.
     """
     if hasattr(dataset, "keys"):
         raise UsageError(f"this has the splits {', '.join(dataset)}\nhint: pass one of them")
     if hasattr(dataset, "__len__"):
         blocks = [rows for _, rows in _blocks([len(dataset)])]
-        return Shards(list(map(len, blocks)), partial(_read_rows, dataset, blocks), **options)
+        data = Shards(list(map(len, blocks)), partial(_read_rows, dataset, blocks), **options)
+        return with_content(data, sample_rows(dataset))
     from ._streams import from_stream
 
-    return from_stream(dataset, lengths, options)
+    return from_stream(dataset, lengths, shards, options)
 
 
 def _read_rows(dataset: Any, blocks: list[range], block: int, start: int) -> Iterator[Any]:

@@ -8,6 +8,7 @@ after the source, and after each such stage.
 import copy
 import inspect
 import itertools
+import os
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -28,9 +29,7 @@ def check_can_be_sharded(dataset: Any) -> None:
     """`skip`, for example, splits its number among the shards, which then have other items than the whole."""
     if dataset._distributed and dataset._distributed.world_size > 1:
         raise UsageError("this stream is split by node\nhint: pass all of it, since the job shares the items out")
-    stages = [dataset._ex_iterable]
-    for stage in stages:
-        stages += _inputs(stage)
+    for stage in _all_stages(dataset._ex_iterable):
         name, has_indices = _name(stage), getattr(stage, "with_indices", False)
         if "Shuffled" in name or "Randomly" in name:
             raise UsageError("this stream has a random order\nhint: leave that out, and pass seed= and window= instead")
@@ -39,6 +38,32 @@ def check_can_be_sharded(dataset: Any) -> None:
                 f"this stream's stage {name}{' with indices' if has_indices else ''} gives other items when its shards "
                 "are read one by one\nhint: hold data out by files or with filter(), and join streams by concatenation"
             )
+
+
+def has_batched_map(dataset: Any) -> bool:
+    return any(_name(stage) == "Mapped" and stage.batched for stage in _all_stages(dataset._ex_iterable))
+
+
+def files_of(dataset: Any) -> list[str]:
+    """The names in the lists by which the stream's sources are sharded, in the shards' order."""
+    arguments = (getattr(stage, "kwargs", {}) for stage in _all_stages(dataset._ex_iterable))
+    lists = [value for each in arguments for _, value in sorted(each.items()) if isinstance(value, list)]
+    return list(dict.fromkeys(_names(lists)))
+
+
+def _names(value: Any) -> Iterator[str]:
+    """`datasets` wraps some names in an object that would list the files, and has them as its `args`."""
+    if isinstance(value, str | os.PathLike):
+        yield str(value)
+    elif isinstance(value, list | tuple):
+        for part in value:
+            yield from _names(part)
+    elif type(value).__module__.startswith("datasets."):
+        yield from _names(getattr(value, "args", ()))
+
+
+def _all_stages(last: Any) -> list[Any]:
+    return [last, *(stage for earlier in _inputs(last) for stage in _all_stages(earlier))]
 
 
 def _name(stage: Any) -> str:
@@ -135,8 +160,8 @@ class _Tap(_BaseExamplesIterable):
 class Pipeline:
     """One shard of a stream. `source` includes all up to the last stage that can't be started in the middle."""
 
-    def __init__(self, dataset: Any, shard: int) -> None:
-        self._stream = dataset.shard(dataset.num_shards, shard)
+    def __init__(self, dataset: Any, shard: int, shards: int) -> None:
+        self._stream = dataset.shard(shards, shard)
         self.source = self._stream._ex_iterable
         self._stages: list[Any] = []
         while _is_resumable(self.source):

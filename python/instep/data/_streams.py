@@ -5,18 +5,25 @@ import itertools
 import json
 import os
 import tempfile
+import warnings
+import zlib
 from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .._errors import UsageError
+from .. import _item_order
+from .._errors import UsageError, whole_number
 from ._chunks import Chunk, ChunkFinder, changed_data, from_chunk
+from ._content import with_content
 from ._shards import Shards
-from ._stages import Pipeline, check_can_be_sharded
+from ._stages import Pipeline, check_can_be_sharded, files_of, has_batched_map
 
 _ROWS_BETWEEN_MARKS = 10_000
 """In a longer chunk, or in a shard that has none."""
+_JOINED_ITEMS = _MOST_JOINED_SHARDS = 1000
+"""Packing drops about one item at the end of each shard, so short ones are joined until they have so many."""
+_NEGLIGIBLE_SHARE = 0.01
 
 
 class _Index(NamedTuple):
@@ -28,14 +35,47 @@ class _Index(NamedTuple):
     """Each has an item's index, a chunk, and the skips that lead from the beginning of that chunk to the item."""
 
 
-def from_stream(dataset: Any, lengths: Sequence[Any] | os.PathLike[str] | None, options: dict[str, Any]) -> Shards:
+def from_stream(
+    dataset: Any, lengths: Sequence[Any] | os.PathLike[str] | None, shards: int | None, options: dict[str, Any]
+) -> Shards:
     check_can_be_sharded(dataset)
+    count = dataset.num_shards if shards is None else min(whole_number("shards", shards, 1), dataset.num_shards)
+    path = None
     if isinstance(lengths, str | os.PathLike):
-        lengths = _kept_lengths(dataset, Path(lengths))
-    indexes = list(map(_as_index, _count(dataset) if lengths is None else lengths))
-    if len(indexes) != dataset.num_shards:
-        raise UsageError(f"lengths has {len(indexes)} numbers, but the stream has {dataset.num_shards} shards")
-    return Shards([index.length for index in indexes], partial(_read, dataset, indexes), **options)
+        lengths = _kept_lengths(dataset, count, path := Path(lengths))
+    indexes = list(map(_as_index, _count(dataset, count) if lengths is None else lengths))
+    if len(indexes) != count:
+        raise UsageError(f"lengths has {len(indexes)} numbers, but the stream has {count} shards")
+    if shards is None and (joined := _shards_for_packing(dataset, [index.length for index in indexes])) != count:
+        _item_order.note_length()
+        if not _item_order.is_old():
+            return from_stream(dataset, path and _file_for(joined, path), joined, options)
+        message = f"this stream's batched map loses the ends of its {count} short shards"
+        warnings.warn(f"{message}. The job has begun under 0.2.0, so it keeps its items", stacklevel=3)
+    data = Shards([index.length for index in indexes], partial(_read, dataset, indexes), **options)
+    # The files may be remote, so none is opened. Their order by name is the same in whichever folder they lie.
+    files = files_of(dataset)
+    return with_content(data, sorted(range(len(files)), key=files.__getitem__))
+
+
+def _file_for(joined: int, path: Path) -> Path | None:
+    """For the lengths of the joined shards. Its name changes when `path` is counted again on other data."""
+    beside = path.with_name(f"{path.name}.{joined}-{zlib.crc32(path.read_bytes()):08x}")
+    return beside if beside.exists() or os.access(path.parent, os.W_OK) else None
+
+
+def _shards_for_packing(dataset: Any, lengths: list[int]) -> int:
+    """Fewer than the stream has, if the first, middle or last of those would have more items than its parts."""
+    if not has_batched_map(dataset) or len(lengths) - 1 <= _NEGLIGIBLE_SHARE * sum(lengths):
+        return len(lengths)
+    joined = max(1, sum(lengths) // _JOINED_ITEMS, len(lengths) // _MOST_JOINED_SHARDS)
+    size, longer = divmod(len(lengths), joined)
+    for shard in sorted({0, joined // 2, joined - 1}):
+        start, stop = (each * size + min(each, longer) for each in (shard, shard + 1))
+        whole = _count_shard(Pipeline(dataset, shard, joined)).length
+        if whole - sum(lengths[start:stop]) > _NEGLIGIBLE_SHARE * whole:
+            return joined
+    return len(lengths)
 
 
 def _as_index(entry: Any) -> _Index:
@@ -47,7 +87,7 @@ def _as_index(entry: Any) -> _Index:
 
 
 def _read(dataset: Any, indexes: list[_Index], shard: int, start: int) -> Iterator[Any]:
-    pipeline, index = Pipeline(dataset, shard), indexes[shard]
+    pipeline, index = Pipeline(dataset, shard, len(indexes)), indexes[shard]
     # Counts of row groups are of no use behind a stage that can't be started in the middle.
     marks = [mark for mark in index.marks if mark[1] == 0 or hasattr(pipeline.source, "generate_tables_fn")]
     item, chunk, *skips = marks[bisect.bisect_right(marks, start, key=lambda mark: mark[0]) - 1]
@@ -58,8 +98,8 @@ def _read(dataset: Any, indexes: list[_Index], shard: int, start: int) -> Iterat
     return pipeline.resume(from_chunk(pipeline.source, index.chunks, chunk), skips)
 
 
-def _count(dataset: Any) -> list[dict[str, Any]]:
-    return [_count_shard(Pipeline(dataset, shard))._asdict() for shard in range(dataset.num_shards)]
+def _count(dataset: Any, shards: int) -> list[dict[str, Any]]:
+    return [_count_shard(Pipeline(dataset, shard, shards))._asdict() for shard in range(shards)]
 
 
 def _count_shard(pipeline: Pipeline) -> _Index:
@@ -77,10 +117,10 @@ def _count_shard(pipeline: Pipeline) -> _Index:
     return _Index(length, finder.chunks, marks)
 
 
-def _kept_lengths(dataset: Any, path: Path) -> list[Any]:
+def _kept_lengths(dataset: Any, shards: int, path: Path) -> list[Any]:
     if not path.exists():
         # Other workers may read it at any moment.
         with tempfile.TemporaryDirectory(dir=path.parent) as folder:
-            (draft := Path(folder, path.name)).write_text(json.dumps(_count(dataset)))
+            (draft := Path(folder, path.name)).write_text(json.dumps(_count(dataset, shards)))
             draft.replace(path)
     return list(json.loads(path.read_text()))

@@ -29,6 +29,7 @@ BATCH_HOOKS = {
     "on_after_backward",
     "on_train_batch_end",
 }
+EPOCH_HOOKS = {"on_train_epoch_start", "on_train_epoch_end"}
 BEFORE_STEP = "on_before_optimizer_step"
 Values = dict[str, list[Any]]
 """A metric's key is the JSON of its `_Logged`. Its value is a weighted sum or a maximum, and its weight."""
@@ -42,6 +43,14 @@ class _Logged(NamedTuple):
     """1 for a maximum, and -1 for a minimum, which is kept as the maximum of the negated values."""
     attribute: str | None = None
     """The path of a `torchmetrics` object. It computes the epoch's value, and a step's is the mean of its batches'."""
+
+
+class _EpochValues(NamedTuple):
+    """What one member's hooks of an epoch have logged, with `sync_dist` and without."""
+
+    samples: int
+    shared: Values
+    unshared: Values
 
 
 def _parse(key: str) -> _Logged:
@@ -86,7 +95,7 @@ def _take(result: Any, size: int, metrics: Values) -> None:
 class TrainingMetrics:
     """Most values ride in the step. The members gather the others after it, which takes a round trip to the leader."""
 
-    def __init__(self, results: Any, module: Any, gather: Callable[[str, Values], list[Values]]) -> None:
+    def __init__(self, results: Any, module: Any, gather: Callable[[str, object], list[Any]]) -> None:
         self._module = module
         self._results = results
         self._gather = gather
@@ -165,8 +174,34 @@ class TrainingMetrics:
         for _, metric in objects:
             metric.reset()
 
+    def reduce_epoch_hooks(self, samples: int) -> bool:
+        """Reduces what the epoch's hooks have logged with `sync_dist`. Returns whether any member has had a batch.
+
+        Unlike ranks, workers have had different numbers of `samples`, so their means count by those. One that has had
+        none takes another's values also where they are not reduced.
+        """
+        shared: Values = {}
+        unshared: Values = {}
+        for result in self._results.values():
+            sync = result.meta.sync
+            if result.meta.fx in EPOCH_HOOKS and result.is_tensor and not result.has_reset:
+                _take(result, 1, shared if sync.should and not sync.rank_zero_only else unshared)
+        for values in shared, unshared:
+            for key, (total, weight) in values.items():
+                factor = samples if samples and weight == 1 and _parse(key).is_mean else 1
+                values[key] = [float(total) * factor, float(weight) * factor]
+        parts = [_EpochValues(*it) for it in self._gather("epoch's metrics", _EpochValues(samples, shared, unshared))]
+        busy = [part for part in parts if part.samples]
+        if busy and not samples:
+            unshared |= busy[0].unshared
+        self._log_values(unshared | _merged([it.shared for it in parts]) | _merged([it.shared for it in busy]))
+        return bool(busy)
+
     def _log_all(self, metrics: Values) -> None:
         self._results.reset(fx=_HOOK)
+        self._log_values(metrics)
+
+    def _log_values(self, metrics: Values) -> None:
         for key, (total, weight) in metrics.items():
             if weight:
                 logged = _parse(key)

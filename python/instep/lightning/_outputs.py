@@ -1,18 +1,18 @@
 """The callbacks' state and the loggers' folders, which pass from one writer to the next."""
 
-import base64
-import csv
-import io
 import json
 from typing import Any
 
 import torch
-from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.callbacks import ModelCheckpoint, Timer
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 from lightning.pytorch.loggers.utilities import _log_hyperparams
-from lightning_utilities.core.apply_func import apply_to_collection
 
+from .._trainers.callback_states import CallbackStates, States
+from .._trainers.run import Author
 from ..torch._plain import plain_model
+from ._checkpoints import load_state, pack_metrics, state_of, unpack_metrics
+from ._csv import SharedWriter, open_shared
 
 
 def note_for_export(module: torch.nn.Module) -> dict[str, str]:
@@ -25,51 +25,80 @@ def note_for_export(module: torch.nn.Module) -> dict[str, str]:
     return {"pretrained": json.dumps([] if "" in paths else paths)}
 
 
+def csv_loggers(trainer: Any) -> list[Any]:
+    return [each for each in trainer.loggers if isinstance(each, CSVLogger)]
+
+
 class Outputs:
-    def __init__(self, trainer: Any) -> None:
+    def __init__(self, trainer: Any, inherited: set[str]) -> None:
+        """It keeps `Checkpoints.inherited` up to date."""
         self._trainer = trainer
+        self._inherited = inherited
         self._versioned = [each for each in trainer.loggers if isinstance(each, CSVLogger | TensorBoardLogger)]
-        self._summary = ""
-        self._text = ""
+        self._author = Author.THIS_JOB
+        self._metrics = "{}"
+        """The `callback_metrics` after the last validation or epoch, which stay until the next."""
+        self.callback_states = CallbackStates(self._read_callbacks, self._load_callbacks)
+
+    def _read_callbacks(self) -> States:
+        return {each.state_key: state for each in self._trainer.callbacks if (state := state_of(each))}
+
+    def _load_callbacks(self, states: States) -> None:
+        for callback in self._trainer.callbacks:
+            if not (entries := states.get(callback.state_key)):
+                continue
+            if isinstance(callback, ModelCheckpoint):
+                self._choose_folder(callback, entries)
+            load_state(callback, entries)
+            if isinstance(callback, Timer) and callback.start_time() is not None:
+                Timer.on_train_start(callback, self._trainer, self._trainer.lightning_module)
+
+    def _choose_folder(self, callback: Any, entries: dict[str, Any]) -> None:
+        """A fork resumes as stock Lightning does. Any other job keeps its best checkpoints, in whichever folder.
+
+        Only a job that is known to be the same goes on in a folder that Lightning chose.
+        """
+        is_default = callback in self._trainer.strategy.without_dirpath
+        if is_default and self._author is Author.THIS_JOB:
+            callback.dirpath = entries.get("dirpath", callback.dirpath)
+        elif is_default or self._author is Author.ANOTHER_JOB:
+            self._inherited |= {*entries.get("best_k_models", ()), entries.get("best_model_path", "")}
+        if self._author is not Author.ANOTHER_JOB:
+            entries.pop("dirpath", None)
+        else:
+            entries["last_model_path"] = ""
+
+    def keep_metrics(self) -> None:
+        self._metrics = json.dumps(pack_metrics(self._trainer._logger_connector._callback_metrics))
 
     def to_notes(self) -> dict[str, str]:
-        states = {each.state_key: state for each in self._trainer.callbacks if (state := each.state_dict())}
-        # Most steps change nothing, and `torch.save` is slow.
-        summary = repr(apply_to_collection(states, torch.Tensor, torch.Tensor.tolist))
-        if summary != self._summary:
-            torch.save(states, file := io.BytesIO())
-            self._summary, self._text = summary, base64.b64encode(file.getvalue()).decode()
-        return {"callbacks": self._text, "versions": json.dumps([logger.version for logger in self._versioned])}
+        versions = json.dumps([logger.version for logger in self._versioned])
+        return {
+            "callbacks": self.callback_states.to_text(),
+            "versions": versions,
+            "callback metrics": self._metrics,
+            "inherited": json.dumps(sorted(self._inherited)),
+        }
 
-    def load_notes(self, notes: dict[str, str]) -> None:
-        for logger, version in zip(self._versioned, json.loads(notes["versions"]), strict=False):
+    def load_notes(self, notes: dict[str, str], *, has_missed: bool, author: Author) -> None:
+        self._author = author
+        self._inherited.update(json.loads(notes.get("inherited", "[]")))
+        versions = json.loads(notes["versions"]) if author is Author.THIS_JOB else []
+        for logger, version in zip(self._versioned, versions, strict=False):
             logger._version = version
-        if notes["callbacks"] == self._text:
-            return
-        self._summary, self._text = "", notes["callbacks"]
-        states = torch.load(io.BytesIO(base64.b64decode(self._text)), map_location="cpu", weights_only=True)
-        for callback in self._trainer.callbacks:
-            if state := states.get(callback.state_key):
-                if isinstance(callback, ModelCheckpoint):
-                    callback.dirpath = state["dirpath"]
-                callback.load_state_dict(state)
+        self.callback_states.follow(notes["callbacks"], has_missed=has_missed)
+        if has_missed:
+            self._metrics = notes.get("callback metrics", "{}")
+            self._trainer._logger_connector._callback_metrics.update(unpack_metrics(json.loads(self._metrics)))
 
     def open_loggers(self, *, is_resumed: bool) -> None:
-        for logger in self._trainer.loggers:
-            if isinstance(logger, CSVLogger) and is_resumed:
-                _continue_csv(logger)
+        """A `validate` before `fit` may have opened them already, and in another version's folder."""
+        for writer in map(open_shared, csv_loggers(self._trainer)):
+            if isinstance(writer, SharedWriter) and not is_resumed:
+                writer.drop_rows_found()
+        for logger in self._versioned:
+            if isinstance(logger, TensorBoardLogger) and logger._experiment is not None and is_resumed:
+                logger._experiment.close()
+                logger._experiment = None
         if getattr(self._trainer, "enable_autolog_hparams", True):
             _log_hyperparams(self._trainer)
-
-
-def _continue_csv(logger: Any) -> None:
-    """A new `CSVLogger` deletes the file that it finds."""
-    files, path = logger._fs, f"{logger.log_dir}/metrics.csv"
-    kept = f"{path}.kept"
-    if files.isfile(path):
-        files.mv(path, kept)
-    writer = logger.experiment
-    if files.isfile(kept):
-        files.mv(kept, path)
-        with files.open(path, "r", newline="") as file:
-            writer.metrics_keys = next(csv.reader(file), [])

@@ -33,7 +33,8 @@ def check_supported(trainer: Any) -> None:
         )
     if trainer.reload_dataloaders_every_n_epochs:
         raise unsupported(
-            "reload_dataloaders_every_n_epochs", "let the sampler's set_epoch() choose an epoch's samples"
+            "reload_dataloaders_every_n_epochs",
+            "let the sampler's set_epoch() choose each epoch's equally many samples",
         )
     if getattr(trainer, "_val_check_time_interval", None) is not None:
         raise unsupported("a val_check_interval that is a time", "give a number of batches, on which all workers agree")

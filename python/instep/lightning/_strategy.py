@@ -1,23 +1,53 @@
 """The strategy: to Lightning each worker is a single device, and `fit` runs the loop in `_run.py`."""
 
+import contextlib
 import fcntl
 import os
+import sys
+import traceback
 from collections.abc import Sequence
 from typing import Any
 
 import torch
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 from lightning.pytorch.strategies import SingleDeviceStrategy
 from lightning.pytorch.trainer.states import TrainerFn
 from lightning.pytorch.utilities import rank_zero_only
 
-from .._errors import whole_number
+from .._errors import UsageError, whole_number
+from .._trainers import pickles
+from .._trainers.drafts import Folder
+from .._trainers.hooks import replaced
 from .._trainers.loader import unsupported
+from .._trainers.meeting import Meeting
+from .._trainers.members import Members, call_site
 from .._trainers.run import EXCUSE_SECONDS, is_first_on_host
+from .._trainers.saving import SavesAfterJob
 from ..torch import Job
+from ._collectives import SUM
 from ._counts import RankCounts
-from ._metrics import BATCH_HOOKS
+from ._csv import open_shared
+from ._metrics import BATCH_HOOKS, EPOCH_HOOKS
+from ._outputs import csv_loggers
 from ._refusals import check_supported
-from ._run import FitRun
+from ._run import AFTER_BACKWARD, FitRun
+
+_MOST_BROADCAST_BYTES = 1 << 19
+_NUMBERS_IN_MESSAGE = 1 << 14
+_REDUCTIONS: dict[str, Any] = {
+    "sum": torch.sum,
+    "mean": torch.mean,
+    "avg": torch.mean,
+    "max": torch.amax,
+    "min": torch.amin,
+}
+
+
+def _is_called_by_lightning() -> bool:
+    """Its own collectives outside a step's end are about paths, and a single worker may make them."""
+    callers = (frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(sys._getframe()))
+    return bool(next(name for name in callers if not name.startswith((__name__, "torch."))).startswith("lightning."))
 
 
 class InstepStrategy(SingleDeviceStrategy):
@@ -40,8 +70,13 @@ class InstepStrategy(SingleDeviceStrategy):
         self.parallel_devices: list[torch.device] = []
         """Lightning fills this in from `accelerator=` and `devices=`."""
         self.global_rank = 0 if is_first_on_host() else 1
+        self.without_dirpath: list[Any] = []
+        """The checkpoint callbacks whose folder Lightning has chosen."""
         self._run: FitRun | None = None
-        self._is_setting_up_training_data = False
+        self._saves: SavesAfterJob | None = None
+        self._meeting: Meeting | None = None
+        self._data_setup: contextlib.ExitStack | None = None
+        """It lasts while Lightning sets up the training data."""
         self._data_lock: int | None = None
 
     @property
@@ -56,12 +91,17 @@ class InstepStrategy(SingleDeviceStrategy):
     @property
     def is_distributed(self) -> bool:
         """Unless this holds, `self.log` forgets its `sync_dist`. Elsewhere it would give loaders another sampler."""
-        return self._run is not None and self.lightning_module._current_fx_name in BATCH_HOOKS
+        return self._run is not None and self.lightning_module._current_fx_name in BATCH_HOOKS | EPOCH_HOOKS
 
     def setup_environment(self) -> None:
         super().setup_environment()
+        trainer = self.lightning_module.trainer
+        self.without_dirpath += [it for it in trainer.callbacks if isinstance(it, ModelCheckpoint) and not it.dirpath]
         # No logger may make its folder before the job has said which worker logs.
-        rank_zero_only.rank = 1 if self.lightning_module.trainer.state.fn == TrainerFn.FITTING else self.global_rank
+        rank_zero_only.rank = 1 if trainer.state.fn == TrainerFn.FITTING else self.global_rank
+        # Outside `fit` nothing says whether the file that a logger finds is a running job's.
+        for logger in csv_loggers(trainer) if rank_zero_only.rank == 0 else ():
+            open_shared(logger)
         # Workers start at any time, so each calls `prepare_data`, which comes next. They take turns by a lock on their
         # launcher, which needs no file.
         self._data_lock = os.open(f"/proc/{os.getppid()}", os.O_RDONLY)
@@ -70,6 +110,62 @@ class InstepStrategy(SingleDeviceStrategy):
     def barrier(self, name: str | None = None) -> None:
         if name == "pre_setup":
             self._unlock_data()
+        # A save has waited already, and only a joiner sets its loaders up in mid-run.
+        elif name != "Trainer.save_checkpoint" and not (name or "").endswith("_dataloader()"):
+            self._gather("barrier", None)
+
+    def _members(self) -> Members | None:
+        """All members run the same hooks between two steps, and those with batches do after a backward pass."""
+        if (run := self._run) is None or run.is_between_steps:
+            return run.members if run else None
+        hook = self.lightning_module._current_fx_name
+        is_due = hook in AFTER_BACKWARD and not _is_called_by_lightning()
+        return run.members if is_due and run.await_turn(hook) else None
+
+    def _place(self) -> str:
+        """Names a call. One inside a step is made again in each attempt, which a joiner has not seen."""
+        return f"{call_site()} {self._run.turn if self._run and not self._run.is_between_steps else ''}"
+
+    def _after_fit(self) -> Meeting | None:
+        return None if self._meeting is None or _is_called_by_lightning() else self._meeting
+
+    def _gather(self, method: str, own: object) -> list[Any]:
+        if meeting := self._after_fit():
+            return meeting.gather(method, own)
+        if members := self._members():
+            is_anywhere = method == "barrier" and self._run and self._run.is_between_steps
+            return members.gather(method if is_anywhere else self._place(), own)
+        return [own]
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _note_in_batch(self, method: str, value: object) -> None:
+        if not (self._run and self._run.is_in_batch()) or _is_called_by_lightning():
+            return
+        if self.lightning_module._current_fx_name not in AFTER_BACKWARD:
+            self._run.collectives.note(method, value)
+
+    def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
+        self._note_in_batch("reduce_boolean_decision", bool(decision))
+        decisions = self._gather("reduce_boolean_decision", bool(decision))
+        return bool(min(decisions) if all else max(decisions))
+
+    def reduce(self, tensor: Any, group: Any = None, reduce_op: Any = "mean") -> Any:
+        """`_metrics.py` reduces what is logged, and in a validation each worker has all of the data."""
+        if sys._getframe(1).f_globals["__name__"].endswith("logger_connector.result") or not torch.is_tensor(tensor):
+            return tensor
+        operation = str(reduce_op or "sum").rpartition(".")[2].lower()
+        self._note_in_batch(SUM if operation == "sum" else "reduce", tensor.detach())
+        trainer = self.lightning_module.trainer
+        meeting = None if trainer.evaluating or trainer.predicting else self._after_fit()
+        members = self._members() if trainer.training else None
+        if not (meeting or members):
+            return tensor
+        if (reduction := _REDUCTIONS.get(operation)) is None:
+            raise unsupported(f"reduce_op={reduce_op}", f"use one of {', '.join(_REDUCTIONS)}")
+        gather, name = (members.gather, self._place()) if members else (self._gather, "reduce")
+        pieces = (gather(name, piece.tolist()) for piece in torch.split(tensor.flatten(), _NUMBERS_IN_MESSAGE))
+        reduced = torch.cat([reduction(torch.tensor(parts, dtype=torch.float64), 0) for parts in pieces])
+        return reduced.view(tensor.shape).to(tensor)
 
     def teardown(self) -> None:
         self._unlock_data()
@@ -84,35 +180,41 @@ class InstepStrategy(SingleDeviceStrategy):
     def setup(self, trainer: Any) -> None:
         if trainer.state.fn == TrainerFn.FITTING:
             check_supported(trainer)
-            self._is_setting_up_training_data = True
             try:
-                trainer.fit_loop.setup_data()
+                with contextlib.ExitStack() as self._data_setup:
+                    trainer.fit_loop.setup_data()
             finally:
-                self._is_setting_up_training_data = False
+                self._data_setup = None
             counts = self._counts_for(trainer.train_dataloader)
             trainer.accumulate_grad_batches = counts.of_rank
             trainer.fit_loop.run = lambda: self._fit(FitRun(trainer, counts))
         super().setup(trainer)
 
     def process_dataloader(self, dataloader: object) -> object:
-        if self._is_setting_up_training_data:
-            return self._counts_for(dataloader).with_ranks_length(dataloader)
-        return dataloader
+        if self._data_setup is None:
+            return dataloader
+        loader = self._counts_for(dataloader).with_ranks_length(dataloader)
+        # Lightning opens the loader next, which would use up the sampler's first draw.
+        self._data_setup.enter_context(replaced(loader, "batch_sampler", []))
+        # A persistent loader would keep that empty iterator.
+        self._data_setup.enter_context(replaced(loader, "_iterator", None))
+        return loader
 
     def _counts_for(self, loader: object) -> RankCounts:
         return RankCounts.of(loader, self.global_batch, self.lightning_module.trainer.accumulate_grad_batches)
 
     def _fit(self, run: FitRun) -> None:
-        self._run = run
+        self._run, self._saves, self._meeting = run, None, None
         try:
-            run.train()
+            self._saves = run.train()
         finally:
             self._run = None
             del self.lightning_module.trainer.fit_loop.run
-        self.lightning_module.trainer.fit_loop.on_run_end()
+        self._meeting = run.meeting
+        run.finish()
 
     def backward(self, closure_loss: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
-        return super().backward(closure_loss * self._run.loss_scale if self._run else closure_loss, *args, **kwargs)
+        return super().backward(self._run.scaled_loss(closure_loss) if self._run else closure_loss, *args, **kwargs)
 
     def validation_step(self, *args: Any, **kwargs: Any) -> Any:
         if self._run:
@@ -126,19 +228,51 @@ class InstepStrategy(SingleDeviceStrategy):
         return super().all_gather(tensor, *args, **kwargs)
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
-        """Callbacks agree so on whether a file exists or a time is up."""
-        if self._run and self._run.is_between_steps and isinstance(obj, bool | int | float | str):
-            return self._run.once("broadcast", lambda: obj)
-        return obj
+        """What is too large for the leader, or can't be loaded, stays each worker's own."""
+
+        def offer() -> list[Any]:
+            try:
+                return [obj] if len(pickles.dump(obj)) < _MOST_BROADCAST_BYTES or self._meeting else []
+            except UsageError:
+                return []
+
+        self._note_in_batch("broadcast", obj)
+        if meeting := self._after_fit():
+            _, received = min(meeting.gather("broadcast", (self.global_rank, offer())), key=lambda it: it[0])
+        else:
+            received = members.broadcast(self._place(), offer) if (members := self._members()) else []
+        if not received:
+            return obj
+        return received[0].to(obj.device) if torch.is_tensor(obj) and torch.is_tensor(received[0]) else received[0]
+
+    def _waiting_io(self) -> Any:
+        """A file is published once it is whole, so it is not written in the background."""
+        io = self.checkpoint_io
+        return io.checkpoint_io if isinstance(io, AsyncCheckpointIO) else io
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None) -> None:
-        run = self._run
+        run, io, (folder, name) = self._run, self._waiting_io(), os.path.split(filepath)
+        checkpoint = run.checkpoints.stamped(checkpoint, str(filepath)) if run else checkpoint
 
-        def save() -> None:
-            if run is None or run.job.flush():
-                self.checkpoint_io.save_checkpoint(checkpoint, filepath, storage_options=storage_options)
+        def write(draft: str) -> None:
+            io.save_checkpoint(checkpoint, f"{draft}/{name}", storage_options=storage_options)
+            files = Folder(draft).files
+            if type(io) is not TorchCheckpointIO and not files.find(draft) and files.exists(os.path.dirname(draft)):
+                # This plugin keeps its checkpoints elsewhere, where nothing can rename them.
+                io.remove_checkpoint(f"{draft}/{name}")
+                io.save_checkpoint(checkpoint, filepath, storage_options=storage_options)
 
-        if run and run.is_between_steps:
-            run.once("checkpoint", save)
+        if run and run.can_save():
+            run.save(folder, write)
+        elif self._saves:
+            self._saves.save(folder, name, write)
         elif self.is_global_zero:
-            save()
+            io.save_checkpoint(checkpoint, filepath, storage_options=storage_options)
+
+    def remove_checkpoint(self, filepath: Any) -> None:
+        run, io, (folder, name) = self._run, self._waiting_io(), os.path.split(filepath)
+        if run and run.can_save():
+            is_stock = type(io).remove_checkpoint is TorchCheckpointIO.remove_checkpoint
+            run.save(folder, lambda _: [name] if is_stock else io.remove_checkpoint(filepath))
+        elif self.is_global_zero:
+            io.remove_checkpoint(filepath)

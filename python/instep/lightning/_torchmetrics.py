@@ -15,8 +15,11 @@ from torchmetrics import Metric, MetricCollection
 from torchmetrics.utilities.data import dim_zero_max, dim_zero_min, dim_zero_sum
 from torchmetrics.wrappers import Running
 
+from .._records import Membership
 from .._tensors import Array
+from .._trainers.hooks import replaced
 from .._trainers.loader import unsupported
+from .._trainers.members import Members
 from .._trainers.notes import Numbers
 
 _MOST_NUMBERS = 1 << 14
@@ -66,6 +69,38 @@ class _State:
             setattr(metric, name, torch.from_numpy(_SIGNS[metric._reductions[name]] * part).to(old).view(old.shape))
 
 
+class _SharedCompute:
+    """A metric's `compute` in one attempt. As under DDP, it has what the others have added by their same call."""
+
+    def __init__(self, state: _State, before: Array, members: Members, membership: Membership) -> None:
+        self._state = state
+        self._stock = state.metric.compute
+        self._before = before
+        self._members = members
+        self._membership = membership
+        self._calls = 0
+        self._vectors: dict[int, list[float]] = {}
+        """Each rank's state at its last call."""
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __call__(self) -> Any:
+        state, metric = self._state, self._state.metric
+        # `forward` computes its own batch's value without `_to_sync`.
+        if not (metric._to_sync and state.fits()) or metric._update_count <= self._before[0]:
+            return self._stock()
+        self._calls += 1
+        name = f"{state.label} {self._membership.epoch} {self._calls}"
+        self._vectors |= dict(self._members.gather(name, [self._membership.rank, state.read()]))
+        vectors, sums = np.array(list(self._vectors.values())), state.sums
+        added = (vectors[:, :sums] - self._before[:sums]).sum(0)
+        own = dict(vars(metric))
+        state.write(np.concatenate([self._before[:sums] + added, vectors[:, sums:].max(0)]))
+        try:
+            return self._stock()
+        finally:
+            vars(metric).update(own, _computed=None)
+
+
 class MetricStates:
     def __init__(self, trainer: Any) -> None:
         found: dict[int, tuple[str, object]] = {}
@@ -80,13 +115,17 @@ class MetricStates:
         """The states with which the present step's first attempt began."""
 
     @contextlib.contextmanager
-    def attempt(self) -> Iterator[None]:
+    def attempt(self, members: Members, membership: Membership) -> Iterator[None]:
         """Undoes an earlier attempt at the same step, and refuses what can't be reduced."""
         for state, vector in zip(self._states, self._before, strict=False):
             state.write(vector)
         self._before = [state.read() for state in self._states]
         counts = self._update_counts()
-        yield
+        with contextlib.ExitStack() as stack:
+            for index, state in enumerate(self._states if len(membership.members) > 1 else ()):
+                shared = _SharedCompute(state, self._before[index], members, membership)
+                stack.enter_context(replaced(state.metric, "compute", shared))
+            yield
         for state, before, now in zip(self._states, counts, self._update_counts(), strict=True):
             if now != before and not state.fits():
                 raise unsupported(

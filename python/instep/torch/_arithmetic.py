@@ -85,13 +85,13 @@ class Arithmetic:
                     setting.write(jobs)
                     undo.callback(setting.write, ours)
             digest = hashlib.blake2b(f"{self._jobs['seed']} {step}".encode(), digest_size=8).digest()
-            for generator in _generators(self._device):
+            for generator in generators_of(self._device):
                 undo.callback(generator.set_state, generator.get_state())
                 generator.manual_seed(int.from_bytes(digest, "little"))
             yield
 
 
-def _generators(device: torch.device) -> list[torch.Generator]:
+def generators_of(device: torch.device) -> list[torch.Generator]:
     """Those that an optimizer draws from, for noise or for stochastic rounding."""
     if device.type == "cpu":
         return [torch.default_generator]

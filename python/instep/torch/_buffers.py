@@ -64,10 +64,14 @@ class Buffers:
         tables = {path: _module_at(self._model, way)._buffers for path, way in self._owners.items()}
         return {name: tables[path][key] for name, (path, key) in self._places.items()}
 
+    def shadows(self) -> dict[int, torch.Tensor]:
+        """By the identities of the model's own buffers."""
+        return dict(zip(map(id, self._lives().values()), self._shadows.values(), strict=True))
+
     def model_state(self) -> dict[str, Any]:
         """The model's `state_dict`, with shadows in place of buffers."""
         if (state := self._tree.state_dict()) is not self._listed:
-            shadow_of = dict(zip(map(id, self._lives().values()), self._shadows.values(), strict=True))
+            shadow_of = self.shadows()
             shadows = {key: shadow_of[id(value)] for key, value in state.items() if id(value) in shadow_of}
             self._listed, self._with_shadows = state, updated(state, shadows)
         return self._detached.of(self._with_shadows)
@@ -75,6 +79,12 @@ class Buffers:
     def adopt(self) -> None:
         """Makes the model's buffers the state."""
         self._keep(self._lives())
+
+    def adopt_skipped(self) -> None:
+        """As `apply` does for a skipped step, but with this worker's own buffers."""
+        lives = self._lives().items()
+        self._keep({name: it for name, it in lives if name not in self._statistics and not _has_overflowed(_real(it))})
+        self.reset()
 
     def _keep(self, lives: dict[str, torch.Tensor]) -> None:
         """A tensor that has replaced the buffer may be rounded to its type, but not cut down to whole numbers."""

@@ -5,25 +5,38 @@ are each worker's own. The loop sees local steps. See journal/diloco.md.
 """
 
 import contextlib
-import copy
+import itertools
+import math
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 
-from .._errors import UsageError, whole_number
+from .._errors import StateMismatch, UsageError, whole_number
 from .._evaluation import Evaluator, Sums
 from .._job import Steps
+from .._native import note_wrong_arguments
 from .._records import Receipt
 from .._replica import Update
 from .._step import Op
-from ._job import Job, Step, join
-from ._local_training import LocalSums, LocalTraining
+from ._averages import Averages
+from ._job import Job, Step, guarded, join
+from ._local_sums import LocalSums, copy_as_tensor
+from ._local_training import LocalTraining
 from ._optimizers import parameters_of
+from ._skips import check_may_finish
+from ._wire import LOCAL_STEPS
 
 _PATIENCE = 10, 5.0
 """A worker's next local step may take this many times as long as its last, and at least this many seconds."""
+_LONGEST_ASIDE_S = 86_400
+
+
+class _Planned(NamedTuple):
+    number: int
+    samples: list[int]
 
 
 class LocalStep:
@@ -41,7 +54,9 @@ class LocalStep:
         self._is_last = is_last
         self._is_taken = False
         self._submissions: list[tuple[str, Any, Op]] = []
-        self._sampler = None
+        self._sampler: Any = None
+        self._is_aborted = False
+        self._is_void = False
 
     def __getattr__(self, name: str) -> Any:
         if name in ("all_gather", "barrier", "broadcast", "buffer"):
@@ -50,7 +65,9 @@ class LocalStep:
 
     def submit(self, name: str, tensor: Any, op: Op = "mean") -> None:
         """The update has the result over all members and all local steps. There is none to wait for before that."""
-        self._submissions.append((name, tensor.detach().clone() if torch.is_tensor(tensor) else copy.copy(tensor), op))
+        if self._is_taken:
+            raise UsageError(f'"{name}" was submitted after advance() or commit(), so it would be dropped')
+        self._submissions.append((name, copy_as_tensor(name, tensor), op))
 
     def submit_group(self, tensors: Mapping[str, Any], op: Op = "mean") -> None:
         for name, tensor in tensors.items():
@@ -59,102 +76,190 @@ class LocalStep:
     def abort(self) -> None:
         """Gives up the job's step, and with it this worker's local steps since the last average."""
         self._outer.abort()
+        self._is_aborted = True
+        self._job._local.guard.check()
         self._job._begin_anew(0)
 
     def advance(self) -> bool:
         """Takes the local step, and after the last of them the job's. `False` if this number comes again."""
         self._take()
+        if self._is_void:
+            return False
         return self._outer.advance() if self._is_last else self.number % self._job.local_steps != 0
 
     def commit(self) -> Receipt | None:
         """Only the job's step has a receipt."""
         self._take()
-        return self._outer.commit() if self._is_last else None
+        return self._outer.commit() if self._is_last and not self._is_void else None
 
     def _take(self) -> None:
-        if self._is_taken or self._outer.refusal is not None:
+        job = self._job
+        if self._is_taken:
             return
-        self._is_taken, job = True, self._job
-        job._local.step()
-        job._trained += self._own_samples
-        job._sums.add(float(self.weight), self._submissions)
+        if self._is_aborted or self._outer.refusal is not None or job._number != self.outer_number:
+            self._is_void = True
+            job._local.loop.discard_step()
+            return
+        self._is_taken, weight = True, float(self.weight)
+        if not 0 <= weight < math.inf:
+            raise UsageError(f"step.weight must be finite and not negative, and it is {weight}")
+        job._local.step(self._outer, self.number, len(self._own_samples), weight)
+        if job._local.is_outdated:
+            self._is_void, job._ahead = True, job._plan(self._outer)
+            return
+        job._taken.append(_Planned(self.number, self._own_samples))
+        job._sums.add(weight, self._submissions)
+        job._sampler = self._sampler
+        job._sampling.turns.note(self._sampler)
         if self._is_last:
-            self._outer._sampler = self._sampler
             job._hand_over(self._outer)
 
 
 class LocalJob:
     """What `join` returns in place of a `Job`. `applied`, `committed` and receipts count the job's steps."""
 
-    def __init__(self, job: Job, local: LocalTraining, local_steps: int, micro_batch: int, start_step: int) -> None:
-        self._start_step = start_step
+    def __init__(self, job: Job, local: LocalTraining, local_steps: int, options: Mapping[str, Any]) -> None:
+        """`options` are those with which `job` has joined."""
+        self._start_step = options["start_step"]
+        self._starts_at_zero = not options["start_cursor"]
+        self._batch = (options["batch"] or options["global_batch"]) // local_steps
         self.local_steps = local_steps
         self._outer = job
+        self._sampling = job._training.sampling
         self._local = local
-        self._micro_batch = micro_batch
-        self._ahead: list[tuple[int, list[int]]] = []
-        """The numbers and samples of the local steps that are left of the present attempt."""
+        self._micro_batch = options["micro_batch"] // local_steps
+        self._ahead: list[_Planned] = []
+        """The local steps that are left of the present attempt."""
+        self._offered: LocalStep | None = None
+        self._left_step = 0
+        """The last of the job's steps in whose middle this worker has stepped aside."""
         self._begin_anew(0)
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(self._local if name in ("grad_norm", "skipped", "evaluation") else self._outer, name)
+        # In `on_apply`, every worker and every replay must get the same answer.
+        is_own = name in ("grad_norm", "skipped") and not self._local.is_in_on_apply
+        return getattr(self._local if is_own else self._outer, name)
 
     def _begin_anew(self, number: int) -> None:
         self._number = number
-        self._trained: list[int] = []
-        """The samples that the model has seen since it was the job's, before step `_number`."""
+        self._taken: list[_Planned] = []
+        """The local steps that the model has taken since it was the job's, before step `_number`."""
+        self._planned: list[_Planned] = []
+        """All local steps of that step's first attempt."""
+        self._sampler: Any = None
+        self._sampling.begin_local_steps(self.local_steps, self._batch, is_at_zero=number == 1 and self._starts_at_zero)
+        self._recall_old_thaws()
         self._sums = LocalSums()
-        self._local.reset()
+        self._local.begin_anew()
+
+    def _recall_old_thaws(self) -> None:
+        """0.2.0 did not save what was thawed, but the job knows which parameters its last step has trained."""
+        training, outer = self._outer._training, self._local.outer
+        if training.local_steps is not None:
+            outer.unsaved_flags.clear()
+            return
+        trained = set(itertools.compress(training.parameters.values(), training.usage.had_gradients_in(self.applied)))
+        thawed = [own for own, jobs in outer.parameters.items() if jobs in trained and not jobs.requires_grad]
+        outer.unsaved_flags = dict.fromkeys(thawed, True) | outer.unsaved_flags
 
     def steps(self, until: int | None = None) -> Iterator[LocalStep]:
         """Yields local steps. `until` counts those, and is rounded up to the end of one of the job's steps."""
         return Steps(self._steps(None if until is None else -(-whole_number("until", until) // self.local_steps)))
 
     def _steps(self, until: int | None) -> Generator[LocalStep, None, None]:
+        local = self._local
+        self._check_local_steps()
+        self._outer._training.check_schedulers(local.optimizers, list(local.schedule.objects.at_join.values()))
+        local.check_between_steps()
+        local.check_schedule()
+        local.loop.check_model()
+        local.loop.begin(is_in_a_step=self._offered is not None and not self._offered._is_taken)
+        local.loop.is_open = True
+        averages = local.watch_averages(self._outer._training)
         for outer in self._outer.steps(until):
+            self._check_local_steps()
             self._ahead = self._plan(outer)
             if not self._ahead:
                 self._hand_over(outer)
                 outer.advance()
-            while self._ahead and outer.refusal is None:
-                (number, samples), began = self._ahead.pop(0), time.monotonic()
-                self._local.begin_step(number - self._start_step * self.local_steps)
-                step = LocalStep(self, outer, number, samples, is_last=not self._ahead)
-                yield step
-                if not step._is_taken:
-                    step.abort()
-                elif self._ahead:
-                    self.excuse(max(_PATIENCE[0] * (time.monotonic() - began), _PATIENCE[1]))
+            while self._ahead and outer.refusal is None and self._number == outer.number:
+                yield from self._offer(outer, self._ahead.pop(0), averages)
+            local.check_between_steps()
+        self._check_local_steps()
         self._begin_anew(0)
+        local.loop.end()
+        if self._outer.outcome == "finished":
+            check_may_finish(local.scaler)
+
+    def _offer(self, outer: Step, planned: _Planned, averages: Averages) -> Iterator[LocalStep]:
+        (number, samples), began, local = planned, time.monotonic(), self._local
+        local.begin_step(outer, number, len(samples), scheduled=number - 1 - self._start_step * self.local_steps)
+        step = self._offered = LocalStep(self, outer, number, samples, is_last=not self._ahead)
+        try:
+            yield step
+        except GeneratorExit:
+            local.loop.handle_break()
+            raise
+        local.check_schedule()
+        local.loop.end_step(number, is_taken=step._is_taken, is_refused=step._is_aborted or outer.refusal is not None)
+        self._offered = None
+        if not step._is_taken:
+            step.abort()
+            return
+        averages.check(number)
+        if self._ahead:
+            self.excuse(max(_PATIENCE[0] * (time.monotonic() - began), _PATIENCE[1]))
+
+    def _check_local_steps(self) -> None:
+        if (jobs := self._outer._training.local_steps) not in (None, self.local_steps):
+            note_wrong_arguments()
+            raise StateMismatch(
+                f"this worker has local_steps={self.local_steps}, but the job has trained with {jobs}, so step.number, "
+                f"`until` and the schedule would jump\nhint: pass local_steps={jobs}. Another number takes a new job, "
+                "which may begin with an export"
+            )
 
     def _hand_over(self, outer: Step) -> None:
         self.excuse(0)
+        outer._sampler = self._sampler
         self._sums.submit(outer)
-        self._local.hand_over()
+        outer.submit(LOCAL_STEPS, np.array([self.local_steps], np.int64), "max")
+        # The local steps have unscaled their gradients, so the movement is not scaled.
+        self._outer._gradients._scaling.begin_step()
+        self._local.hand_over(outer)
 
-    def _plan(self, outer: Step) -> list[tuple[int, list[int]]]:
-        """After a loss, a survivor keeps its local steps, and takes further ones with its part of the lost samples."""
-        trained = set(self._trained)
-        is_same_step = outer.number == self._number and not self._local.is_outdated
-        if not (is_same_step and trained and trained.issubset(outer.samples)):
+    def _plan(self, outer: Step) -> list[_Planned]:
+        """A step that comes again, after a `break` or a loss, goes on with the local steps that are left.
+
+        A survivor then takes further ones with its part of the lost samples.
+        """
+        trained, samples = {it for each in self._taken for it in each.samples}, set(outer.samples)
+        if outer.number != self._number or self._local.is_outdated or not trained or not trained <= samples:
             self._begin_anew(outer.number)
-            return self._split(outer.samples, outer.number)
-        rest = [sample for sample in outer.samples if sample not in trained]
-        size = len(self._split(self._trained, outer.number)[-1][1])
+            self._planned = self._split(outer.samples, outer.number)
+            return list(self._planned)
+        samples -= trained
+        left = [it for it in self._planned if it.number > self._taken[-1].number and samples.issuperset(it.samples)]
+        samples.difference_update(*(each.samples for each in left))
+        rest = [sample for sample in outer.samples if sample in samples]
+        size = max(len(each.samples) for each in self._planned)
         batches = [rest[start : start + size] for start in range(0, len(rest), size)]
-        return [(outer.number * self.local_steps, batch) for batch in batches]
+        return left + [_Planned(outer.number * self.local_steps, batch) for batch in batches]
 
-    def _split(self, samples: list[int], outer_number: int) -> list[tuple[int, list[int]]]:
+    def _split(self, samples: list[int], outer_number: int) -> list[_Planned]:
         """Local steps without samples are left out, except for the last."""
         steps, size = self.local_steps, self._micro_batch
         bounds = [-(-len(samples) // size) * index // steps * size for index in range(steps + 1)]
         parts = [(index, samples[bounds[index - 1] : bounds[index]]) for index in range(1, steps + 1)]
-        return [((outer_number - 1) * steps + index, part) for index, part in parts if part or index == steps]
+        return [_Planned((outer_number - 1) * steps + index, part) for index, part in parts if part or index == steps]
 
     def upcoming(self, k: int) -> list[list[int]]:
         later = self._outer.upcoming(-(-max(0, k - len(self._ahead)) // self.local_steps))
         planned = self._ahead + [each for samples in later for each in self._split(samples, 0)]
         return [samples for _, samples in planned[:k]]
+
+    def evaluation(self) -> contextlib.AbstractContextManager[None]:
+        return self._local.buffers.restored()
 
     def evaluate(self, fn: Evaluator, items: int, *, name: str | None = None) -> Sums:
         """The model has the job's weights meanwhile, also between two local steps."""
@@ -163,9 +268,23 @@ class LocalJob:
 
     @contextlib.contextmanager
     def aside(self) -> Iterator[None]:
+        """Leaving drops the local steps. If the job has not gone on since the last time, this worker stays instead."""
+        if self._ahead and self._number == self._left_step:
+            self.excuse(_LONGEST_ASIDE_S)
+            try:
+                with self._local.as_the_job():
+                    yield
+            finally:
+                self.excuse(_PATIENCE[1])
+            return
+        if self._ahead:
+            self._left_step = self._number
         self._ahead = []
-        self._begin_anew(0)
+        if self._local.loop.is_open:
+            self._local.loop.check_model()
+            self._begin_anew(0)
         with self._outer.aside():
+            self._local.guard.lend()
             yield
 
     def close(self) -> None:
@@ -175,9 +294,10 @@ class LocalJob:
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        self._local.close()
-        self._outer.__exit__(kind, error, traceback)
-        self._local.reset()
+        with contextlib.closing(self._local):
+            self._outer.__exit__(kind, error, traceback)
+        if not self._local.has_jobs_weights:
+            self._local.reset()
 
 
 def join_with_local_steps(
@@ -190,29 +310,29 @@ def join_with_local_steps(
     on_apply: Callable[[Update], object] | None = options["on_apply"]
 
     def after_outer_step(update: Update) -> None:
-        local.reset()
-        if on_apply is not None:
-            on_apply(update)
-            local.keep()
+        local.apply(update, on_apply)
 
     options |= {"micro_batch": micro_batch * local_steps, "on_apply": after_outer_step}
-    options["local"] = [*options["local"], local, local.model]
-    job = join(local.outer, _on_outer_weights(outer_optimizer, local), local_edits=True, **options)
-    return LocalJob(job, local, local_steps, micro_batch, options["start_step"])
+    options["local"] = [*options["local"], *local.own_objects]
+    if callable(options["on_commit"]):
+        options["on_commit"] = guarded(options["on_commit"], local)
+    job = join(local.outer.model, _on_outer_weights(outer_optimizer, local), local_edits=True, **options)
+    return LocalJob(job, local, local_steps, options)
 
 
 def _on_outer_weights(optimizer: Any, local: LocalTraining) -> torch.optim.Optimizer:
+    outer_of: dict[Any, Any] = local.outer.parameters
     if callable(optimizer):
-        optimizer = optimizer(list(local.outer_of))
+        optimizer = optimizer(list(outer_of))
     if not isinstance(optimizer, torch.optim.Optimizer) or optimizer in local.optimizers:
         raise UsageError(
             "outer_optimizer must be an optimizer of its own, or a function that makes one from parameters"
         )
     ours = set(parameters_of(optimizer))
-    if any(each.requires_grad for each in ours ^ set(local.outer_of)):
+    if any(each.requires_grad for each in ours ^ set(outer_of)):
         raise UsageError("outer_optimizer must have the same parameters as the optimizer")
     for group in optimizer.param_groups:
-        group["params"] = [local.outer_of[each] for each in group["params"] if each in local.outer_of]
+        group["params"] = [outer_of[each] for each in group["params"] if each in outer_of]
     for parameter in list(optimizer.state):
-        optimizer.state[local.outer_of[parameter]] = optimizer.state.pop(parameter)
+        optimizer.state[outer_of[parameter]] = optimizer.state.pop(parameter)
     return optimizer

@@ -4,7 +4,7 @@ import enum
 import functools
 import operator
 import types
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -13,6 +13,7 @@ from torch.amp.grad_scaler import GradScaler
 
 from .._errors import StateMismatch, UnsupportedType
 from .._tensors import adopt_layouts
+from ._buffers import Buffers
 from ._modules import Detached, ModuleTree, updated
 from ._schedulers import is_scheduler
 from ._wrappers import check_is_unwrapped
@@ -24,7 +25,7 @@ _OPAQUE = type, types.FunctionType, types.BuiltinFunctionType, types.MethodType,
 class Extra:
     """One that is saved by its own `state_dict`."""
 
-    def __init__(self, name: str, part: Any) -> None:
+    def __init__(self, name: str, part: Any, buffers: Buffers | None = None) -> None:
         self._name = name
         self._part = part
         self.is_module = isinstance(part, torch.nn.Module)
@@ -33,11 +34,28 @@ class Extra:
         self._detached = Detached()
         self._listed: object = None
         self._tensors: dict[str, torch.Tensor] = {}
+        own = self._tree.saved_buffers.values() if self._tree else ()
+        self._shadows: Callable[[], dict[int, torch.Tensor]] = dict
+        """Those of the model's buffers, if the part holds any, as the average of `ema_pytorch` holds the model."""
+        if buffers is not None and not buffers.shadows().keys().isdisjoint(map(id, own)):
+            self._shadows = buffers.shadows
+        self._copies: dict[int, torch.Tensor] = {}
 
     def state_dict(self) -> Any:
         if self._tree is None:
             return _without_collected(self._part.state_dict())
-        return self._detached.of(self._tree.state_dict())
+        state, shadows = self._tree.state_dict(), self._shadows()
+        if shadows:
+            held = {name: shadows[id(it)] for name, it in state.items() if _is_shadowed(it, shadows)}
+            state = updated(state, {name: self._copy_of(shadow) for name, shadow in held.items()})
+        return self._detached.of(state)
+
+    def _copy_of(self, shadow: torch.Tensor) -> torch.Tensor:
+        """In the jobs that 0.2.0 has saved, this entry shares no memory with the model's."""
+        if id(shadow) not in self._copies:
+            self._copies[id(shadow)] = torch.empty_like(shadow)
+        self._copies[id(shadow)].data.copy_(shadow)
+        return self._copies[id(shadow)]
 
     def load_state_dict(self, state: Any) -> None:
         if self.is_module:
@@ -58,13 +76,20 @@ class Extra:
         tree = self._tree.current()
         if self._listed is not tree.parameters:
             self._listed = tree.parameters
-            tensors = (*tree.parameters.items(), *tree.saved_buffers.items())
+            shadows = self._shadows()
+            buffers = {name: it for name, it in tree.saved_buffers.items() if not _is_shadowed(it, shadows)}
+            tensors = (*tree.parameters.items(), *buffers.items())
             self._tensors = {f"{self._name}/{name}": it for name, it in tensors if it.layout == torch.strided}
         return {path: module.get_extra_state() for path, module in tree.with_extra_state.items()}, self._tensors
 
 
+def _is_shadowed(value: Any, shadows: Container[int]) -> bool:
+    """A view keeps its place in the state, since a copy might have other strides."""
+    return id(value) in shadows and value._base is None
+
+
 def sort_out(
-    extra_state: Mapping[str, object], optimizers: Sequence[torch.optim.Optimizer]
+    extra_state: Mapping[str, object], optimizers: Sequence[torch.optim.Optimizer], buffers: Buffers
 ) -> tuple[dict[str, Extra], dict[str, object]]:
     """By their names in the state, those that are saved by their `state_dict`, and those saved by their attributes."""
     if not isinstance(extra_state, Mapping):
@@ -74,7 +99,7 @@ def sort_out(
         check_is_unwrapped(key, part)
         name = f"extra/{key}"
         if _has(part, "state_dict") and _has(part, "load_state_dict") and not is_scheduler(part, optimizers):
-            extras[name] = Extra(name, part)
+            extras[name] = Extra(name, part, buffers)
         elif isinstance(part, (*_UNCHANGEABLE, *_OPAQUE)) or _is_native_iterator(part):
             raise UnsupportedType(
                 f"extra_state[{key!r}] is a {type(part).__name__}, which a load can't change\n"

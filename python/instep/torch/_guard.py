@@ -21,7 +21,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping, Sequence
 from itertools import accumulate, pairwise
-from typing import Any, NoReturn
+from typing import Any, NoReturn, Protocol
 
 import numpy as np
 import torch
@@ -29,14 +29,24 @@ from torch.amp.grad_scaler import GradScaler
 
 from .. import _native
 from .._errors import changed_state
-from ._attributes import Saved, first_difference
+from ._attributes import Objects, Saved, first_difference
+from ._extras import Extra
+from ._leftovers import Leftovers
 from ._modules import ModuleTree
-from ._state import State
 from ._trees import leaves
 
 _SAMPLED_ELEMENTS = 16
 _WINDOW_ELEMENTS = 1 << 16
+_EXTRA_STATE = ".get_extra_state()"
 _FORM = operator.attrgetter("dtype", "shape")
+
+
+class Parts(Protocol):
+    """What is guarded besides the model and the scaler."""
+
+    objects: Objects
+
+    def jobs_extras(self) -> Mapping[str, Extra]: ...
 
 
 class Guard:
@@ -45,9 +55,17 @@ class Guard:
         tree: ModuleTree,
         optimizers: Sequence[torch.optim.Optimizer],
         scaler: GradScaler | None,
-        state: State,
+        state: Parts,
         local_names: Container[str],
+        leftovers: Leftovers,
+        *,
+        compares_weights: bool = True,
+        is_hashed: bool = True,
     ) -> None:
+        self._leftovers = leftovers
+        self._compares_weights = compares_weights
+        self._is_hashed = is_hashed
+        """A DiLoCo worker's own model is not, so nothing else would see a sparse write to its extra state."""
         self._tree = tree
         self._optimizers = optimizers
         self._scaler = scaler
@@ -102,18 +120,25 @@ class Guard:
         """Raises `UsageError` if it sees a change since `remember`."""
         if self.is_suspended:
             return
-        self._check_versions()
+        if self._compares_weights:
+            self._check_versions()
         self._check_places()
         _compare(self._read_settings(), self._settings)
-        _complain_of_any(self._weights.differing(self._samples))
+        if self._compares_weights:
+            _complain_of_any(self._weights.differing(self._samples))
         self._check_objects()
         values, tensors = self._read_parts()
         _compare(values, self._part_values)
         _complain_of_any(self._others.follow(tensors) or self._others.differing(self._part_samples))
-        if self._window is not None:
+        if self._compares_weights and self._window is not None:
             name, start, copied = self._window
             if not _is_same_window(self._read_window(name, start), copied):
                 _complain(name)
+
+    def changed_weights(self) -> set[str]:
+        """The parameters that `check` would have complained of with `compares_weights`. Call it after that."""
+        versions = zip(self._parameters, _native.versions_of(self._parameters.values()), self._versions, strict=True)
+        return {name for name, now, before in versions if now != before}.union(self._weights.differing(self._samples))
 
     def has_changed(self, owner: str, parameters: Container[int]) -> bool:
         """Whether an optimizer's saved attributes, or the parameters with these identities, differ from before."""
@@ -180,10 +205,14 @@ class Guard:
                         settings[name] = repr(value)
         return settings
 
+    def _read_extra_states(self) -> dict[str, Any]:
+        modules = self._tree.with_extra_state.items()
+        with self._leftovers.hidden():
+            return {(name or type(each).__name__) + _EXTRA_STATE: each.get_extra_state() for name, each in modules}
+
     def _read_parts(self) -> tuple[dict[str, object], dict[str, torch.Tensor]]:
         """The plain values and the tensors of all but the weights and the optimizers' `state`."""
-        modules = self._tree.with_extra_state.items()
-        trees = self._sampled | {f"{name}.get_extra_state()": each.get_extra_state() for name, each in modules}
+        trees = self._sampled | self._read_extra_states()
         tensors: dict[str, torch.Tensor] = {}
         for name, part in self._state.jobs_extras().items():
             trees[name], own = part.read_quickly()
@@ -194,12 +223,15 @@ class Guard:
             values["scaler"] = len(getattr(self._scaler, "_per_optimizer_states", ()))
             trees["scaler"] = self._scaler.state_dict()
         for part_name, tree in trees.items():
+            is_whole = not self._is_hashed and part_name.endswith(_EXTRA_STATE)
             for name, leaf in leaves(part_name, tree):
                 if isinstance(leaf, torch.Tensor):
                     if leaf.layout == torch.strided:
                         tensors[name] = leaf
+                        if is_whole and leaf.numel() > _SAMPLED_ELEMENTS:
+                            values[name] = _checksum(leaf)
                 elif isinstance(leaf, np.ndarray):
-                    values[name] = leaf.flat[:: leaf.size // _SAMPLED_ELEMENTS | 1].tobytes()
+                    values[name] = (leaf if is_whole else leaf.flat[:: leaf.size // _SAMPLED_ELEMENTS | 1]).tobytes()
                 else:
                     values[name] = repr(leaf)
         return values, tensors
@@ -322,6 +354,13 @@ def _checksum(parameter: torch.Tensor) -> int:
 
 
 def _complain(name: str) -> NoReturn:
+    module, is_extra_state, keys = name.partition(_EXTRA_STATE)
+    if is_extra_state:
+        raise changed_state(
+            f"the extra state {module}{keys.replace('/', '.')} was changed outside commit() or advance(), where it is "
+            "not saved\nhint: change it in on_apply=, or make it a buffer. If every step sets it before using it, "
+            "leave it out of get_extra_state()"
+        )
     raise changed_state(
         f"{name} was changed outside commit() or advance(), where a worker that catches up would miss it\n"
         "hint: give every optimizer and scheduler to join(), as lists if there are several, take their step() and the "

@@ -25,7 +25,9 @@ from .._native import version_of_dicts
 from .._objects import is_library
 from .._tensors import Array
 from ._code import codes_in, reachable
+from ._extra_states import ExtraStates
 from ._modules import ModuleTree
+from ._plain import original_of
 
 _PLAIN = frozenset([bool, int, float, str, np.bool_, np.int32, np.int64, np.float32, np.float64])
 _ABSENT: Any = object()
@@ -44,8 +46,10 @@ class _Attribute(NamedTuple):
 
 
 class Leftovers:
-    def __init__(self, tree: ModuleTree, local: Local) -> None:
+    def __init__(self, tree: ModuleTree, local: Local, *, has_local_steps: bool) -> None:
         self._tree = tree
+        settable = [it for it in tree.with_extra_state.values() if has_local_steps or original_of(it) is not it]
+        self._extra_states = ExtraStates(list(map(original_of, settable)), _PLAIN)
         self._local = local
         self._paths: list[str] = []
         self._modules: list[torch.nn.Module] = []
@@ -78,9 +82,11 @@ class Leftovers:
         still_left = {(id(self._modules[it.module]), it.name): self._first[it] for it in self._trapped(self._left)}
         self.close()
         tree = self._tree.current()
-        local = {id(it) for module in tree.modules.values() if id(module) in self._local.ids for it in module.modules()}
-        watched = {path: it for path, it in tree.modules.items() if id(it) not in local}
-        watched = {path: it for path, it in watched.items() if path not in tree.with_extra_state}
+        modules = {path: original_of(it) for path, it in tree.modules.items()}
+        local = {id(it) for module in modules.values() if id(module) in self._local.ids for it in module.modules()}
+        watched = {path: it for path, it in modules.items() if id(it) not in local}
+        guarded = {path for path in tree.with_extra_state if modules[path] not in self._extra_states.modules}
+        watched = {path: it for path, it in watched.items() if path not in guarded}
         self._paths, self._modules = list(watched), list(watched.values())
         self._first = {
             _Attribute(index, name): still_left.get((id(module), name), value)
@@ -126,6 +132,21 @@ class Leftovers:
             if changed and any(type(vars(it).get(changed[1])) in _PLAIN for it in self._tree.modules.values()):
                 error.args = (f"{error}. {_OF_A_MODULE}",)
             raise
+
+    @contextlib.contextmanager
+    def hidden(self) -> Iterator[None]:
+        """For reading or changing the modules' extra state, of which the loop's values are no part."""
+        was_in_step, self._is_in_step = self._is_in_step, False
+        try:
+            with self._extra_states.as_the_job(self._note_saved):
+                yield
+        finally:
+            self._is_in_step = was_in_step
+
+    def _note_saved(self, module: torch.nn.Module, values: dict[str, Any]) -> None:
+        if values and module in self._modules:
+            self._first |= {_Attribute(self._modules.index(module), name): it for name, it in values.items()}
+            self._index()
 
     def note_taken(self, step: int) -> None:
         self._last_step = step

@@ -12,6 +12,7 @@ import torch
 
 from .._errors import UsageError
 
+_ORIGINAL = "_instep_original"
 _SHARDED = {
     "torch.distributed.fsdp": "FSDP",
     "torch.distributed._composable.fsdp": "FSDP",
@@ -46,10 +47,21 @@ def plain_model(model: torch.nn.Module) -> torch.nn.Module:
     # Accelerate wraps every model so, for the group of one that `instep run` describes.
     if isinstance(model, torch.nn.parallel.DistributedDataParallel) and inner.process_group.size() == 1:
         model.require_backward_grad_sync = False
+        # With `static_graph`, the first backward pass would synchronise all the same, and fail.
+        model._static_graph_delay_allreduce_enqueued = True
         return plain_model(model.module)
     children = {name: child if child is None else plain_model(child) for name, child in model._modules.items()}
     if all(children[name] is child for name, child in model._modules.items()):
         return model
     view = object.__new__(type(model))
     vars(view).update(vars(model), _modules=children)
+    # The forward pass runs on the original, so its attributes are the ones to save and to load.
+    vars(view).update(get_extra_state=model.get_extra_state, set_extra_state=model.set_extra_state)
+    vars(view)[_ORIGINAL] = model
     return view
+
+
+def original_of(module: torch.nn.Module) -> torch.nn.Module:
+    """The module that the program itself uses, if `plain_model` has copied it."""
+    original: torch.nn.Module = vars(module).get(_ORIGINAL, module)
+    return original

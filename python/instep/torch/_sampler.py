@@ -1,7 +1,6 @@
 """From the job's sample positions to a `DataLoader`'s batches."""
 
 import hashlib
-from collections import deque
 from collections.abc import Generator, Iterator
 from typing import Any
 
@@ -9,8 +8,9 @@ import torch.utils.data
 
 from .._errors import UsageError, whole_number
 from .._job import Steps
+from ._fetching import Order, Orders
 from ._job import Job, Step
-from ._sampling import SamplerArguments
+from ._turns import SamplerArguments
 
 _FEISTEL_ROUNDS = 6
 
@@ -49,22 +49,38 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
     What is fetched ahead is a guess. Each batch is checked against its step's samples, and a wrong one is dropped.
 
     The arguments are the job's. Members whose arguments differ get `MismatchError`, and a program that joins or resumes
-    with others gets `StateMismatch`. A program may go on to another sampler once it has made the job's.
+    with others gets `StateMismatch`. A program may go on to another sampler once it has made the job's. That one
+    begins a pass with its first step, and one that returns goes on where it stopped.
     """
+
+    _content = 0
+    """See `SamplerArguments`."""
 
     def __init__(self, job: Job, size: int, *, seed: int = 0, shuffle: bool = True) -> None:
         self._job = job
         self._size = whole_number("size", size, 1)
         self._shuffle = Shuffle(size, seed) if shuffle else None
-        self._arguments = SamplerArguments(self._size, whole_number("seed", seed) if shuffle else 0, bool(shuffle))
+        self._arguments = SamplerArguments(
+            self._size, whole_number("seed", seed) if shuffle else 0, bool(shuffle), self._content
+        )
         job._training.sampling.note_made(self, self._arguments)
         self._step: Step | None = None
-        self._ordered: deque[list[int]] = deque()
-        """The positions in each batch that the loader is working on, from the current step's onwards."""
+        self._orders = Orders()
+        self._is_opening = False
+        """Whether `steps` is starting its iterator. Any other would take from `_orders`, and shift later batches."""
 
     def index(self, position: int) -> int:
         """The item of the data set at one of the job's sample positions."""
-        return position % self._size if self._shuffle is None else self._shuffle(position)
+        own = self._own_position(position)
+        return own % self._size if self._shuffle is None else self._shuffle(own)
+
+    def _own_position(self, position: int) -> int:
+        sampling = self._job._training.sampling
+        return sampling.own_position(self._arguments, int(position), is_yielding=self._step is not None)
+
+    def _label(self, positions: list[int]) -> list[int]:
+        """What decides a batch's items. Another sampler's turn changes the item at a position."""
+        return [*positions, *map(self._own_position, positions[-1:])]
 
     def steps(self, loader: torch.utils.data.DataLoader[Any], until: int | None = None) -> Iterator[tuple[Step, Any]]:
         """Yields each of `job.steps(until)` with the batch of exactly its samples, or `None` if it has none."""
@@ -76,29 +92,51 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
         if loader.batch_sampler is not self or not getattr(loader, "in_order", True):
             raise UsageError("make the DataLoader with batch_sampler= this sampler, and leave in_order=True")
         batches = None
-        self._ordered.clear()
+        self._job._training.sampling.next_loops_sampler = self._arguments
         try:
             for step in self._job.steps(until):
-                self._step = step
-                step._sampler = self._arguments
-                if batches is None:
-                    batches = iter(loader)
-                elif self._ordered and self._ordered[0] != step.samples:
-                    wrong = len(self._ordered)
-                    self._ordered.clear()
-                    for _ in range(wrong):
-                        next(batches)
-                batch = next(batches)
-                self._ordered.popleft()
-                yield step, batch if step.samples else None
+                self._begin_step(step)
+                batches, batch = self._fetch(step, loader, batches)
+                yield step, batch
         finally:
-            self._step = None
+            self._step, self._orders.is_closed = None, True
+
+    def _begin_step(self, step: Step) -> None:
+        self._step = step
+        step._sampler = self._arguments
+
+    def _fetch(
+        self, step: Step, loader: torch.utils.data.DataLoader[Any], batches: Iterator[Any] | None
+    ) -> tuple[Iterator[Any], Any]:
+        """Returns the loader's iterator, which is a new one if `batches` is `None`, and the step's batch."""
+
+        def guess(ahead: int) -> Order:
+            positions = self._guess(step, ahead)
+            return Order(self._label(positions), list(map(self.index, positions)))
+
+        def next_batch() -> Any:
+            nonlocal batches
+            if batches is None:
+                batches = iter(loader)
+            return next(batches)
+
+        if batches is None or self._orders.is_closed:
+            batches, self._orders.is_closed = None, True
+            self._orders, self._is_opening = Orders(), True
+        batch = self._orders.fetch(self._label(step.samples), guess, next_batch)
+        assert batches is not None
+        return batches, batch if step.samples else None
+
+    def _guess(self, step: Step, ahead: int) -> list[int]:
+        """This worker's samples so many steps after this one."""
+        guesses = [step.samples, *self._job.upcoming(ahead)]
+        return guesses[ahead] if ahead < len(guesses) else []
 
     def __iter__(self) -> Iterator[list[int]]:
-        while self._step is not None:
-            ahead = len(self._ordered)
-            guesses = [self._step.samples, *self._job.upcoming(ahead)]
-            self._ordered.append(guesses[ahead] if ahead < len(guesses) else [])
-            # A loader can't collate nothing, so an empty batch is padded with an item that nobody sees.
-            yield [self.index(position) for position in self._ordered[-1]] or [0]
-        raise UsageError("iterate over sampler.steps(loader), not over the loader")
+        if not self._is_opening or self._step is None:
+            raise UsageError(
+                "iterate over sampler.steps(loader), not over the loader\n"
+                "hint: to look at other batches, make a second DataLoader without this sampler"
+            )
+        self._is_opening = False
+        yield from self._orders

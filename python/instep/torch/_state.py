@@ -6,6 +6,7 @@
 | `objects`, `inventory`, and a key for each array | optimizers, schedulers and the plain parts of `extra_state` |
 | `extra/NAME` | any other part of `extra_state`. `parts` lists those |
 | `scaler`, `order`, `arithmetic`, `freezing`, `usage`, `leftovers`, `constants`, `settings` | the class of that name |
+| `devices` | where the tensors lie, if the model has been on an accelerator (`_devices.py`) |
 | `amended` | whether the job saves other things now than it began with (`_amendments.py`) |
 """
 
@@ -26,11 +27,12 @@ from ._adoption import Adoption
 from ._amendments import Amendment
 from ._attributes import Objects, Saved
 from ._buffers import Buffers
+from ._devices import Devices
 from ._extras import Extra, check_same_tensors
 from ._format_4 import Format4
 from ._settings import Settings
 from ._trees import leaves, with_copied_containers
-from ._wire import AMENDMENT
+from ._wire import AMENDMENT, DEVICES
 
 _MODEL = "model"
 
@@ -42,11 +44,14 @@ class State:
         buffers: Buffers,
         *,
         objects: Objects,
+        devices: Devices,
         schedulers: Sequence[str],
         extras: Mapping[str, Extra],
         parts: Mapping[str, Stateful],
         format_4: Callable[[], Format4],
         local: Local,
+        start_step: int,
+        runs_own_code: bool,
     ) -> None:
         """
         Args:
@@ -57,12 +62,16 @@ class State:
         self._model = model
         self._buffers = buffers
         self.objects = objects
+        self.devices = devices
         self.extras = dict(extras)
         self._jobs_extras = sorted(extras)
         subjects = {path: it for path, it in objects.at_join.items() if _has_settings(path, it, schedulers)}
-        self._settings = Settings(subjects, sum(name.startswith("scheduler") for name in schedulers), local)
+        stepped = sum(name.startswith("scheduler") for name in schedulers)
+        self._settings = Settings(subjects, stepped, local, may_steps_change_groups=runs_own_code)
         own = [name for name in schedulers if name in subjects]
-        self._adoption = Adoption(self._settings, subjects, own, [it for it in own if it.startswith("scheduler")])
+        self._adoption = Adoption(
+            self._settings, subjects, own, [it for it in own if it.startswith("scheduler")], start_step
+        )
         self._parts = {**parts, "settings": self._settings}
         self.format_4 = format_4
         self.is_format_4 = False
@@ -88,16 +97,18 @@ class State:
         saved = self.objects.save()
         parts = {name: part.state_dict() for name, part in (*self._parts.items(), *self.jobs_extras().items())}
         index = {"parts": sorted(parts), "inventory": self.objects.inventory, "amended": self._is_amended}
-        return model | parts | index | {"objects": dict(saved.texts)} | saved.arrays
+        return model | parts | index | {"objects": dict(saved.texts)} | saved.arrays | self.devices.state_entries()
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         difference, self.difference = self.difference, None
         self._held, self._is_checked, self._steps_since_load = None, False, 0
         self.is_format_4 = "objects" not in state
         self._is_amended = state.get("amended", True)
+        self.devices.load_entries(state)
         try:
             self._load(state)
             may_differ = self._is_amended or bool(self._additions()) or self.objects.has_new_locals()
+            may_differ |= self._settings.lacks_the_jobs_checkpoint()
         except StateMismatch as error:
             if difference is None or self._is_amended or "another model" not in str(error):
                 raise
@@ -115,7 +126,7 @@ class State:
         if self.is_format_4:
             self.format_4().load_state_dict(state)
             self._jobs_extras = sorted(self.extras.keys() & state.keys())
-            self._settings.take_from_format_4(may_steps_change_groups=self.format_4().runs_own_code)
+            self._settings.take_from_format_4()
         else:
             self._load_parts(state)
         # The state holds shadows of the buffers, which must stay apart from them.
@@ -165,10 +176,10 @@ class State:
             self._is_checked = True
             return None
         before, changes = self.objects.save(), self._settings.differing() + self._additions()
-        rates = [(it, it.clone()) for it in before.arrays.values() if isinstance(it, torch.Tensor) and not it.dim()]
+        rates = [(it, it.clone()) for it in before.arrays.values() if _may_be_a_rate(it)]
         if adopts:
             self._adoption.adopt()
-            if not (changes or self.is_format_4) and self._has_same_rates(before):
+            if not (changes or self.is_format_4) and self._has_same_rates(before, rates):
                 self.objects.undo(before)
                 self._is_checked = True
                 return True
@@ -179,7 +190,9 @@ class State:
             tensor.data.copy_(value)
         return _amendments.submit(step, amendment, self._steps_since_load, ", ".join(changes) or "new settings")
 
-    def _has_same_rates(self, before: Saved) -> bool:
+    def _has_same_rates(self, before: Saved, tensors: list[tuple[torch.Tensor, torch.Tensor]]) -> bool:
+        if not all(torch.equal(tensor, value) for tensor, value in tensors):
+            return False
         texts = self.objects.save().texts
         return all(texts[name] == text for name, text in before.texts.items() if name.startswith("optimizer"))
 
@@ -197,9 +210,7 @@ class State:
         new = {name: part.state_dict() for name, part in self.extras.items() if name not in self._jobs_extras}
         extras = self.objects.encode(new)
         arrays = {name: it for name, it in saved.arrays.items() if id(it) not in jobs_arrays}
-        arrays |= {
-            name: it.clone() for name, it in saved.arrays.items() if isinstance(it, torch.Tensor) and not it.dim()
-        }
+        arrays |= {name: it.clone() for name, it in saved.arrays.items() if _may_be_a_rate(it)}
         records = {"settings": self._settings.amended(), "constants": self._parts["constants"].state_dict()}
         return Amendment(inventory, saved.texts, extras.texts, records, arrays | extras.arrays)
 
@@ -229,6 +240,13 @@ class State:
         self._jobs_extras, self.is_format_4, self._is_amended, self._is_checked = extras, False, True, False
         return True
 
+    def end_apply(self, update: Update) -> None:
+        self.objects.end_step()
+        if DEVICES in update:
+            parts = {name: part.state_dict() for name, part in self.jobs_extras().items()}
+            of_modules = {name: it for name, it in self._buffers.model_state().items() if name.endswith("_extra_state")}
+            self.devices.record(parts | {_MODEL: of_modules}, self.objects.save().arrays)
+
     def _release(self) -> None:
         """Gives the optimizers and schedulers the job's settings again."""
         if self._held is not None:
@@ -250,6 +268,10 @@ class State:
     def places(self) -> Places:
         """Every container, object and array that a step may change."""
         return places(self.read_by_state_dict()) | self.objects.places()
+
+
+def _may_be_a_rate(value: object) -> bool:
+    return isinstance(value, torch.Tensor) and value.numel() == 1
 
 
 def _has_settings(path: str, holder: object, schedulers: Sequence[str]) -> bool:

@@ -29,6 +29,9 @@ class Usage:
         """Whether any step of the job has had a gradient."""
         return bool(self._last_step.any())
 
+    def had_gradients_in(self, step: int) -> Array:
+        return self._last_step >= max(1, step)
+
     def recent(self, step: int) -> Array:
         """For each parameter, whether it had a gradient shortly before `step`."""
         return self._last_step >= max(1, step - _RECENT_STEPS)

@@ -40,6 +40,18 @@ def _step_inside(wrapper: Any, *args: Any, **options: Any) -> Any:
     return unwrapped(wrapper).step(*args, **options)
 
 
+def accelerate_sees_skips(optimizer: torch.optim.Optimizer, scaler: Any) -> bool:
+    """Whether it would notice that the scaler skips a step. A fused optimizer hides that."""
+    is_fused = getattr(unwrapped(optimizer), "_step_supports_amp_scaling", False)
+    return bool(scaler and scaler.is_enabled()) and not is_fused
+
+
+def holds_in_skipped_steps(scheduler: Any, scaler: Any) -> bool:
+    """Whether it is one from `accelerator.prepare` that stands still in such a step."""
+    is_tied = unwrapped(scheduler) is not scheduler and scheduler.step_with_optimizer
+    return is_tied and any(accelerate_sees_skips(each, scaler) for each in scheduler.optimizers)
+
+
 def check_is_unwrapped(name: str, part: object) -> None:
     """`on_apply` would call the wrapper itself."""
     if unwrapped(part) is not part:

@@ -1,10 +1,13 @@
 """The loop that takes the place of `Trainer._inner_training_loop`."""
 
+import collections
 import contextlib
 import json
 import math
+import os
 import time
-from collections.abc import Iterator, Sequence
+import warnings
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -12,26 +15,33 @@ import torch
 from transformers.trainer_callback import ExportableState, TrainerCallback
 
 from .._replica import Update
+from .._trainers.callback_states import CallbackStates, States
+from .._trainers.hooks import replaced, without_batches
 from .._trainers.loader import MicroBatch, StepLoader, batch_size_of, unsupported
 from .._trainers.notes import Numbers, to_json
-from .._trainers.run import KNOWN_LOCAL, Run
+from .._trainers.run import KNOWN_LOCAL, Author, Run
+from .._trainers.saving import SavesAfterJob
 from ..torch import Job, Step, join
 from ..torch._optimizers import needs_arguments
-from ..torch._wrappers import unwrapped
+from ..torch._wrappers import accelerate_sees_skips, unwrapped
+from ._checkpoints import has_continuation, recall_best, subfolder_of_fork
 
 _OF_STATE = "best_metric", "best_global_step", "best_model_checkpoint", "total_flos", "num_input_tokens_seen"
 _OF_TRAINER = "_total_loss_scalar", "_globalstep_last_logged"
+_SUMMING_UP = "on_step_end", "on_epoch_end", "on_log", "on_evaluate"
 
 
-@contextlib.contextmanager
-def _scaled_backward(accelerator: Any, factor: float) -> Iterator[None]:
-    """The job takes a mean over the workers, and the Trainer's gradient is a sum over the batches."""
-    backward = accelerator.backward
-    accelerator.backward = lambda loss, **options: backward(loss * factor, **options)
-    try:
-        yield
-    finally:
-        accelerator.backward = backward
+def _like(own: object, exported: Any) -> Any:
+    """A callback exports its containers as lists, and may not make them anew when it begins."""
+    if not isinstance(exported, list):
+        return exported
+    if isinstance(own, collections.deque):
+        return collections.deque(exported, own.maxlen)
+    if isinstance(own, np.ndarray):
+        return np.array(exported, own.dtype)
+    if isinstance(own, torch.Tensor):
+        return own.new_tensor(exported)
+    return set(exported) if type(own) is set else exported
 
 
 class TrainerRun(Run):
@@ -40,21 +50,52 @@ class TrainerRun(Run):
         global_batch = trainer.global_batch or batch_size_of(stock) * args.gradient_accumulation_steps
         loader = StepLoader(stock, global_batch, args.seed if args.data_seed is None else args.data_seed)
         steps = args.max_steps if args.max_steps > 0 else math.ceil(args.num_train_epochs * loader.steps_in_epoch)
-        super().__init__(loader, steps, args.seed)
+        super().__init__(trainer.model, loader, steps, args.seed, trainer.local)
         trainer._init_training_state(steps, loader.steps_in_epoch, math.ceil(steps / loader.steps_in_epoch), None, None)
         self._model, _ = trainer._prepare_for_training(steps, stock, None)
-        trainer._tr_loss = torch.zeros((), dtype=torch.float64)
+        trainer._tr_loss = torch.zeros((), dtype=torch.float64, device=args.device)
         trainer._total_loss_scalar, trainer._globalstep_last_logged = 0.0, 0
         trainer._initial_global_step = trainer._initial_num_input_tokens_seen = 0
         self._trainer = trainer
+        self.output_dir = args.output_dir
+        """As the script gave it."""
         self._ignore_keys = ignore_keys
         self._must_resume = must_resume
         self._began = time.time()
         """When the job would have begun if it had never been down."""
         self._learning_rate: float | None = None
-        self._epoch: int | None = None
         self._history: list[Any] = []
         """The job's part of `log_history`."""
+        self._logged_before_advance = 0
+        """The entries from here on are from the optimizer's hooks, and go to the job with the next step."""
+        self.callback_states = CallbackStates(self._read_callbacks, self._load_callbacks)
+
+    def train(self) -> SavesAfterJob:
+        handler, stock = self._trainer.callback_handler, self._trainer.callback_handler.call_event
+
+        def call_event(event: str, args: Any, state: Any, control: Any, **options: Any) -> Any:
+            logs, step = dict(options.get("logs") or {}), state.global_step
+            lacks_batches = event in _SUMMING_UP and step and not self.samples_in_epoch()
+            with contextlib.ExitStack() as stack:
+                for each in handler.callbacks if lacks_batches else ():
+                    stack.enter_context(replaced(each, event, without_batches(event)(getattr(each, event))))
+                control = stock(event, args, state, control, **options)
+            if event == "on_log":
+                self.confirm_log(lambda: self._log_again(logs, step))
+            return control
+
+        with replaced(handler, "call_event", call_event):
+            return super().train()
+
+    def _only_reporters(self) -> contextlib.AbstractContextManager[None]:
+        """The callbacks with a state have had the event already."""
+        handler = self._trainer.callback_handler
+        return replaced(handler, "callbacks", [it for it in handler.callbacks if not isinstance(it, ExportableState)])
+
+    def _log_again(self, logs: dict[str, Any], step: int) -> None:
+        trainer = self._trainer
+        with self._only_reporters(), replaced(trainer.state, "global_step", step):
+            trainer.callback_handler.call_event("on_log", trainer.args, trainer.state, trainer.control, logs=logs)
 
     def join(self) -> Job:
         trainer, optimizer = self._trainer, unwrapped(self._trainer.optimizer)
@@ -116,11 +157,8 @@ class TrainerRun(Run):
 
     def begin_writing(self) -> None:
         """Progress bars and reporters open their outputs in `on_train_begin`, and only on the main process."""
-        handler = self._trainer.callback_handler
-        callbacks = handler.callbacks
-        handler.callbacks = [each for each in callbacks if not isinstance(each, ExportableState)]
-        self._call("on_train_begin")
-        handler.callbacks = callbacks
+        with self._only_reporters():
+            self._call("on_train_begin")
 
     def _move_to(self, step: int) -> None:
         epoch, batches = self.loader.position_after(step)
@@ -129,18 +167,24 @@ class TrainerRun(Run):
 
     def _enter_epoch_of(self, step: int) -> None:
         epoch, _ = self.loader.position_after(step)
-        if epoch != self._epoch:
-            self._epoch = epoch
-            self._call("on_epoch_begin")
+        if epoch != self.epoch:
+            self._move_to(step - 1)
+            with self.entering_epoch(epoch):
+                self._call("on_epoch_begin")
+
+    def begin_step(self, step: int) -> None:
+        self._enter_epoch_of(step)
+
+    def resume_epoch(self, step: int) -> None:
+        self._enter_epoch_of(step)
 
     def compute(self, step: Step, batches: list[MicroBatch]) -> Numbers:
         trainer, state = self._trainer, self._trainer.state
-        self._enter_epoch_of(step.number)
         self._call("on_step_begin")
         self._learning_rate = trainer._get_learning_rate()
         data, labels = trainer.get_batch_samples((it.data for it in batches), len(batches), trainer.args.device)
+        is_by_labels = labels is not None and getattr(trainer, "loss_is_scaled_for_ga", None) is not False
         if not self.loader.is_accumulating:
-            is_by_labels = labels is not None and getattr(trainer, "loss_is_scaled_for_ga", None) is not False
             step.weight = labels if is_by_labels else sum(self.weights(batches))
             all_batches = workers = 1
         else:
@@ -151,17 +195,26 @@ class TrainerRun(Run):
             all_labels, all_batches, workers = step.submit("trainer/counts", own, "sum").wait().tolist()
             labels = labels if labels is None else labels.new_tensor(all_labels)
         trainer.current_gradient_accumulation_steps = all_batches
+        stock = trainer.accelerator.backward
+
+        def backward(loss: torch.Tensor, **options: Any) -> None:
+            """The job takes a mean over the workers, and the Trainer's gradient is a sum over the batches."""
+            self.weigh_part(step, loss, batches[0].size, int(labels) if is_by_labels else None)
+            stock(loss * workers, **options)
+
         losses, flos, seen_before = [], 0.0, state.num_input_tokens_seen
         for index, (batch, inputs) in enumerate(zip(batches, data, strict=True)):
             if index:
                 self._call("on_substep_end")
-            self.seed_for(batch, trainer.args.device)
             trainer.accelerator.gradient_state._set_sync_gradients(batch is batches[-1])
-            with _scaled_backward(trainer.accelerator, workers):
+            with self.seeded_for(batch, trainer.args.device), replaced(trainer.accelerator, "backward", backward):
                 losses.append(trainer.training_step(self._model, inputs, labels))
             flos += float(trainer.floating_point_ops(inputs))
             trainer._track_num_input_tokens(inputs)
         seen, state.num_input_tokens_seen = state.num_input_tokens_seen - seen_before, seen_before
+        # The stock Trainer holds its own scheduler as Accelerate would.
+        self.job._training.holds_schedule = accelerate_sees_skips(trainer.optimizer, trainer.accelerator.scaler)
+        self._logged_before_advance = len(state.log_history)
         return Numbers([float(sum(losses)) * workers * step.weight if step.weight else 0, step.weight, flos, seen])
 
     def end_step(self, step: int, sums: list[float], *, must_stop: bool) -> bool:
@@ -174,7 +227,6 @@ class TrainerRun(Run):
         trainer._tr_loss += loss
         trainer.state.total_flos += flos
         trainer.state.num_input_tokens_seen += int(seen)
-        self._enter_epoch_of(step)
         self._move_to(step)
         self._call("on_step_end")
         self._log_evaluate_and_save()
@@ -184,6 +236,8 @@ class TrainerRun(Run):
             self._log_evaluate_and_save()
         elif trainer.control.should_epoch_stop:
             raise unsupported("should_epoch_stop", "the job skips no sample, so make the data set shorter instead")
+        if self._taken != step:
+            recall_best(trainer)
         return bool(trainer.control.should_training_stop)
 
     def _log_evaluate_and_save(self) -> None:
@@ -193,14 +247,40 @@ class TrainerRun(Run):
             self.notes.grad_norm,
             self._model,
             None,
-            self._epoch,
+            self.epoch,
             self._ignore_keys,
             self._began,
         )
         trainer._maybe_log_save_evaluate(*arguments, learning_rate=self._learning_rate)
 
-    def _stateful_callbacks(self) -> list[Any]:
-        return [each for each in self._trainer.callback_handler.callbacks if isinstance(each, ExportableState)]
+    def _stateful_callbacks(self) -> dict[str, Any]:
+        found: dict[str, Any] = {}
+        for each in self._trainer.callback_handler.callbacks:
+            if isinstance(each, ExportableState):
+                found[f"{type(each).__name__} {sum(type(it) is type(each) for it in found.values())}"] = each
+        return found
+
+    def _read_callbacks(self) -> States:
+        return {name: each.state().get("attributes", {}) for name, each in self._stateful_callbacks().items()}
+
+    def _load_callbacks(self, states: States) -> None:
+        for name, callback in self._stateful_callbacks().items():
+            for key, value in states.get(name, {}).items():
+                setattr(callback, key, _like(getattr(callback, key, None), value))
+
+    def _load_json(self, text: str) -> None:
+        """An earlier version saved a list of each callback's class and attributes."""
+        pairs = zip(self._stateful_callbacks(), json.loads(text), strict=False)
+        self._load_callbacks({name: attributes for name, (kind, attributes) in pairs if name.split()[0] == kind})
+
+    def has_later_checkpoint(self) -> bool:
+        return has_continuation(self.output_dir, self.job.applied, self.notes.history(0))
+
+    def _choose_subfolder(self, counters: dict[str, Any]) -> Any:
+        if self.author_of_notes is not Author.ANOTHER_JOB:
+            return counters.get("subfolder", "")
+        folder, old = self.output_dir, counters.get("output_dir")
+        return self.members.once("subfolder", lambda: subfolder_of_fork(self, folder, old))
 
     def write_notes(self) -> tuple[dict[str, str], Sequence[object]]:
         trainer = self._trainer
@@ -210,28 +290,35 @@ class TrainerRun(Run):
             "loss": trainer._tr_loss,
             "learning_rate": self._learning_rate,
             "seconds": time.time() - self._began,
+            "output_dir": os.path.abspath(self.output_dir),
+            "subfolder": trainer._subfolder,
         }
-        callbacks = [[type(each).__name__, each.state().get("attributes", {})] for each in self._stateful_callbacks()]
-        return {"counters": to_json(counters), "callbacks": to_json(callbacks)}, trainer.state.log_history
+        return {"counters": to_json(counters), "callbacks": self.callback_states.to_text()}, trainer.state.log_history
 
-    def read_notes(self) -> None:
+    def read_notes(self, *, has_missed: bool) -> None:
         if not self.notes.latest:
             return
         trainer, counters = self._trainer, json.loads(self.notes.latest["counters"])
         vars(trainer.state).update(counters["state"])
         vars(trainer).update(counters["trainer"])
+        trainer._subfolder = self._choose_subfolder(counters)
+        trainer.args.output_dir = trainer._with_subfolder(trainer.args.output_dir)
         trainer._tr_loss.fill_(counters["loss"])
         self._learning_rate = counters["learning_rate"]
         self._began = min(self._began, time.time() - counters["seconds"])
-        saved = json.loads(self.notes.latest["callbacks"])
-        for callback, (name, attributes) in zip(self._stateful_callbacks(), saved, strict=False):
-            if type(callback).__name__ == name:
-                vars(callback).update(attributes)
+        if (text := self.notes.latest["callbacks"]).startswith("["):
+            self._load_json(text)
+        else:
+            self.callback_states.follow(text, has_missed=has_missed)
         del self._history[len(self.notes) :]
         self._history += self.notes.history(len(self._history))
-        trainer.state.log_history[:] = self._history
+        trainer.state.log_history[: None if has_missed else self._logged_before_advance] = self._history
 
     def finish(self) -> Any:
         """The job is closed by now, so the best checkpoint may be loaded into the model."""
+        state = self._trainer.state
+        if state.best_model_checkpoint and not os.path.isdir(state.best_model_checkpoint):
+            warnings.warn(f"the best checkpoint, {state.best_model_checkpoint}, is not on this host", stacklevel=1)
+            state.best_model_checkpoint = None
         samples = self._trainer.state.max_steps * self.loader.samples / self.loader.steps_in_epoch
         return self._trainer._finalize_training(None, samples, self._began)

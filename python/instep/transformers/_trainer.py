@@ -1,23 +1,36 @@
 """The subclass of `transformers.Trainer`: what it refuses, and how it evaluates and saves."""
 
+import contextlib
 import copy
-from collections.abc import Sequence
+import os
+import signal
+from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import Any
 
 import transformers
-from accelerate.data_loader import prepare_data_loader
-from torch.utils.data import DataLoader, SequentialSampler, Subset
+from torch.utils.data import SequentialSampler
+from transformers.trainer import TRAINING_ARGS_NAME
 from transformers.trainer_utils import EvalLoopOutput
 from transformers.utils.versions import require_version
 
 from .._errors import whole_number
+from .._trainers.hooks import replaced
 from .._trainers.loader import unsupported
-from .._trainers.run import is_first_on_host
+from .._trainers.run import EXCUSE_SECONDS, is_first_on_host
+from .._trainers.saving import SavesAfterJob
 from ..torch import Job
 from ..torch._plain import sharding_error
+from ._checkpoints import recall_best, save_checkpoint, stale_weights, with_model_card
+from ._evaluation import share_loss
 from ._run import TrainerRun
 
 require_version("transformers>=5.5.4,<6", "instep.transformers builds on methods that other versions lack")
+
+
+def _excused(run: TrainerRun, result: Any) -> Any:
+    run.job.excuse(EXCUSE_SECONDS)
+    return result
 
 
 class Trainer(transformers.Trainer):
@@ -37,7 +50,14 @@ class Trainer(transformers.Trainer):
         self.job: Job | None = None
         """The job, once `train` has joined it."""
         self._run: TrainerRun | None = None
+        self._saves: SavesAfterJob | None = None
+        self._subfolder = ""
+        """Of `output_dir`, for a fork's checkpoints. During `train` it is `output_dir`, so callbacks find them."""
+        handler = signal.getsignal(signal.SIGTERM)
         super().__init__(*args, **kwargs)
+        if self.args.enable_jit_checkpoint:
+            # Its handler would keep the job from seeing a notice, and would end the training on all workers.
+            signal.signal(signal.SIGTERM, signal.SIG_DFL if handler is None else handler)
         self._set_writer(is_first_on_host())
 
     def create_accelerator_and_postprocess(self) -> None:
@@ -58,6 +78,16 @@ class Trainer(transformers.Trainer):
         state.process_index = state.local_process_index = 0 if is_writer else 1
         self.state.is_world_process_zero = self.state.is_local_process_zero = is_writer
 
+    @contextlib.contextmanager
+    def _as_writer(self) -> Iterator[None]:
+        """For a worker that saves in a lost writer's place."""
+        is_writer = self.args.should_save
+        self._set_writer(True)
+        try:
+            yield
+        finally:
+            self._set_writer(is_writer)
+
     def train(
         self, resume_from_checkpoint: str | bool | None = None, trial: Any = None, *args: Any, **kwargs: Any
     ) -> Any:
@@ -69,31 +99,52 @@ class Trainer(transformers.Trainer):
 
     def _inner_training_loop(self, *_: Any, ignore_keys_for_eval: list[str] | None = None, **__: Any) -> Any:
         run = self._run = TrainerRun(self, ignore_keys_for_eval, must_resume=self._must_resume)
+        self._saves = None
         try:
-            run.train()
+            self._saves = run.train()
+            self._run = None
+            return run.finish()
         finally:
             self._run = None
-        return run.finish()
+            if self._subfolder:
+                self.args.output_dir = run.output_dir
 
-    def save_model(self, *args: Any, **kwargs: Any) -> None:
-        if self.args.should_save:
-            super().save_model(*args, **kwargs)
+    def _overrides(self, method: str) -> bool:
+        return getattr(type(self), method).__module__.partition(".")[0] not in ("transformers", "instep")
+
+    def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
+        folder, stock = os.fspath(self.args.output_dir if output_dir is None else output_dir), super().save_model
+
+        def write(draft: str) -> list[str]:
+            with self._as_writer(), with_model_card(draft, folder):
+                stock(draft, _internal_call=True)
+            return stale_weights(draft, folder)
+
+        if self._run and self._run.can_save():
+            self._run.save(folder, write)
+        elif self._saves:
+            self._saves.save(folder, None if self._overrides("_save") else TRAINING_ARGS_NAME, write)
+        elif self.args.should_save:
+            write(folder)
+        if self.args.push_to_hub and self.args.should_save and not _internal_call:
+            self.push_to_hub(commit_message="Model save", revision=self.args.hub_revision)
+
+    def _get_output_dir(self, trial: Any) -> Any:
+        return self._with_subfolder(super()._get_output_dir(trial))
+
+    def _with_subfolder(self, folder: str) -> str:
+        return folder if self._subfolder in ("", *Path(folder).parts) else os.path.join(folder, self._subfolder)
 
     def _save_checkpoint(self, *args: Any, **kwargs: Any) -> None:
-        run, save_stock = self._run, super()._save_checkpoint
-
-        def save() -> object:
-            assert run is not None
-            if run.job.flush():
-                self._set_writer(True)
-                save_stock(*args, **kwargs)
-                self._set_writer(run.is_writer)
-            return self.state.best_model_checkpoint
-
-        if run is not None:
-            self.state.best_model_checkpoint = run.once("checkpoint", save)
+        stock = super()._save_checkpoint
+        if self._run and self._run.can_save():
+            save_checkpoint(self, self._run, lambda: stock(*args, **kwargs))
         elif self.args.should_save:
-            save_stock(*args, **kwargs)
+            stock(*args, **kwargs)
+
+    def _determine_best_metric(self, *args: Any, **kwargs: Any) -> bool:
+        is_best = super()._determine_best_metric(*args, **kwargs)
+        return bool(self._run and recall_best(self)) or bool(is_best)
 
     def evaluation_loop(
         self,
@@ -110,21 +161,16 @@ class Trainer(transformers.Trainer):
             return stock(dataloader, *options)
         # Another sampler, such as that of `group_by_length`, may draw another order on each worker.
         is_in_order = type(getattr(dataloader.batch_sampler, "sampler", None)) is SequentialSampler
-        if self.compute_metrics is not None or not is_in_order:
-            return EvalLoopOutput(None, None, *run.once(name, lambda: stock(dataloader, *options)[2:]))
-        batches = list(dataloader.batch_sampler)
-
-        def evaluate(share: range) -> dict[str, float]:
-            items = Subset(dataloader.dataset, [index for batch in share for index in batches[batch]])
-            loader = DataLoader(
-                items, len(batches[0]), collate_fn=dataloader.collate_fn, num_workers=dataloader.num_workers
-            )
-            metrics = stock(prepare_data_loader(loader), *options).metrics
-            return {name: metrics[name] * len(items)} if name in metrics else {}
-
-        count = sum(map(len, batches))
-        sums = run.job.evaluate(evaluate, len(batches), name=name)
-        return EvalLoopOutput(None, None, {name: total / count for name, total in sums.items()}, count)
+        with run.evaluating(self.args.device):
+            # An override may read the predictions, which are too large to pass through the leader.
+            if self._overrides("evaluate") or self._overrides("evaluation_loop"):
+                predict = self.prediction_step
+                with replaced(self, "prediction_step", lambda *it, **named: _excused(run, predict(*it, **named))):
+                    output = stock(dataloader, *options)
+                return output._replace(metrics=run.members.once(name, lambda: output.metrics))
+            if self.compute_metrics is not None or not is_in_order:
+                return EvalLoopOutput(None, None, *run.members.once(name, lambda: stock(dataloader, *options)[2:]))
+            return EvalLoopOutput(None, None, *share_loss(self, run, dataloader, name, lambda it: stock(it, *options)))
 
 
 class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):

@@ -10,9 +10,9 @@ An object that is met twice stays one, and a container that existed at `join` is
 program's code, and imports nothing.
 """
 
-from .compare import first_difference
+from .compare import first_difference, new_values
 from .encode import Saved
 from .known import hooks_of
 from .objects import Objects
 
-__all__ = ["Objects", "Saved", "first_difference", "hooks_of"]
+__all__ = ["Objects", "Saved", "first_difference", "hooks_of", "new_values"]

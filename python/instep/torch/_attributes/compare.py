@@ -1,6 +1,7 @@
 """Names the place at which two encodings differ."""
 
 import json
+from collections.abc import Iterator
 from typing import Any
 
 from .encode import Saved
@@ -12,6 +13,22 @@ def first_difference(before: Saved, after: Saved) -> str | None:
         if after.texts.get(name) != text:
             return _differing(json.loads(text), json.loads(after.texts.get(name, "null")), name)
     return None
+
+
+def new_values(before: Saved, after: Saved) -> Iterator[tuple[str, Any, Any]]:
+    """The path, the old encoding and the new one of each plain value that is new or has changed."""
+    for name, text in after.texts.items():
+        if before.texts.get(name) != text:
+            yield from _new_values(json.loads(before.texts.get(name, "null")), json.loads(text), name)
+
+
+def _new_values(before: Any, after: Any, path: str) -> Iterator[tuple[str, Any, Any]]:
+    old, new = _children(before), _children(after)
+    if not new:
+        yield path, before, after
+    for name, child in new.items():
+        if old.get(name) != child:
+            yield from _new_values(old.get(name), child, f"{path}/{name}")
 
 
 def _differing(before: Any, after: Any, path: str) -> str:

@@ -11,15 +11,19 @@ from ..._classes import find_member
 from ..._errors import StateMismatch
 from ..._names import find_named
 from ..._objects import load_generator, refill, set_attributes
-from .known import Known, Missing, own_attributes
+from .known import Form, Known, Missing, own_attributes
 from .values import BASES, VALUES
 
-_USUAL = True, None, False, False
+_USUAL = True, None, False, False, True
 """The form of a tensor in a flat dict."""
 
 
 class Decoder:
-    def __init__(self, known: Known, texts: Mapping[str, str], arrays: Mapping[str, Any]) -> None:
+    def __init__(
+        self, known: Known, texts: Mapping[str, str], arrays: Mapping[str, Any], *, is_load: bool = True
+    ) -> None:
+        """Unless it is a load, the arrays are this process's own, and stay where they are."""
+        self._is_load = is_load
         self._known = known
         self._texts = texts
         self._arrays = arrays
@@ -39,7 +43,7 @@ class Decoder:
             case ["array", path]:
                 return self._made.setdefault(path, self._arrays[path])
             case ["tensor", path, *form]:
-                return self._made.setdefault(path, self._tensor(self._arrays[path], *form))
+                return self._made.setdefault(path, self._tensor(path, *form))
             case ["member", module, kind, name]:
                 return find_member(kind, name, None, module=module)
             case ["tuple", kind, items]:
@@ -87,13 +91,17 @@ class Decoder:
 
     def _tensor(
         self,
-        tensor: torch.Tensor,
+        path: str,
         is_with_model: bool,
         strides: list[int] | None,
         is_parameter: bool,
         requires_grad: bool,
+        is_flat: bool = False,
     ) -> torch.Tensor:
-        tensor = tensor.to(self._known.device if is_with_model else "cpu")
+        tensor: torch.Tensor = self._arrays[path]
+        if self._is_load:
+            self._known.loaded_forms[path] = Form(is_with_model, is_flat)
+            tensor = tensor.to(self._known.devices.of_attribute(path, tensor, is_with_model=is_with_model))
         if strides and list(tensor.stride()) != strides:
             tensor.data = tensor.data.as_strided(tensor.shape, strides)
         if is_parameter and not isinstance(tensor, torch.nn.Parameter):

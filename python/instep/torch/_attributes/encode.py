@@ -98,7 +98,12 @@ class Encoder:
             if type(item) is torch.Tensor:
                 address, name = id(item), f"{path}/{key}"
                 is_known = address in known.referred or address in saved.paths or address in paths
-                is_usual = item.is_cpu == self._is_on_cpu and (shape := item.shape) and 1 not in shape
+                form = known.loaded_forms.get(name)
+                is_usual = (
+                    (form.is_flat if form else item.is_cpu == self._is_on_cpu)
+                    and (shape := item.shape)
+                    and 1 not in shape
+                )
                 if is_known or not is_usual or item.requires_grad:
                     return None
                 items[key], arrays[name], paths[address] = _TENSOR, item, name
@@ -117,8 +122,10 @@ class Encoder:
             self.saved.paths.setdefault(id(value), path)
         if not isinstance(value, torch.Tensor):
             return ["array", path]
-        # A snapshot names no device. PyTorch keeps counts without an axis in host memory.
+        # PyTorch keeps counts without an axis in host memory.
         is_with_model = not value.is_cpu or (self._is_on_cpu and value.dim() > 0)
+        if form := self._known.loaded_forms.get(path):
+            is_with_model = form.is_with_model
         # The library ignores the stride of an axis of length one, and fused kernels don't.
         strides = value.stride() if 1 in value.shape and value.layout == torch.strided else None
         is_parameter = type(value) is torch.nn.Parameter

@@ -3,13 +3,14 @@
 import json
 from collections.abc import Mapping
 from dataclasses import asdict, dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch.optim import lr_scheduler
 
 from ..._local import Local
 from ..._objects import attributes_of
+from .._devices import Devices
 
 _CALLS = "step", "state_dict", "load_state_dict"
 HOOK_TABLES = [f"_optimizer_{call}_{when}_hooks" for call in _CALLS for when in ("pre", "post")]
@@ -34,14 +35,24 @@ class Inventory:
         return json.dumps(asdict(self))
 
 
+class Form(NamedTuple):
+    """The parts of a tensor's encoding that depend on its device."""
+
+    is_with_model: bool
+    is_flat: bool
+
+
 class Missing:
     """Stands in for an object that the job had at `join`, and this worker did not."""
 
 
 class Known:
-    def __init__(self, tensors: Mapping[str, torch.Tensor], device: torch.device, local: Local) -> None:
+    def __init__(self, tensors: Mapping[str, torch.Tensor], devices: Devices, local: Local) -> None:
         """`tensors` are the model's. Of several names for one, the last is used."""
-        self.device = device
+        self.devices = devices
+        self.device = devices.of_parameters[0]
+        self.loaded_forms: dict[str, Form] = {}
+        """By path. A snapshot from another kind of machine must be encoded as it was saved, until the next step."""
         self.local_names = set(local.names)
         self.local_ids = local.ids
         self.by_path: dict[str, Any] = dict(tensors)

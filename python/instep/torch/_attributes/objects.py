@@ -13,6 +13,7 @@ from ..._local import Local
 from ..._native import Watch
 from ..._objects import generator_state
 from ..._places import Places
+from .._devices import Devices
 from .._optimizers import is_stock
 from .decode import Decoder, missing_object
 from .encode import CONTAINERS, SCALARS, Encoder, JoiningEncoder, Saved
@@ -24,14 +25,19 @@ _EVERYTHING = 0
 
 class Objects:
     def __init__(
-        self, owners: Mapping[str, object], model: torch.nn.Module, parameters: Sequence[torch.Tensor], local: Local
+        self,
+        owners: Mapping[str, object],
+        model: torch.nn.Module,
+        parameters: Sequence[torch.Tensor],
+        local: Local,
+        devices: Devices | None = None,
     ) -> None:
         self.owners = dict(owners)
         self._modules = set(sys.modules)
         state = model.state_dict(keep_vars=True).items()
         tensors = {f"model.{name}": value for name, value in state if isinstance(value, torch.Tensor)}
         tensors |= {str(index): parameter for index, parameter in enumerate(parameters)}
-        self._known = Known(tensors, parameters[0].device, local)
+        self._known = Known(tensors, devices or Devices(parameters), local)
         self._known.local_names -= {name for owner in owners.values() for name in _names_of_pytorch(owner)}
         encoder = JoiningEncoder(self._known, self._modules, owners)
         self.at_join = encoder.encode_all(owners).holders
@@ -98,6 +104,13 @@ class Objects:
         """Called after a step, which may also have changed the form of a tensor."""
         self._last = None
 
+    def end_step(self) -> None:
+        """From now on, each tensor is encoded by the device that it has here."""
+        if self._known.loaded_forms:
+            self._known.loaded_forms.clear()
+            self._tables.clear()
+        self.forget()
+
     def _refresh_tables(self, changed: Sequence[int]) -> None:
         """A stock optimizer's `state` is large, and holds the same tensors from step to step. It is encoded apart."""
         for path, optimizer in self.at_join.items():
@@ -115,14 +128,14 @@ class Objects:
     def load(self, inventory: str, texts: Mapping[str, str], arrays: Mapping[str, Any]) -> None:
         self._follow(inventory)
         self._known.retired.clear()
-        self._decode(texts, arrays)
+        self._known.loaded_forms.clear()
+        self._decode(Decoder(self._known, texts, arrays), texts)
 
     def undo(self, saved: Saved) -> None:
         """Goes back to an earlier result of `save`, but for the values of its arrays."""
-        self._decode(saved.texts, saved.arrays)
+        self._decode(Decoder(self._known, saved.texts, saved.arrays, is_load=False), saved.texts)
 
-    def _decode(self, texts: Mapping[str, str], arrays: Mapping[str, Any]) -> None:
-        decoder = Decoder(self._known, texts, arrays)
+    def _decode(self, decoder: Decoder, texts: Mapping[str, str]) -> None:
         for name in *sorted(texts.keys() - self._jobs.owners), *self._jobs.owners:
             decoder.decode_text(name)
 
@@ -159,7 +172,7 @@ class Objects:
         return {name: decoder.decode_text(name) for name in texts}
 
     def _scratch(self) -> Known:
-        return Known({}, self._known.device, Local(()))
+        return Known({}, self._known.devices, Local(()))
 
 
 def _names_of_pytorch(owner: object) -> set[str]:

@@ -36,6 +36,12 @@ class Program(NamedTuple):
     local: Local
     has_on_apply: bool
 
+    def runs_own_code(self) -> bool:
+        """Whether a step runs any that may change an optimizer's settings."""
+        layers = layers_of(self.optimizers)
+        hooks = [vars(it).get(f"_optimizer_step_{when}_hooks") for it in layers for when in ("pre", "post")]
+        return self.has_on_apply or any(hooks) or not all(map(is_stock, (*layers, *self.schedulers)))
+
 
 class Format4:
     def __init__(
@@ -58,10 +64,6 @@ class Format4:
         self._fixed_parts |= {"freezing": self._changes, **by_name("scheduler", program.schedulers)}
         self._times = Times(program.local)
         self._reads_a_clock = reads_a_clock
-        hooks = [vars(it).get(f"_optimizer_step_{when}_hooks") for it in self._layers for when in ("pre", "post")]
-        is_all_stock = all(map(is_stock, (*self._layers, *program.schedulers)))
-        self.runs_own_code = program.has_on_apply or any(hooks) or not is_all_stock
-        """Whether a step runs any that may change an optimizer's settings."""
         self._jobs_extras: dict[str, Any] | None = None
         self._arrange({name: it for name, it in program.extra_state.items() if hasattr(it, "state_dict")})
 

@@ -1,0 +1,124 @@
+"""Saving files as one decision of the job: one worker writes, another takes over if it is lost, and the rest wait."""
+
+import contextlib
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+
+from .drafts import Draft, Folder
+from .members import Members, call_site
+
+Write = Callable[[str], Sequence[str] | None]
+"""Writes new files into the given folder. It may return the names of old ones that are then to be deleted."""
+
+_SILENCE_SECONDS = 10
+"""After the job, a worker takes a save over when nobody has been seen at work on it for this long, or up to twice."""
+_TOUCH_SECONDS = 1
+_POLL_SECONDS = 0.1
+_OF_WEIGHTS = ".safetensors", ".bin", ".pt", ".pth", ".ckpt"
+
+
+def _fill(draft: Draft, write: Write) -> Sequence[str]:
+    try:
+        return write(draft.contents) or []
+    except Exception:
+        # A draft that was taken away explains any error, and is never published.
+        if draft.touched() is not None:
+            raise
+        return []
+
+
+def save_in_job(members: Members, step: int, url: str, write: Write) -> None:
+    """Saves nothing if the job has gone past this step, since its members have then saved it."""
+    folder, name = Folder(url), call_site()
+
+    def write_draft() -> tuple[str, Sequence[str]]:
+        draft = Draft.create(folder, step)
+        drafts.callback(draft.remove)
+        return draft.name, _fill(draft, write)
+
+    def publish() -> bool:
+        draft = Draft(folder, written)
+        # The leader's answer came after the draft was made. So whoever saves a later step will see the draft.
+        is_published = not members.is_behind() and draft.publish(obsolete)
+        draft.remove()
+        return is_published
+
+    while members.has_newest_state():
+        with contextlib.ExitStack() as drafts:
+            written, obsolete = members.once(f"write {name}", write_draft)
+            if members.once(f"publish {written}", publish):
+                return
+
+
+class SavesAfterJob:
+    """The job is closed, so the workers can see each other only in the output folder. All have the same model."""
+
+    def __init__(self, step: int, ended: float, *, is_writer: bool) -> None:
+        """`ended` is when this worker had the job's last step, by `time.monotonic`."""
+        self._step = step
+        self._ended = ended
+        self._is_writer = is_writer
+        self._saved: dict[tuple[str, str | None], float | None] = {}
+        """When each file was written that has been saved so far."""
+
+    def save(self, url: str, last_file: str | None, write: Write) -> None:
+        """Returns once the files are in place, of which `last_file` is written last. `None` is any of weights."""
+        folder = Folder(url)
+        is_saved: Callable[[], bool] = (lambda: False) if self._is_writer else self._watch(folder, last_file)
+        while not is_saved():
+            if not self._is_writer and _await_another(folder, is_saved):
+                break
+            draft = Draft.create(folder, self._step)
+            with _showing_life(draft):
+                obsolete = _fill(draft, write)
+                if not is_saved() and draft.publish(obsolete):
+                    break
+        self._saved[folder.path, last_file] = _written(folder, last_file)
+
+    def _watch(self, folder: Folder, name: str | None) -> Callable[[], bool]:
+        """Tells whether the file is newer than the job's last step, and than its own last save."""
+        since = self._saved.get((folder.path, name))
+        while since is None:
+            now = folder.now(self._step)
+            since = now and now - (time.monotonic() - self._ended)
+        return lambda: (_written(folder, name) or 0) > since
+
+
+def _written(folder: Folder, name: str | None) -> float | None:
+    if name is not None:
+        return folder.modified(name)
+    names = (path.rpartition("/")[2] for path in folder.files.find(folder.path, maxdepth=1))
+    return max((folder.modified(it) or 0 for it in names if it.endswith(_OF_WEIGHTS)), default=None)
+
+
+def _await_another(folder: Folder, is_saved: Callable[[], bool]) -> bool:
+    """Returns `False` if nobody seems to be saving. The wait is random, so that not all take over at once."""
+    patience, seen, changed = _SILENCE_SECONDS * random.SystemRandom().uniform(1, 2), None, 0.0
+    # The script may go on to list or copy the folder, so the draft must be gone too.
+    while not is_saved() or folder.drafts():
+        if (marks := {draft.name: draft.touched() for draft in folder.drafts()}) != seen:
+            seen, changed = marks, time.monotonic()
+        if time.monotonic() - changed > patience:
+            return is_saved()
+        time.sleep(_POLL_SECONDS if folder.is_local else _TOUCH_SECONDS)
+    return True
+
+
+@contextlib.contextmanager
+def _showing_life(draft: Draft) -> Iterator[None]:
+    """Touches the draft meanwhile, and removes it afterwards."""
+
+    def touch() -> None:
+        while not has_ended.wait(_TOUCH_SECONDS):
+            draft.touch()
+
+    has_ended, thread = threading.Event(), threading.Thread(target=touch, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        has_ended.set()
+        thread.join()
+        draft.remove()

@@ -1,0 +1,237 @@
+"""Makes `ModelCheckpoint` take the same decisions on every worker, and again when a step's end is repeated.
+
+The callback's state after step N is saved only with step N+1. So each checkpoint has a *stamp*, by which a job that
+resumes after step N knows the files that it has written since, and the metrics that it chose them by.
+"""
+
+import contextlib
+import functools
+import itertools
+import json
+import os
+import pickletools
+import shutil
+import zipfile
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import torch
+from lightning.pytorch.callbacks import ModelCheckpoint
+
+from .._trainers.drafts import modified
+from .._trainers.hooks import replaced
+from .._trainers.members import call_site
+from .._trainers.run import Run
+
+STAMP = "instep"
+"""The first key of a checkpoint."""
+_UNSAVED = "_last_checkpoint_saved", "_last_global_step_saved", "_defer_save_until_validation"
+"""Attributes that decide what is saved, and are not in the `state_dict`."""
+Metrics = dict[str, tuple[float, str]]
+"""Each one's value and type."""
+
+
+def pack_metrics(metrics: dict[str, Any]) -> Metrics:
+    numbers = {name: it for name, it in metrics.items() if torch.is_tensor(it) and it.numel() == 1}
+    return {name: (it.item(), str(it.dtype).removeprefix("torch.")) for name, it in numbers.items()}
+
+
+def unpack_metrics(metrics: Metrics) -> dict[str, torch.Tensor]:
+    return {name: torch.tensor(value, dtype=getattr(torch, kind)) for name, (value, kind) in metrics.items()}
+
+
+def state_of(callback: Any) -> dict[str, Any]:
+    names = _UNSAVED if isinstance(callback, ModelCheckpoint) else ()
+    return dict(callback.state_dict() or {}) | {name: vars(callback)[name] for name in names if name in vars(callback)}
+
+
+def load_state(callback: Any, entries: dict[str, Any]) -> None:
+    state = dict(entries)
+    # A callback may make its attributes only when the training starts.
+    with contextlib.suppress(AttributeError, TypeError):
+        state = state_of(callback) | entries
+    if isinstance(callback, ModelCheckpoint):
+        unsaved = {name: state.pop(name) for name in _UNSAVED if name in state}
+        vars(callback).update(unsaved if state.get("dirpath") == callback.dirpath else {})
+    callback.load_state_dict(state)
+
+
+class _Stamp(NamedTuple):
+    job: int | None
+    step: int
+    decision: str
+    """The callback, and where it was called."""
+    metrics: Metrics
+    role: str = ""
+    """Whether that callback keeps the file as one of its "top" ones, or as its "last"."""
+
+    def is_by(self, callback: Any) -> bool:
+        return self.decision.startswith(f"{callback.state_key} ")
+
+
+def _role_of(path: str, callback: Any) -> str:
+    """A callback notes a path before it saves there."""
+    if path == callback.best_model_path or path in callback.best_k_models:
+        return "top"
+    return "last" if path == callback.last_model_path else ""
+
+
+def _read_start(files: Any, path: str) -> list[Any]:
+    """The first keys and values of a checkpoint. It runs none of the pickle, since the file may be anybody's."""
+    try:
+        with files.open(path, "rb") as file, zipfile.ZipFile(file) as archive:
+            (name,) = (it for it in archive.namelist() if it.endswith("/data.pkl"))
+            operations = itertools.islice(pickletools.genops(archive.open(name)), 16)
+            return [value for code, value, _ in operations if "UNICODE" in code.name or "INT" in code.name]
+    except (FileNotFoundError, IsADirectoryError, PermissionError, zipfile.BadZipFile, ValueError):
+        return []
+
+
+def _read_stamp(files: Any, path: str) -> _Stamp | None:
+    start = _read_start(files, path)
+    return _Stamp(*json.loads(start[1])) if start[:1] == [STAMP] else None
+
+
+def _read_step(files: Any, path: str) -> int:
+    step = dict(itertools.pairwise(_read_start(files, path))).get("global_step")
+    return step if isinstance(step, int) else 0
+
+
+def _paths(callback: Any) -> list[str]:
+    """Of all checkpoints in its folder."""
+    files, depth = callback._fs, 1 + 2 * (callback.filename or "").count("/")
+    files.invalidate_cache()
+    return [it for it in files.find(str(callback.dirpath), maxdepth=depth) if it.endswith(callback.FILE_EXTENSION)]
+
+
+class Checkpoints:
+    def __init__(self, trainer: Any, run: Run) -> None:
+        self._trainer = trainer
+        self._run = run
+        self._callbacks = [each for each in trainer.callbacks if isinstance(each, ModelCheckpoint)]
+        self._decision: tuple[str, Metrics] = "", {}
+        self._saved: set[str] = set()
+        """The paths that this worker has saved, or waited for, since the step's end began."""
+        self._deciding: Any = None
+        """The callback that has made `_decision`."""
+        self._is_repeated = False
+        self.inherited: set[str] = set()
+        """Files that may be those of the job that this one was forked from."""
+
+    @contextlib.contextmanager
+    def installed(self) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for callback in self._callbacks:
+                stock_name = callback._get_metric_interpolated_filepath_name
+                for name, value in (
+                    ("_monitor_candidates", functools.partial(self._agree, callback, callback._monitor_candidates)),
+                    ("file_exists", functools.partial(self._is_taken, callback, callback._enable_version_counter)),
+                    ("_enable_version_counter", True),
+                    ("_get_metric_interpolated_filepath_name", functools.partial(self._name, stock_name)),
+                    ("_remove_checkpoint", functools.partial(self._remove, callback, callback._remove_checkpoint)),
+                    ("_link_checkpoint", self._link),
+                ):
+                    stack.enter_context(replaced(callback, name, value))
+            yield
+
+    def begin_end_of_step(self, *, is_repeated: bool) -> None:
+        """`is_repeated` says that another process may have been through this step's end."""
+        self._decision, self._deciding, self._saved, self._is_repeated = ("", {}), None, set(), is_repeated
+
+    def repeat_saves(self) -> None:
+        """Repeats those that are no longer due, as by a clock or at an earlier end of the job. They deleted files."""
+        for callback in self._callbacks if self._is_repeated else ():
+            if callback._last_global_step_saved == self._trainer.global_step:
+                continue
+            stamps = {it.role: it for it in self._stamps(callback) if it.is_by(callback)}
+            if stamp := stamps.get("top") or stamps.get("last"):
+                self._decision, self._deciding = (stamp.decision, stamp.metrics), callback
+                if "top" in stamps:
+                    callback._save_topk_checkpoint(self._trainer, unpack_metrics(stamp.metrics))
+                callback._save_last_checkpoint(self._trainer, unpack_metrics(stamp.metrics))
+
+    def stamped(self, checkpoint: dict[str, Any], path: str) -> dict[str, Any]:
+        self._saved.add(path)
+        if self._run.is_fork and self._run.is_between_steps:
+            self.inherited.discard(path)
+        role = _role_of(path, self._deciding) if self._deciding else ""
+        stamp = {STAMP: json.dumps(_Stamp(self._run.members.job_id, self._run.job.applied, *self._decision, role))}
+        return stamp | checkpoint | stamp
+
+    def end(self) -> None:
+        """`on_train_end` may save a first last.ckpt, and comes too late for the workers to agree on its name."""
+        for callback in self._callbacks:
+            ModelCheckpoint.on_train_end(callback, self._trainer, self._trainer.lightning_module)
+
+    def has_saved_before(self, callback: Any) -> bool:
+        """Whether an earlier process has saved this step with this callback."""
+        members = self._run.members
+        return callback in self._callbacks and members.once("saved before", lambda: any(self._stamps(callback)))
+
+    def has_later(self) -> bool:
+        steps = (_read_step(callback._fs, path) for callback in self._callbacks for path in _paths(callback))
+        return any(step > self._run.job.applied for step in steps)
+
+    def _own_stamp(self, callback: Any, path: str) -> _Stamp | None:
+        stamp = _read_stamp(callback._fs, path)
+        return stamp if stamp and stamp[:2] == (self._run.members.job_id, self._run.job.applied) else None
+
+    def _stamps(self, callback: Any) -> Iterator[Any]:
+        """Of this step's files. They are the newest, unless the job has been down since it wrote them."""
+        paths = sorted(_paths(callback), key=lambda path: modified(callback._fs, path) or 0, reverse=True)
+        stamps = (self._own_stamp(callback, path) for path in paths)
+        return filter(None, stamps) if self._is_repeated else itertools.takewhile(bool, stamps)
+
+    def _agree(self, callback: Any, stock: Any, trainer: Any) -> dict[str, Any]:
+        """Every decision begins by reading the metrics. All workers take the writer's, and its callback's state."""
+        own, decision, job = stock(trainer), f"{callback.state_key} {call_site()}", self._run.job
+
+        def decide() -> tuple[str, dict[str, Any], Metrics]:
+            earlier = (stamp.metrics for stamp in self._stamps(callback) if stamp.decision == decision)
+            return job.worker, state_of(callback), pack_metrics(own) | next(earlier, {})
+
+        worker, state, metrics = self._run.members.broadcast(decision, decide)
+        if worker != job.worker:
+            callback.dirpath = state.get("dirpath", callback.dirpath)
+            load_state(callback, state)
+        self._decision, self._deciding = (decision, metrics), callback
+        return dict(own) | unpack_metrics(metrics)
+
+    def _name(self, stock: Any, metrics: dict[str, Any], trainer: Any, del_filepath: str | None = None) -> Any:
+        """Lightning writes over the file that it is about to delete."""
+        is_inherited = self._run.is_fork and del_filepath in self.inherited
+        return stock(metrics, trainer, None if is_inherited else del_filepath)
+
+    def _is_taken(self, callback: Any, counts_versions: bool, path: str, _: object) -> bool:
+        """A callback that counts no versions writes over any file, but in a fork only over the fork's own."""
+
+        def is_another_jobs() -> bool:
+            stamp = _read_stamp(callback._fs, path)
+            return stamp.job != self._run.members.job_id if stamp else bool(callback._fs.exists(path))
+
+        def look() -> bool:
+            stamp = None if path in self._saved else self._own_stamp(callback, path)
+            is_repeated = stamp is not None and (stamp.is_by(callback) or not stamp.role)
+            return not is_repeated and bool(callback._fs.exists(path))
+
+        if not counts_versions:
+            return self._run.is_fork and bool(self._run.members.once(f"exists {path}", is_another_jobs))
+        return bool(self._run.members.once(f"exists {path}", look))
+
+    def _remove(self, callback: Any, stock: Any, trainer: Any, path: str) -> None:
+        """Lightning keeps to its `dirpath` only on a local disk."""
+        is_inside = "://" not in path or path.startswith(os.path.join(callback.dirpath, ""))
+        if is_inside and path not in self.inherited:
+            stock(trainer, path)
+
+    def _link(self, _: object, path: str, link: str) -> None:
+        folder, name = os.path.split(link)
+
+        def write(draft: str) -> None:
+            try:
+                os.symlink(os.path.relpath(path, folder), os.path.join(draft, name))
+            except OSError:
+                shutil.copy(path, os.path.join(draft, name))
+
+        if os.path.abspath(path) != os.path.abspath(link):
+            self._run.save(folder, write)

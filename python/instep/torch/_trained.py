@@ -1,0 +1,99 @@
+"""A model with its optimizers, as the job trains it in `apply`, and as a worker does in its local steps."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from torch.amp.grad_scaler import GradScaler
+from torch.nn.utils.prune import BasePruningMethod
+
+from .._errors import UsageError
+from .._local import Local
+from ._buffers import Buffers
+from ._guard import Guard
+from ._leftovers import Leftovers
+from ._modules import ModuleTree
+from ._optimizers import check_can_step, inner_optimizers, layers_of, optimized, parameters_of
+from ._stepping import Stepping, unscale_and_clip
+from ._trees import by_name
+from ._usage import Usage
+from ._wrappers import Wrapper, holds_in_skipped_steps, unwrapped
+
+_OTHER_PARAMETERS = (
+    "on_apply has changed which parameters an optimizer has, but only those that it had at join() get gradients. "
+    "A hook or a scheduler may also have done so\n"
+    "hint: give it all of them from the start, and freeze or thaw them with requires_grad_() in on_apply="
+)
+
+
+class Trained:
+    guard: Guard
+    _wrappers: dict[str, Wrapper]
+
+    def __init__(
+        self, model: torch.nn.Module, stepping: Stepping, local: Local, *, has_local_steps: bool = False
+    ) -> None:
+        self.model = model
+        self.optimizers = list(map(unwrapped, stepping.optimizers))
+        self._schedulers = list(map(unwrapped, stepping.schedulers))
+        self.holds_schedule = {holds_in_skipped_steps(each, stepping.scaler) for each in stepping.schedulers} == {True}
+        self._layers = layers_of(self.optimizers)
+        self._innermost = [layer for layer in self._layers if not inner_optimizers(layer)]
+        check_can_step(self._layers, self._schedulers, stepping.scaler)
+        self.parameters = optimized(model, self.optimizers)
+        self.stepped = self._read_stepped()
+        """For each optimizer, the identities of its parameters."""
+        self.scaler = stepping.scaler
+        self._clip_grad_norm = stepping.clip_grad_norm
+        self.grad_norm: float | None = None
+        self.skipped = False
+        self._device = next(iter(self.parameters.values())).device
+        if self.scaler is not None:
+            # A scaler sets itself up on first use, and a joiner replays steps before it has computed any.
+            self.scaler.scale(torch.zeros((), device=self._device))
+        self._tree = ModuleTree(model)
+        self._pruned = [module for module in model.modules() if _pruning_hooks(module)]
+        self.buffers = Buffers(self._tree)
+        self.usage = Usage(len(self.parameters))
+        self.leftovers = Leftovers(self._tree, local, has_local_steps=has_local_steps)
+
+    def _wrap(self, stepping: Stepping) -> None:
+        """This changes the optimizers until `close`, so it comes after all that may refuse the program."""
+        self._wrappers = by_name("optimizer", list(map(Wrapper, stepping.optimizers)))
+
+    def close(self) -> None:
+        self.leftovers.close()
+        for wrapper in self._wrappers.values():
+            wrapper.close()
+
+    def has_trained(self) -> bool:
+        """Whether any step of the job has had a gradient."""
+        return self.usage.has_trained()
+
+    def _unscale_and_clip(self, gradients: list[torch.Tensor], *, is_finite: bool) -> GradScaler | None:
+        """Also decides whether the step is skipped. Returns the scaler if it must be updated."""
+        scaler = self.scaler if gradients else None
+        self.skipped, self.grad_norm = unscale_and_clip(
+            gradients, self.optimizers, scaler, self._clip_grad_norm, is_finite=is_finite
+        )
+        return scaler
+
+    def _check_has_same_parameters(self) -> None:
+        if self._read_stepped() != self.stepped:
+            raise UsageError(_OTHER_PARAMETERS)
+
+    def _read_stepped(self) -> list[set[int]]:
+        return [set(map(id, parameters_of(optimizer))) for optimizer in self.optimizers]
+
+    def _masked_names(self) -> Iterator[str]:
+        return (hook._tensor_name for module in self._pruned for hook in _pruning_hooks(module))
+
+    def _mask_weights(self) -> None:
+        """Pruning ranks the masked weight that the last forward pass has left, and a replay runs none."""
+        for module in self._pruned:
+            for hook in _pruning_hooks(module):
+                hook(module, ())
+
+
+def _pruning_hooks(module: torch.nn.Module) -> list[Any]:
+    return [hook for hook in module._forward_pre_hooks.values() if isinstance(hook, BasePruningMethod)]

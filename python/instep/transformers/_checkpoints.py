@@ -1,0 +1,159 @@
+"""The Trainer's checkpoints, which the stock methods write and rotate in a draft of the output folder."""
+
+import contextlib
+import itertools
+import json
+import math
+import os
+import re
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from transformers.trainer import TRAINER_STATE_NAME
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
+
+from .._trainers.hooks import replaced
+from .._trainers.run import Run
+
+_OF_BEST = "best_metric", "best_global_step", "best_model_checkpoint"
+_WEIGHTS = re.compile(r"(model|pytorch_model)(?:-\d{5}-of-\d{5})?\.(safetensors|bin)(?:\.index\.json)?")
+
+
+def _checkpoint_in(folder: str, step: int) -> str:
+    return os.path.join(folder, f"{PREFIX_CHECKPOINT_DIR}-{step}")
+
+
+def saved_steps(folder: str) -> set[int]:
+    ends = (it.name.partition("-")[2] for it in Path(folder).glob(f"{PREFIX_CHECKPOINT_DIR}-*"))
+    return {int(end) for end in ends if end.isdecimal()}
+
+
+def _losses(history: list[Any]) -> dict[int, float]:
+    """The first that was logged for each step."""
+    pairs = ((entry.get("step"), entry.get("loss")) for entry in reversed(history))
+    return {step: loss for step, loss in pairs if isinstance(loss, float) and math.isfinite(loss)}
+
+
+def has_continuation(folder: str, step: int, history: list[Any]) -> bool:
+    """Whether there is a checkpoint after this step, other than those whose state shows another experiment."""
+    losses = _losses(history)
+
+    def may_continue(later: int) -> bool:
+        try:
+            saved = json.loads(Path(_checkpoint_in(folder, later), TRAINER_STATE_NAME).read_text())
+            theirs = _losses(saved["log_history"])
+            return saved["global_step"] > step and all(theirs.get(at, loss) == loss for at, loss in losses.items())
+        except (OSError, ValueError, KeyError):
+            return True
+
+    return any(may_continue(each) for each in saved_steps(folder) if each > step)
+
+
+def _time_of_saving(checkpoint: Path) -> float | None:
+    """By the Trainer's own files, since a callback may touch the folder later."""
+    files = (it for it in checkpoint.glob("*") if it.name == TRAINER_STATE_NAME or _WEIGHTS.fullmatch(it.name))
+    return max((it.lstat().st_mtime for it in files), default=None)
+
+
+def _times_of_checkpoints(folder: str, step: int) -> dict[Path, float]:
+    """Of all but this step's.
+
+    A paused writer's callback may make a deleted one's folder again. So a folder without the Trainer's files counts as
+    older than those of the steps between it and this one.
+    """
+    olds = {it for it in Path(folder).glob(f"{PREFIX_CHECKPOINT_DIR}-*") if it.is_dir()}
+    saved = {it: _time_of_saving(it) for it in olds - {Path(_checkpoint_in(folder, step))}}
+    times = {it: it.stat().st_mtime if time is None else time for it, time in saved.items()}
+    earlier = (Path(_checkpoint_in(folder, it)) for it in sorted(saved_steps(folder), reverse=True) if it < step)
+    for newer, older in itertools.pairwise(it for it in earlier if it in saved):
+        if saved[older] is None:
+            times[older] = min(times[older], times[newer] - 0.001)
+    return times
+
+
+def subfolder_of_fork(run: Run, folder: str, old_jobs_folder: str | None) -> str:
+    """The Trainer overwrites and rotates every checkpoint in a folder, so a fork shares none with another job.
+
+    A fork that was restarted before its first step may have saved the present one. The Hub is sent no `_*`.
+    """
+    is_shared = os.path.abspath(folder) == old_jobs_folder or saved_steps(folder) - {run.job.applied}
+    return f"_fork-{run.members.job_id or 0:x}" if is_shared else ""
+
+
+def stale_weights(new: str | Path, old: str | Path) -> list[str]:
+    """The files in the folder `old` that the weights in `new` replace under other names, as they have other shards."""
+    names = {it.name for it in Path(new).glob("*")}
+    kinds = {match.groups() for match in map(_WEIGHTS.fullmatch, names) if match}
+    matches = (_WEIGHTS.fullmatch(it.name) for it in Path(old).glob("*") if it.name not in names)
+    return [match.string for match in matches if match and match.groups() in kinds]
+
+
+@contextlib.contextmanager
+def with_model_card(draft: str, folder: str) -> Iterator[None]:
+    """PEFT updates the README.md that it finds, and otherwise writes an empty form, which would replace it."""
+    old, new = Path(folder, "README.md"), Path(draft, "README.md")
+    text = old.read_bytes() if old.is_file() and not new.exists() else None
+    if text is not None:
+        new.write_bytes(text)
+    yield
+    if text is not None and new.is_file() and new.read_bytes() == text:
+        new.unlink()
+
+
+def save_checkpoint(trainer: Any, run: Run, save_stock: Callable[[], None]) -> None:
+    folder, state = os.fspath(trainer._get_output_dir(None)), trainer.state
+
+    def write(draft: str) -> list[str]:
+        """An empty folder stands for each old checkpoint, so the stock rotation shows which are to go."""
+        new, best = Path(_checkpoint_in(draft, state.global_step)), state.best_model_checkpoint
+        olds = _times_of_checkpoints(folder, state.global_step)
+        for old, time in olds.items():
+            Path(draft, old.name).mkdir()
+            os.utime(Path(draft, old.name), (0, time))
+        is_here = best and Path(best).parent == Path(folder)
+        with (
+            trainer._as_writer(),
+            replaced(state, "best_model_checkpoint", os.path.join(draft, Path(best).name) if is_here else best),
+            replaced(trainer, "_get_output_dir", lambda *_, **__: draft),
+            replaced(trainer, "_push_from_checkpoint", lambda _: None),
+        ):
+            save_stock()
+        is_best = state.best_global_step == state.global_step
+        with replaced(state, "best_model_checkpoint", os.path.join(folder, new.name) if is_best else find_best()):
+            state.save_to_json(str(new / TRAINER_STATE_NAME))
+        kept = [old for old in olds if Path(draft, old.name).exists()]
+        for old in kept:
+            Path(draft, old.name).rmdir()
+        stale = [f"{new.name}/{name}" for name in stale_weights(new, Path(folder, new.name))]
+        return stale + [old.name for old in olds if old not in kept]
+
+    def find_best() -> str | None:
+        best = _checkpoint_in(folder, state.best_global_step)
+        return best if state.best_global_step and os.path.exists(best) else state.best_model_checkpoint
+
+    run.save(folder, write)
+    state.best_model_checkpoint = run.members.once("best checkpoint", find_best)
+    if trainer.args.push_to_hub and not run.members.is_behind():
+        trainer._push_from_checkpoint(_checkpoint_in(folder, state.global_step))
+
+
+def recall_best(trainer: Any) -> bool:
+    """Returns whether an earlier process has saved this step as the best.
+
+    That verdict stands, even if the evaluation is not repeated or gives another result, since files were deleted by it.
+    """
+    state = trainer.state
+    file = Path(_checkpoint_in(trainer._get_output_dir(None), state.global_step), TRAINER_STATE_NAME)
+    try:
+        saved = json.loads(file.read_text())
+    except (OSError, ValueError):
+        return False
+    # An earlier experiment may have left a checkpoint of the same step.
+    has_deleted = state.best_model_checkpoint and not os.path.isdir(state.best_model_checkpoint)
+    earlier = [entry for entry in state.log_history if entry.get("step", 0) < state.global_step]
+    has_same_logs = earlier and saved["log_history"][: len(earlier)] == earlier
+    if saved.get("best_global_step") != state.global_step or not (has_deleted or has_same_logs):
+        return False
+    vars(state).update({name: saved[name] for name in _OF_BEST})
+    return True
