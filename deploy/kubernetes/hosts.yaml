@@ -6,9 +6,10 @@ kind: Job
 metadata:
   name: instep-hosts
 spec:
-  # Without `completions`, no pod is replaced once one has exited with 0. So a preempted host must exit otherwise.
+  # Without `completions`, no pod is replaced once one has exited with 0. So a preempted or evicted host must exit otherwise.
   parallelism: 8
-  backoffLimit: 20
+  # Kubernetes counts failed pods over the whole life of a Job, so any limit would end a long one that is sound.
+  backoffLimit: 2147483647
   podFailurePolicy:
     rules:
       - action: FailJob  # The program is wrong, and a restart would hide that.
@@ -34,6 +35,7 @@ spec:
             - --workers=8
             - --dir=/var/lib/instep
             - --exit-code-on-notice=75
+            - --exit-code-on-eviction=75
             - --
             - python
             - train.py

@@ -6,7 +6,8 @@ groups:
     rules:
       - alert: InstepHasNoLeader
         expr: sum by (job) (instep_leader) != 1
-          or (max by (job) (last_over_time(instep_finished[1d])) == 0 unless on (job) instep_leader)
+          or (max by (job) (last_over_time(instep_finished[1d])) == 0 unless on (job) instep_leader
+          unless max by (job) (last_over_time(instep_stopped[1d])) == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -20,7 +21,7 @@ groups:
       - alert: InstepIsStalled
         expr: (max by (job) (instep_since_commit_seconds) > 300
           or max by (job) (max_over_time(instep_agreed_step[2m])) == max by (job) (max_over_time(instep_agreed_step[2m] offset 5m)))
-          and max by (job) (instep_finished) == 0
+          and max by (job) (instep_finished) == 0 unless max by (job) (instep_stopped) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -62,6 +63,7 @@ groups:
           summary: "Workers have submitted different tensors. `instep status` names them."
       - alert: InstepGoodputIsLow
         expr: max by (job) (avg_over_time(instep_goodput[15m])) < 0.5 and max by (job) (instep_finished) == 0
+          unless max by (job) (instep_stopped) == 1
         for: 15m
         labels: {severity: warning}
         annotations:

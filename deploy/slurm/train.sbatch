@@ -26,42 +26,97 @@ coordinator=${INSTEP_SLURM_HOST:-$(hostname)}:$((20000 + SLURM_JOB_ID % 10000))
 scratch_of_job=${TMPDIR:-/tmp}/instep-$SLURM_JOB_ID
 scratch=$scratch_of_job/${SLURM_RESTART_COUNT:-0}
 preempted=75
+notice_mark=$run/notice-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+stop_mark=$run/stopped-$SLURM_JOB_ID
+
+# A new coordinator would lift the stop.
+if [[ -e $stop_mark ]] && ((${SLURM_RESTART_COUNT:-0} > 0)); then
+    rm "$stop_mark"
+    echo "the job was stopped before Slurm requeued it. Submit it again to go on" >&2
+    exit 0
+fi
 
 mkdir -p "$run"
 [[ -s $run/token ]] || (umask 077 && head -c 32 /dev/urandom | base64 >"$run/token")
 
+# Whether this field of the job's status is true.
+job_is() {
+    [[ $(timeout 10 instep status --json --join "$coordinator" --token-file "$run/token" 2>/dev/null) =~ \"$1\":\ ?true ]]
+}
+
+# Slurm doesn't requeue a job that reaches its time limit. So if a host outlasts the warning, this does, shortly before.
+timer_pid=
+# shellcheck disable=SC2329  # A trap calls it.
+start_timer() {
+    {
+        sleep 90 &>/dev/null
+        job_is stopped || scontrol requeue "$SLURM_JOB_ID"
+    } &
+    timer_pid=$!
+}
+stop_timer() {
+    [[ -z $timer_pid ]] || kill "$timer_pid" 2>/dev/null || true
+}
 # Slurm kills the coordinator when this script ends, so the script must outlast the hosts' notice.
-trap 'is_ended_by_slurm=1' TERM
+trap 'is_ended_by_slurm=1; stop_timer' TERM
 # The warning of the time limit comes only to this script, which passes it on as the hosts' notice.
-trap 'is_out_of_time=1; scancel --signal=USR1 "$SLURM_JOB_ID" || true' USR1
+trap 'is_out_of_time=1; stop_timer; start_timer; scancel --signal=USR1 "$SLURM_JOB_ID" || true' USR1
 instep coordinator --listen "$coordinator" --dir "$scratch/coordinator" --store "$store" --token-file "$run/token" &
 coordinator_pid=$!
 stop_coordinator() {
-    trap - EXIT
+    trap stop_timer EXIT
     kill $coordinator_pid 2>/dev/null || true
-    wait
+    wait $coordinator_pid || true
 }
-trap stop_coordinator EXIT
+trap 'stop_timer; stop_coordinator' EXIT
 instep init --if-missing --join "$coordinator" --token-file "$run/token"
 
-# shellcheck disable=SC2016  # Each node expands its own name.
+# Slurm may requeue the job at any moment, and ends the coordinator then. So a stop is noted beforehand.
+{
+    while sleep 2 && kill -0 $coordinator_pid; do
+        job_is stopped && exec touch "$stop_mark"
+    done
+} &>/dev/null &
+watcher_pid=$!
+
+# One host that was killed hides the others' codes from srun, so each leaves a mark if it has left on a notice.
+# shellcheck disable=SC2016  # Each node expands this.
+task='
+dies_with_task="setpriv --pdeathsig KILL"
+$dies_with_task true 2>/dev/null || dies_with_task=
+$dies_with_task instep run --name "$SLURMD_NODENAME" --dir "$1/$SLURMD_NODENAME" --exit-code-on-notice "$2" "${@:4}" &
+host=$!
+trap "kill -TERM $host" HUP TERM USR1 USR2
+while kill -0 $host 2>/dev/null; do wait $host; done
+wait $host
+code=$?
+((code != $2)) || touch "$3"
+exit $code'
 srun --no-kill --kill-on-bad-exit=0 --wait=0 \
-    sh -c 'exec instep run --name "$SLURMD_NODENAME" --dir "$0/$SLURMD_NODENAME" "$@"' "$scratch" \
-    --join "$coordinator" --token-file "$run/token" --workers "$workers" --exit-code-on-notice $preempted \
-    -- "$@" &
+    bash -c "$task" instep-host "$scratch" $preempted "$notice_mark" \
+    --join "$coordinator" --token-file "$run/token" --workers "$workers" -- "$@" &
 srun_pid=$!
 # A signal ends a `wait` early.
 while kill -0 $srun_pid 2>/dev/null; do wait $srun_pid || true; done
 wait $srun_pid && code=0 || code=$?
 
-# srun gives the highest of the hosts' codes, so a node that was lost earlier hides the others' notice.
-if [[ -n ${is_out_of_time:-} ]] && ((code > preempted)); then
+if [[ -e $notice_mark ]] || ((${is_out_of_time:-0} && code > preempted)); then
+    rm -f "$notice_mark"
     code=$preempted
 fi
 
+# A host that left on a notice earlier hides that the others were stopped, and a requeue would lift the stop.
+if ((code == preempted)) && job_is stopped; then
+    code=0
+fi
+
+((code == preempted)) || stop_timer
+kill $watcher_pid 2>/dev/null || true
+wait $watcher_pid || true
+[[ -n ${is_ended_by_slurm:-} ]] || rm -f "$stop_mark"
+
 # The disks could repair an incomplete store, so they are kept unless it is whole. Slurm starts no step after SIGTERM.
-status=$(instep status --json --join "$coordinator" --token-file "$run/token") || true
-if [[ $status =~ \"stored\":\ ?true && -z ${is_ended_by_slurm:-} ]]; then
+if [[ -z ${is_ended_by_slurm:-} ]] && job_is stored; then
     stop_coordinator
     timeout 30 srun --no-kill rm -rf "$scratch_of_job" || true
 fi
