@@ -2,7 +2,8 @@
 
     CHECKOUT/.venv/bin/python tests/data/make_released_jobs.py tests/data/format-4
 
-CHECKOUT is that version's source, after `make build tools s3-server .venv/test.installed`. Format 4 is of 759261fb.
+CHECKOUT is that version's source, after `make build tools s3-server .venv/test.installed`.
+Format 4 is of 759261fb, and format 5 of 2a8d7e20.
 Give names after the folder to make only those jobs. An archive of a released format is never made again.
 """
 
@@ -14,11 +15,12 @@ import urllib.request
 from pathlib import Path
 
 TESTS = Path(__file__).resolve().parents[1]
-# The released version is driven by its own harness.
-sys.path[:0] = [str(Path(sys.prefix).parent / "tests"), str(TESTS)]
-
+# The released version is driven by its own harness, and runs this checkout's programs.
+sys.path.insert(0, str(Path(sys.prefix).parent / "tests"))
 from harness import Cluster  # noqa: E402
-from released_jobs import COMMITTED, FINISHED, JOBS, STORE, WORKERS, Job, kill, start  # noqa: E402
+
+sys.path.insert(0, str(TESTS))
+from released_jobs import COMMITTED, FINISHED, JOBS, JOBS_OF_FORMAT_5, STORE, WORKERS, Job, kill, start  # noqa: E402
 
 
 def dump_etcd(url: str) -> list[dict]:
@@ -28,18 +30,18 @@ def dump_etcd(url: str) -> list[dict]:
         return [row for row in json.load(reply)["kvs"] if "lease" not in row]
 
 
-def save(cluster: Cluster, job: Job) -> None:
+def save(cluster: Cluster, job: Job, upgraded: bool) -> None:
     etcd = cluster.etcd(1) if job.has_etcd else None
     if job.has_store:
         cluster.s3()
-    start(cluster, job, etcd, init=True, until=FINISHED, upgraded=False)
+    start(cluster, job, etcd, init=True, until=FINISHED, upgraded=upgraded)
     cluster.finish()
     assert [result.state == result.plain for result in cluster.events("result")] == [True] * WORKERS
-    start(cluster, job, etcd, until=COMMITTED, hang=True, upgraded=False)
+    start(cluster, job, etcd, until=COMMITTED, hang=True, upgraded=upgraded)
     cluster.wait_events("saved", WORKERS)
     kill(cluster)
     source = ["--store", STORE] if job.has_store else ["--dir", cluster.dir / "host-0"]
-    export = cluster.command("export", *source, "--out", cluster.dir / "model.safetensors")
+    export = cluster.command("export", *source, "--out", cluster.dir / "state.safetensors")
     assert "only as a log" in export.stderr, f"the job has no log to replay: {export.stdout}{export.stderr}"
     # These hold only noise, and a leader replaces them.
     for filler in cluster.dir.glob("s3/bucket/job/reserve/*"):
@@ -49,10 +51,12 @@ def save(cluster: Cluster, job: Job) -> None:
 
 
 def main(folder: str, *names: str) -> None:
-    for name in names or JOBS:
+    is_format_4 = Path(folder).name == "format-4"
+    jobs = JOBS if is_format_4 else JOBS_OF_FORMAT_5
+    for name in names or jobs:
         with tempfile.TemporaryDirectory() as scratch, Cluster(Path(scratch)) as cluster:
             try:
-                save(cluster, JOBS[name])
+                save(cluster, jobs[name], upgraded=not is_format_4)
             except AssertionError:
                 print(*(text for section in cluster.logs() for text in section), sep="\n")
                 raise
