@@ -21,9 +21,21 @@ def cluster(tmp_path):
         yield started
 
 
+def fail_a_skip_in_ci(report):
+    """CI has every tool and privilege, so a skip there is a test that has stopped running."""
+    if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
+        report.outcome, report.longrepr = "failed", f"no test may be skipped in CI: {report.longrepr}"
+    return report
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report():
+    return fail_a_skip_in_ci((yield))
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
-    report = yield
+    report = fail_a_skip_in_ci((yield))
     if report.failed and (cluster := getattr(item, "funcargs", {}).get("cluster")):
         report.sections.extend(cluster.logs())
     return report

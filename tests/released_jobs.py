@@ -1,4 +1,4 @@
-"""The jobs in `data/format-4`, and their programs. `data/make_released_jobs.py` runs these on the released version.
+"""The jobs in `data/format-*`, and their programs. `data/make_released_jobs.py` runs these on the released version.
 
 The saved hashes depend on every line here that touches a state. So a program may change only under `if upgraded`, and
 only as the changelog tells users to change theirs.
@@ -135,6 +135,24 @@ def changed_constants(until: int, hang: bool = False, upgraded: bool = True) -> 
     log("result", state=digest(state["w"]), plain=digest(plain["w"]))
 
 
+def spoilt(until: int, hang: bool = False, upgraded: bool = True) -> None:
+    """Its log has a step that 2a8d7e20 undid, and two that it left in the state although they were not finite."""
+    odd = {10: [-np.inf, 1, 1, 1], 11: [1, np.nan, 1, 1], 12: [1, 1, np.nan, 1]}
+    state = {"w": np.zeros(4)}
+
+    def apply(update):
+        state["w"] -= update["grad/w" if "grad/w" in update else "w"]
+
+    def compute(step):
+        step.submit("grad/w" if step.number == 12 else "w", np.array(odd.get(step.number, np.ones(4))))
+        if step.number == 12:
+            step.submit("accuracy by class", np.full(2, np.nan))
+
+    train(instep.join(state, apply, global_batch=BATCH), compute, until, hang)
+    plain = [np.inf, 1.0 - until, np.nan, 1.0 - until] if until > FINISHED else [-float(until)] * 4
+    log("result", state=str(state["w"].tolist()), plain=str(plain))
+
+
 def adamw(until: int, hang: bool = False, upgraded: bool = True) -> None:
     from released_torch import run, stock
 
@@ -172,6 +190,7 @@ JOBS = {
     "torch-inferred": Job(inferred),
     "torch-timed": Job(timed),
 }
+JOBS_OF_FORMAT_5 = JOBS | {"spoilt": Job(spoilt)}
 
 
 def start(cluster, job: Job, etcd: str | None = None, init: bool = False, **args) -> None:

@@ -134,7 +134,6 @@ def test_the_last_address_of_a_deleted_name_does_not_lead_into_another_job(clust
     assert process.running and cluster.status()["job"] == status["job"] and not cluster.status()["hosts"]
 
 
-@pytest.mark.xfail(reason="see journal/bugs/newcomer-and-slow-lookups.md")
 def test_a_newcomer_whose_name_is_slow_to_look_up_costs_no_removal(cluster):
     cluster.env["INSTEP_TOKEN"] = TOKEN
     env, coordinator = resolver(cluster, 5), cluster.coordinator(store=cluster.store())

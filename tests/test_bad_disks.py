@@ -10,6 +10,7 @@ import time
 import pytest
 
 from chronicle import kill, newest_receipt, restart, start, step_on, stop_and_check, train
+from harness import wait_until
 from harness.obstacles import frozen_thread
 from scenario import assert_waits_for, give_up_hosts
 
@@ -295,6 +296,12 @@ def test_accept_data_loss_gives_up_nothing_that_can_be_rebuilt(cluster):
     stop_and_check(cluster)
 
 
+def preloading(cluster, source: str) -> dict[str, str]:
+    library = cluster.dir / "preloaded.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source, text=True, check=True)
+    return {"LD_PRELOAD": str(library)}
+
+
 NO_LOCKS_ON_FILES = r"""
 #include <errno.h>
 #include <sys/stat.h>
@@ -312,10 +319,39 @@ int flock(int file, int operation) {
 
 @pytest.mark.skipif(shutil.which("cc") is None, reason="the share is a library that needs a C compiler")
 def test_a_host_on_a_share_without_a_lock_service_says_so_and_exits(cluster):
-    library = cluster.dir / "locks.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=NO_LOCKS_ON_FILES, text=True, check=True
-    )
     cluster.coordinator()
-    host = cluster.host(["true"], env={"LD_PRELOAD": str(library)})
+    host = cluster.host(["true"], env=preloading(cluster, NO_LOCKS_ON_FILES))
     assert host.wait() == 1 and "error: cannot lock" in host.output()
+
+
+FAILING_SYNCS = r"""
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int sync_unless_failing(long call, int file) {
+    if (access(getenv("FAILS_WHILE"), F_OK) != 0) return syscall(call, file);
+    errno = EIO;
+    return -1;
+}
+
+int fsync(int file) { return sync_unless_failing(SYS_fsync, file); }
+int fdatasync(int file) { return sync_unless_failing(SYS_fdatasync, file); }
+"""
+
+
+@pytest.mark.skipif(shutil.which("cc") is None, reason="the disk is a library that needs a C compiler")
+def test_a_host_that_starts_while_every_sync_fails_waits_for_its_disk(cluster):
+    start(cluster, 1, 1, ARGS)
+    kill(first := cluster.hosts.pop())
+    (failing := cluster.dir / "failing").touch()
+    env = preloading(cluster, FAILING_SYNCS) | {"FAILS_WHILE": str(failing)}
+    cluster.hosts.append(host := cluster.spawn("again", first.command, env))
+    wait_until(lambda: "Input/output error" in host.output(), "the disk's error")
+    before = cluster.wait_status(lambda status: not host.running or status["members"], "the host")["committed"]
+    time.sleep(2)
+    assert host.running and cluster.status()["committed"] == before
+    failing.unlink()
+    step_on(cluster)
+    stop_and_check(cluster)

@@ -31,6 +31,10 @@ def blackouts(cluster, times: int, seed: int, wipe=()) -> None:
         for process in everything:
             process.kill()
             time.sleep(draw.uniform(0, 0.02))
+        if len(everything) == 1 and cluster.events("offered") and not cluster.events("applied"):
+            # One machine that has taken no step begins anew, with the first state of its next run.
+            assert len({(it.step, it.digest) for it in cluster.events("offered")}) == 1
+            cluster.forget(lambda event: event.event == "offered" and event.step == 1)
         for process in wipe:
             shutil.rmtree(process.dir, ignore_errors=True)
         draw.shuffle(everything)

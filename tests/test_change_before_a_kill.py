@@ -25,7 +25,10 @@ def train():
     log("ended", sum=state["sum"])
 
 
-@pytest.mark.xfail(reason="only the process that was killed knew of the change")
+@pytest.mark.xfail(
+    reason="only the process that was killed knew of the change",
+    raises=pytest.RaisesExc(AssertionError, match=r"assert \[4\.0\] in"),
+)
 def test_a_change_just_before_a_kill_is_kept_or_refused(cluster):
     host = cluster.host(train)
     assert host.wait() != 0

@@ -323,3 +323,13 @@ def test_a_hidden_counter_stops_the_job_and_the_mended_program_goes_on(cluster):
     cluster.finish(mended)
     assert [event.total for event in cluster.events("left", outcome="finished")] == [5.0, 5.0]
     assert "resumes after" not in host.output() and mended.output().count("resumes after step 3,") == 2
+
+
+@pytest.mark.parametrize("name", [lambda: "CALLS", "calls".upper], ids=["quoted", "computed"])
+def test_a_counter_behind_globals_is_refused(name):
+    def apply(_):
+        globals()[name()] += 1
+
+    with pytest.raises(instep.UsageError, match="has changed `CALLS`"), instep.join({}, apply, batch=1) as job:
+        for step in job.steps(1):
+            step.commit()

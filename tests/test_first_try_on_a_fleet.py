@@ -207,7 +207,10 @@ def test_a_state_that_a_loop_without_steps_has_saved_needs_no_flag_after_a_faile
     assert sums(cluster) == [0, 30]
 
 
-@pytest.mark.xfail(reason="SIGTERM and SIGKILL look the same from a user as from a preemption")
+@pytest.mark.xfail(
+    reason="SIGTERM and SIGKILL look the same from a user as from a preemption",
+    raises=pytest.RaisesExc(AssertionError, match="assert 30 not in"),
+)
 @pytest.mark.parametrize("how", ["kill", "terminate"])
 def test_a_first_try_that_is_ended_like_a_preempted_one_is_not_trained_from(cluster, how):
     cluster.coordinator(store=cluster.store())

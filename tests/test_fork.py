@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 
 import numpy as np
@@ -13,6 +14,7 @@ import instep
 import instep.torch
 from chronicle import kill
 from harness import INSTEP, log, wait_until
+from harness.store_proxy import StoreProxy
 
 BATCH = 6
 
@@ -181,6 +183,40 @@ def test_no_new_job_begins_where_a_fork_was_killed_before_its_first_slice(cluste
     assert cluster.events("ended")[-1].w == weights_after([*range(12), *range(20, 32)])
 
 
+@pytest.mark.parametrize("has_store", [False, True])
+def test_a_jobs_store_is_refused_as_a_directory_and_its_directory_as_a_store(cluster, has_store):
+    old = old_job(cluster, has_store)
+    folder = cluster.dir / "store" if has_store else old
+    before, place = files_in(folder), ["--dir", folder] if has_store else ["--store", folder.as_uri()]
+    assert "holds another job" in fail(cluster, "fork", "--from", old, "--step", 10, *place)
+    assert files_in(folder) == before
+
+
+def test_export_warns_of_a_later_snapshot_whose_records_are_lost(cluster):
+    options = {"store": cluster.store(), "dir": cluster.dir / "job", "save": "snapshots"}
+    store, backup = cluster.dir / "store", cluster.dir / "backup"
+    export = ["export", "--store", options["store"], "--out", cluster.dir / "out"]
+    cluster.finish(cluster.host(train, 1, {"until": 20}, **options))
+    shutil.copytree(store, backup)
+    cluster.finish(cluster.host(train, 1, {"until": 70}, **options))
+    assert "warning" not in succeed(cluster, *export)
+    shutil.rmtree(store / "records")
+    shutil.copytree(backup, store, dirs_exist_ok=True)
+    assert "warning: the store has data of step 70" in succeed(cluster, *export)
+
+
+def test_a_backup_that_was_run_does_not_pass_for_the_newest_state(cluster):
+    job, backup = old_job(cluster), cluster.dir / "backup"
+    shutil.copytree(job, backup)
+    cluster.finish(cluster.host(train, 1, {"until": 30}, dir=job))
+    for _ in range(2):
+        cluster.finish(cluster.host(train, 1, {"until": 17}, dir=backup))
+    both = "--dir", job, "--dir", backup
+    assert exported(cluster, *both)[0] == 30
+    cluster.finish(cluster.host(train, 1, {"until": 25}, dir=backup))
+    assert "two histories" in fail(cluster, "export", *both, "--out", cluster.dir / "out")
+
+
 def test_a_url_is_not_taken_for_a_folder(cluster):
     url = (cluster.dir / "new").as_uri()
     for command in ["fork", "--from", cluster.dir, "--step", 1, "--dir"], ["export", "--dir", cluster.dir, "--out"]:
@@ -222,6 +258,17 @@ def test_a_pytorch_fork_is_exact_and_can_adopt_a_lower_rate(cluster):
     first, same, lower = cluster.events("ended")
     assert same.weights == first.weights != lower.weights
     assert (lower.lr, lower.count) == (0.01, 12)
+
+
+@pytest.mark.parametrize("method", ["GET", "PUT"])
+def test_a_fork_waits_for_a_store_that_is_slow_to_answer(cluster, method):
+    old = cluster.s3()
+    cluster.finish(cluster.host(train, args={"until": 2}, store=old))
+    with StoreProxy(cluster) as proxy:
+        proxy.fault = lambda asked, path: time.sleep(12 * (asked == method and "/data/" in path))
+        succeed(cluster, "fork", "--from", old, "--step", 2, "--store", "s3://bucket/new")
+        proxy.fault = lambda *_: None
+        assert exported(cluster, "--store", "s3://bucket/new")[2] == weights_after(range(2 * BATCH))
 
 
 def test_a_job_is_forked_within_a_bucket(cluster):

@@ -136,7 +136,10 @@ def test_the_last_snapshot_is_saved_if_most_members_hang(cluster):
     assert cluster.status()["snapshot"] == LAST
 
 
-@pytest.mark.xfail(reason="see journal/bugs/member-that-hangs-at-the-end.md")
+@pytest.mark.xfail(
+    reason="see journal/bugs/member-that-hangs-at-the-end.md",
+    raises=pytest.RaisesExc(AssertionError, match="assert 0 == 10"),
+)
 def test_also_if_the_others_leave_by_a_break(cluster):
     cluster.coordinator(store=cluster.store(), min_workers=3)
     first, *_ = [cluster.host(hang_in_the_last_apply_on_two_hosts, 1, {"breaks": True}) for _ in range(3)]

@@ -129,7 +129,10 @@ def test_the_directory_of_a_host_that_has_missed_the_end_does_not_export_an_olde
     assert export.returncode == 1 and "has ended at step 40" in export.stderr, export.stderr
 
 
-@pytest.mark.xfail(reason="a host with an empty disk can't be told from the first host of another run")
+@pytest.mark.xfail(
+    reason="a host with an empty disk can't be told from the first host of another run",
+    raises=pytest.RaisesExc(AssertionError, match="assert 1 == 0"),
+)
 def test_a_new_host_that_comes_after_an_early_stop_ends(cluster):
     args = {"loops": [None], "stop_at": 40, "timeout": 14}
     start_and_lose_one(cluster, args, lambda host: host.kill())
@@ -164,7 +167,10 @@ def test_a_leader_without_a_quorum_tells_a_late_host_of_an_early_stop(cluster, f
     assert outcomes(cluster, late) == ["stopped"]
 
 
-@pytest.mark.xfail(reason="it can't be told from the first host of another run, which waits for the others")
+@pytest.mark.xfail(
+    reason="it can't be told from the first host of another run, which waits for the others",
+    raises=pytest.RaisesExc(AssertionError, match="assert 1 == 0"),
+)
 def test_one_of_the_last_hosts_ends_if_it_comes_back_alone_to_a_leader_without_a_quorum(cluster):
     cluster.flag("go")
     cluster.run(count, hosts=4, workers=1, args={"loops": [5], "timeout": 14})

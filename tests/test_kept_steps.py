@@ -1,4 +1,4 @@
-"""Kept steps that later steps have overtaken, and kept steps that a move can't take along."""
+"""Kept steps that are slow to save, and kept steps that a move can't take along."""
 
 import shutil
 
@@ -8,7 +8,7 @@ from harness.store_proxy import StoreProxy
 from test_fork import BATCH, exported, train, weights_after
 
 
-def test_steps_go_on_while_a_kept_step_is_unsaved_and_it_outlasts_its_leader_and_a_host(cluster):
+def test_steps_wait_while_a_kept_step_is_unsaved_and_it_outlasts_its_leader_and_a_host(cluster):
     url = cluster.s3()
     with StoreProxy(cluster) as proxy:
         # Only the slices of a snapshot are so large.
@@ -18,8 +18,8 @@ def test_steps_go_on_while_a_kept_step_is_unsaved_and_it_outlasts_its_leader_and
         proxy.fault = lambda method, path: (503, "SlowDown") if method == "PUT" and is_slice_of_step_50(path) else None
         coordinator = cluster.coordinator(store=url, keep_every=50, patience=30, min_workers=3)
         hosts = [cluster.host(train, args={"compute_s": 0.02, "ballast": 4 << 20}) for _ in range(4)]
-        status = cluster.wait_status(lambda status: status["agreed"] > 55, "steps after the kept one")
-        assert status["committed"] <= 50 and status["kept"] == []
+        status = cluster.wait_status(lambda status: "step 50" in (status["waiting_for"] or ""), "the wait for it")
+        assert status["agreed"] == 50 and status["kept"] == []
         kill(coordinator, hosts[0])
         proxy.fault = lambda *_: None
         restart(coordinator)

@@ -289,7 +289,10 @@ def hang_or_work(place):
         work()
 
 
-@pytest.mark.xfail(reason="the same programs must be spared while they work, and nothing tells that from a hang")
+@pytest.mark.xfail(
+    reason="the same programs must be spared while they work, and nothing tells that from a hang",
+    raises=pytest.RaisesExc(AssertionError, match="waited 15 s for the hosts to exit"),
+)
 def test_a_worker_that_hangs_outside_a_step_does_not_outlive_the_job(cluster):
     cluster.coordinator(min_workers=2, store=cluster.store())
     hosts = [cluster.host(hang_or_work, 1, {"place": it}) for it in ("before join", "aside", "after the loop")]

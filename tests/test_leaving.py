@@ -50,7 +50,8 @@ def test_when_all_are_given_notice_the_job_is_saved_but_not_finished(cluster):
     start(cluster, **PATIENT)
     for host in cluster.hosts:
         host.terminate()
-    cluster.finish()
+    codes = [host.wait() for host in cluster.hosts]
+    assert codes == [int("keep this disk (" in host.output()) for host in cluster.hosts] and 1 in codes
     status = cluster.status()
     assert (status["snapshot"], status["finished"]) == (newest_receipt(cluster), False)
     assert_never_aborted(cluster)

@@ -71,14 +71,7 @@ def drift_as_the_others_die(workers, survivors):
             has_drifted |= drifts
 
 
-@pytest.mark.parametrize(
-    ("workers", "survivors"),
-    [
-        (6, 1),
-        (6, 2),
-        pytest.param(8, 1, marks=pytest.mark.xfail(reason="see journal/bugs/drift-taken-for-a-change.md")),
-    ],
-)
+@pytest.mark.parametrize(("workers", "survivors"), [(6, 1), (6, 2), (8, 1)])
 def test_survivors_with_a_large_state_that_has_drifted_load_it_again(cluster, workers, survivors):
     args = {"workers": workers, "survivors": survivors}
     host = cluster.host(drift_as_the_others_die, workers, args, dir=cluster.dir / "job", patience=60)

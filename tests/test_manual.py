@@ -55,7 +55,7 @@ class Operator:
 
 
 def test_a_fleet_is_set_up_watched_repaired_and_stopped_as_the_manual_says(cluster):
-    token, etcd, coordinator, init = samples("fleet.md", "sh")
+    token, certificates, etcd, coordinator, init = samples("fleet.md", "sh")
     status, export, timeline = samples("operations.md", "sh")
     replace_member, move, recover = samples("recovery.md", "sh")
     (unit,) = samples("fleet.md", "ini")
@@ -64,7 +64,7 @@ def test_a_fleet_is_set_up_watched_repaired_and_stopped_as_the_manual_says(clust
     cluster.s3()
     operator = Operator(cluster)
 
-    operator.run(token)
+    operator.run(token + certificates)
     members = [operator.start("etcd", "exec " + etcd, machine) for machine in (1, 2, 3)]
     for machine in (1, 2, 3):
         operator.start("coordinator", "exec " + coordinator, machine)
@@ -77,6 +77,12 @@ def test_a_fleet_is_set_up_watched_repaired_and_stopped_as_the_manual_says(clust
     wait_until(lambda: "the store has every committed step" in operator.run(status), "the store to be listed")
     operator.run(export + timeline)
     assert all((cluster.dir / name).stat().st_size > 0 for name in ("state.safetensors", "timeline.json"))
+
+    for stranger in (
+        "--endpoints http://10.0.0.1:2379",
+        "--endpoints https://10.0.0.1:2379 --cacert /etc/instep/etcd-ca.crt",
+    ):
+        assert operator.start("stranger", f"etcdctl {stranger} --command-timeout 2s put key value").wait() != 0
 
     members[2].kill()
     start_again = etcd.replace("state new", "state existing").rstrip()
@@ -149,10 +155,20 @@ def test_every_make_target_in_the_manual_exists():
     )
 
 
+def known_issues():
+    return re.findall(r"^- .*", (ROOT / "README.md").read_text().split("\n## Known issues\n")[1], re.MULTILINE)
+
+
 def test_every_known_bug_has_an_expected_failure_or_says_that_it_has_none():
-    sources = "".join(path.read_text() for path in [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("tests/test_*.py")])
-    expected = "".join(item for item in sources.split("\n\n") if re.search(r"#\[should_panic|mark\.xfail", item))
-    section = (ROOT / "docs/limitations.md").read_text().split("\n## ")[1]
-    assert section.startswith("Known bugs")
-    bugs = [bug for bug in re.findall(r"^- .*", section, re.MULTILINE) if "no test" not in bug]
-    assert [bug for bug in bugs if not any(file in expected for file in re.findall(r"bugs/[\w-]+\.md", bug))] == []
+    expected = ""
+    for path in [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("tests/test_*.py")]:
+        items = [item for item in path.read_text().split("\n\n") if re.search(r"#\[should_panic|mark\.xfail", item)]
+        expected += "".join(f"{path} {item}" for item in items)
+    bugs = [bug for bug in known_issues() if not re.search(r"no test|\(\d+\)", bug)]
+    named = {bug: re.findall(r"bugs/[\w-]+\.md|tests/[\w/]+\.(?:py|rs)", bug) for bug in bugs}
+    assert bugs and [bug for bug in bugs if not any(file in expected for file in named[bug])] == []
+
+
+def test_the_known_issues_name_exactly_the_scenarios_that_are_expected_to_fail():
+    listed = re.findall(r"^\d+", (ROOT / "tests/attacks/open_bugs.txt").read_text(), re.MULTILINE)
+    assert set(re.findall(r"\((\d+)\)", "".join(known_issues()))) == set(listed)

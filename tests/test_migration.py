@@ -1,6 +1,7 @@
 """A released job moves to format 5 only once a worker has replayed it, and the earlier release has stopped.
 
 The tests that run the earlier release itself need INSTEP_RELEASED, the path of a built checkout of 759261fb.
+INSTEP_LAST_RELEASE is the same for 2a8d7e20, which must refuse the fields that format 5 has got since.
 """
 
 import contextlib
@@ -24,10 +25,14 @@ MIGRATED, REFUSAL = "moves to a format that earlier releases can't read", "was s
 
 @pytest.fixture
 def earlier_release():
-    """A context in which the cluster starts the earlier release."""
-    if "INSTEP_RELEASED" not in os.environ:
-        pytest.skip("INSTEP_RELEASED is not set")
-    programs = Path(os.environ["INSTEP_RELEASED"], ".venv/bin")
+    return release_in("INSTEP_RELEASED")
+
+
+def release_in(variable: str):
+    """A context in which the cluster starts the release whose checkout this environment variable names."""
+    if variable not in os.environ:
+        pytest.skip(f"{variable} is not set")
+    programs = Path(os.environ[variable], ".venv/bin")
 
     @contextlib.contextmanager
     def context():
@@ -96,8 +101,9 @@ def test_the_earlier_release_goes_on_after_a_failed_replay(earlier_release, clus
 @pytest.mark.parametrize(
     "name, lost", [*((name, "") for name in WITHOUT_TORCH), ("store", "coordinator-0 host-0 host-1")]
 )
-def test_the_earlier_release_refuses_a_migrated_job_and_does_it_no_harm(earlier_release, cluster, name, lost):
-    etcd = unpack(cluster, name)
+@pytest.mark.parametrize("release, saved_format", [("INSTEP_RELEASED", 4), ("INSTEP_LAST_RELEASE", 5)])
+def test_the_earlier_release_refuses_a_migrated_job_and_does_it_no_harm(cluster, name, lost, release, saved_format):
+    earlier_release, etcd = release_in(release), unpack(cluster, name, saved_format)
     start(cluster, JOBS[name], etcd, until=COMMITTED + 1, hang=True)
     cluster.wait_events("saved")
     kill(cluster)

@@ -146,7 +146,7 @@ def test_json_logs_have_one_object_a_line_with_the_epoch(cluster):
     host = cluster.host(train, env={"INSTEP_LOG_FORMAT": "json"})
     cluster.wait_committed(1)
     host.terminate()
-    cluster.finish()
+    assert host.wait() == 1 and "keep this disk (" in host.output()
     assert any("notice" in json.loads(line)["message"] for line in host.output().splitlines())
     records = [json.loads(line) for line in coordinator.output().splitlines()]
     assert all({"timestamp", "level", "message"} <= record.keys() for record in records)

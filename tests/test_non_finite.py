@@ -61,10 +61,11 @@ def test_metrics_and_masks_need_not_be_finite(cluster):
 def test_a_job_without_a_finite_gradient_fails_despite_restarts_and_goes_on_once_it_is_mended(cluster):
     leader = cluster.coordinator(store=cluster.store())
     host = cluster.host(train, args={"faulty": ["0.0"]}, restarts=1)
-    assert host.wait() == 1
+    assert host.wait() == 3
     assert "MismatchError: step 134" in host.output() and "not been finite for 128 steps" in host.output()
+    assert "--mended 133" in host.output()
     assert steps_that_were_not_finite(cluster) == list(range(6, 134))
-    cluster.finish(cluster.host(train, args={"faulty": []}))
+    cluster.finish(cluster.host(train, args={"faulty": []}, mended=133))
     assert leader.running and cluster.events("ended", outcome="finished")
 
 
@@ -183,3 +184,180 @@ def test_a_scale_that_is_too_low_to_unscale_by_is_an_error(cluster):
 def test_a_short_job_with_such_a_scale_does_not_finish(cluster):
     host = cluster.host(train_with_a_scaler, args={"init_scale": 2.0**-140, "until": 5}, restarts=3)
     assert host.wait(120) != 0 and "the job's last steps were all skipped" in host.output()
+
+
+def overflow(peak=40_000, until=60):
+    """Each member's gradient is finite, so the leader counts no such step."""
+    state = {"w": np.zeros(3)}
+
+    def apply(update):
+        state["w"] -= update["w"]
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(until):
+            step.submit("w", np.full(3, peak, np.float16), "sum")
+            step.advance()
+    log("ended", outcome=job.outcome)
+
+
+@pytest.mark.parametrize(
+    ("program", "faulty", "sound", "last"),
+    [
+        (train, {"faulty": ["0.0", "0.1", "1.0", "1.1"]}, {"faulty": []}, 133),
+        (overflow, {"until": 200}, {"peak": 1, "until": 200}, 129),
+    ],
+)
+def test_an_error_for_skipped_steps_outlives_every_process(cluster, program, faulty, sound, last):
+    options = {"dir": cluster.dir / "job", "min_workers": 2, "patience": 600}
+    for _ in range(2):
+        host = cluster.host(program, 2, faulty, **options)
+        assert host.wait() == 3 and f"--mended {last}" in host.output()
+    assert not cluster.events("ended", outcome="finished")
+    cluster.finish(cluster.host(program, 2, sound, mended=last, **options))
+    assert len(cluster.events("ended", outcome="finished")) == 2
+
+
+def test_a_job_whose_last_sums_overflowed_does_not_finish_when_it_is_run_again(cluster):
+    for _ in range(2):
+        host = cluster.host(overflow, 2, dir=cluster.dir / "job", min_workers=2, patience=600)
+        assert host.wait() == 1 and "so the job has not finished" in host.output()
+
+
+def keep_a_momentum(kind):
+    import ml_dtypes
+
+    kinds = {"float8": ml_dtypes.float8_e5m2, "records": [("m", float)]}
+    state = {"w": np.zeros(3), "m": np.zeros(3, kinds.get(kind, kind))}
+
+    def apply(update):
+        momentum = state["m"]["m"] if kind == "records" else state["m"]
+        state["w"] -= abs(momentum).astype(float)
+        momentum[:] = update["w"]
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(5):
+            step.submit("w", np.full(3, np.nan if step.number == 3 else 1.0))
+            step.advance()
+    return state["w"].tolist()
+
+
+@pytest.mark.parametrize("kind", ["float8", "records", "longdouble", ">f8", "complex64"])
+def test_nan_in_an_unusual_array_is_undone(kind):
+    assert keep_a_momentum(kind) == [-3] * 3
+
+
+def scale_by_a_running_norm(is_mended=False):
+    state = {"w": np.zeros(3), "norm": 1.0, "steps": 0}
+
+    def apply(update):
+        state["steps"] += 1
+        if is_mended and not np.isfinite(state["norm"]):
+            state["norm"] = 1.0
+        state["norm"] = (state["norm"] + float(update["w"][0])) / 2
+        if np.isfinite(update["w"]).all():
+            state["w"] -= update["w"] / state["norm"]
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(5):
+            step.submit("w", np.full(3, np.nan if step.number == 3 else 1.0))
+            step.commit()
+    log("ended", w=state["w"].tolist())
+
+
+def test_a_number_that_looked_like_a_record_is_an_error_once_it_ruins_the_model(cluster):
+    for _ in range(2):
+        host = cluster.host(scale_by_a_running_norm, dir=cluster.dir / "job", restarts=3)
+        assert host.wait() != 0 and 'no finite element in "w" in step 4' in host.output()
+    cluster.finish(cluster.host(scale_by_a_running_norm, args={"is_mended": True}, dir=cluster.dir / "job"))
+    assert [event.w for event in cluster.events("ended")] == [[-4] * 3]
+
+
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(AssertionError, match="was not undone"),
+    reason="journal/bugs/2005-nan-in-scalars-and-unusual-arrays.md",
+)
+def test_nan_in_a_number_is_undone_although_a_counter_changes_too(cluster):
+    host = cluster.host(scale_by_a_running_norm)
+    code = host.wait()
+    assert 'no finite element in "w"' not in host.output(), "the step was not undone"
+    assert code == 0 and [event.w for event in cluster.events("ended")] == [[-4] * 3]
+
+
+def clear_a_record_beside_another():
+    state = {"w": np.zeros(3), "recent": np.zeros(3), "norms": np.zeros(6)}
+
+    def apply(update):
+        state["norms"][update.step] = np.linalg.norm(update["w"])
+        if update.step == 4:
+            state["recent"][:] = np.nan
+        if np.isfinite(update["w"]).all():
+            state["w"] -= update["w"]
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(5):
+            step.submit("w", np.full(3, np.nan if step.number == 3 else 1.0))
+            step.commit()
+    return state["w"].tolist()
+
+
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(match='no finite element in "recent"'),
+    reason="journal/bugs/2602-cleared-record-is-taken-for-ruin.md",
+)
+def test_a_record_may_be_cleared_to_nan_although_another_has_noted_a_skipped_step():
+    assert clear_a_record_beside_another() == [-4] * 3
+
+
+def divide_a_flat_gradient(bias, bad, skips=False, **more):
+    """The last element belongs to the bias. In step 3, those at the indices in `bad` are NaN."""
+    state = {"w": np.zeros(4), "bias": bias, "norm": 0.0, "scaler": np.array([8.0, 0.0]), **more}
+
+    def apply(update):
+        gradient = update["grad/flat"]
+        if skips:
+            state["norm"] = float(np.linalg.norm(gradient))
+            if not np.isfinite(state["norm"]):
+                state["scaler"][:] = state["scaler"][0] / 2, update.step
+                return
+        state["w"] -= gradient[:4]
+        state["bias"] = state["bias"] - float(gradient[4])
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(5):
+            gradient = np.ones(5)
+            gradient[bad] = np.nan if step.number == 3 else 1
+            step.submit("grad/flat", gradient)
+            step.advance()
+    return np.append(state["w"], state["bias"]).tolist(), state["scaler"][0]
+
+
+@pytest.mark.parametrize("bad", [[4], [1, 4]], ids=str)
+@pytest.mark.parametrize("bias", [0.0, np.float32(0), np.zeros(1)], ids=["float", "float32", "array"])
+def test_nan_in_a_bias_of_one_element_is_undone(bias, bad):
+    assert divide_a_flat_gradient(bias, bad) == ([-4] * 5, 8)
+
+
+@pytest.mark.xfail(
+    reason="see journal/bugs/nan-in-a-bias-of-one-element.md", raises=pytest.RaisesExc(AssertionError, match="nan")
+)
+def test_also_beside_an_unchanged_copy_of_the_weights():
+    model, _ = divide_a_flat_gradient(0.0, [4], best=np.zeros(4))
+    assert model[-1] == -4
+
+
+def test_a_recorded_norm_is_not_taken_for_such_a_bias():
+    assert divide_a_flat_gradient(0.0, [4], skips=True) == ([-4] * 5, 4)
+
+
+@pytest.mark.parametrize("op", ["sum", "mean", "sample_mean"])
+def test_nan_in_the_narrow_partial_of_a_lone_worker_is_undone(op):
+    state = {"w": np.zeros(64)}
+
+    def apply(update):
+        state["w"] -= update["w"]
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(5):
+            step.submit("w", np.full(64, np.nan if step.number == 3 else 1, np.float16), op)
+            step.advance()
+    assert (state["w"] == -4).all()

@@ -255,6 +255,25 @@ def test_an_evicted_worker_or_host_ends_cleanly_and_stays_out(cluster):
     assert all("an operator evicted host-" in note["reason"] for note in status["epochs"][-2:])
 
 
+def test_a_scheduler_can_tell_an_evicted_host_from_one_whose_job_has_ended(cluster):
+    cluster.coordinator(store=cluster.store(), patience=600)
+    codes = {"exit_code_on_notice": 75, "exit_code_on_eviction": 76}
+    stays, evicted = (cluster.host(train, 2, **codes) for _ in range(2))
+    goes_on(cluster, 4)
+    operate(cluster, "evict", "host-1")
+    assert evicted.wait() == 76
+    operate(cluster, "evict", cluster.events("joined", host="host-0")[0].worker)
+    goes_on(cluster, 1)
+    operate(cluster, "stop")
+    cluster.finish(stays)
+
+
+def test_an_evicted_host_with_the_last_copy_does_not_exit_with_0(cluster):
+    (host,) = start(cluster, hosts=1)
+    operate(cluster, "evict", "host-0")
+    assert host.wait(120) == 1 and "keep this disk" in host.output()
+
+
 def train_with_a_late_worker():
     if local_rank() == 1:
         await_flag("imported")
@@ -286,8 +305,8 @@ def test_stop_ends_every_worker_at_one_step_with_a_final_snapshot(cluster):
     cluster.finish()
     status = cluster.status()
     assert [ended.applied for ended in cluster.events("ended")] == [status["committed"]] * 4
-    assert status["finished"] and status["snapshot"] == status["committed"]
-    assert "the job has finished" in operate(cluster, "status")
+    assert status["stopped"] and not status["finished"] and status["snapshot"] == status["committed"]
+    assert "the job was stopped" in operate(cluster, "status")
 
     cluster.coordinators[0].kill()
     for process in [*cluster.coordinators, *hosts]:

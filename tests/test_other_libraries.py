@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 import instep.torch
-from harness import log, wait_until
+from harness import first_to, log, wait_until
 from harness.cluster import ROOT, command_for
 from in_process import Killed, run_here
 from through_faults import meet_faults, run_through_faults
@@ -173,3 +173,78 @@ def try_sharding():
 def test_fsdp_and_zero_are_refused_by_name(cluster):
     cluster.host(try_sharding).wait()
     assert cluster.events("refused")
+
+
+def train_in_mixed_precision(precision, on_instep=True, killed_in=None, clips_in_loop=False):
+    from accelerate import Accelerator
+
+    def backward(number):
+        accelerator.backward(model(torch.sin(number * torch.arange(3.0))).square().mean())
+
+    torch.manual_seed(0)
+    accelerator, model = Accelerator(mixed_precision="bf16" if precision == "bf16" else "no"), nn.Linear(3, 2)
+    if precision == "scaled":
+        # Accelerate makes a scaler only on a GPU. The hook stands for an overflow of float16.
+        scaler = accelerator.scaler = torch.amp.GradScaler("cpu")
+        model.bias.register_hook(lambda it: it + (torch.inf if scaler.get_scale() > 2**13 else 0))
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.8)
+    model, optimizer, scheduler = accelerator.prepare(model, optimizer, scheduler)
+    options = {"scaler": accelerator.scaler} if accelerator.scaler else {"clip_grad_norm": 0.01}
+    if on_instep:
+        with instep.torch.join(model, optimizer, scheduler=scheduler, batch=1, **options) as job:
+            for step in job.steps(until=8):
+                if step.number == killed_in and job.flush() and first_to("kill"):
+                    os._exit(1)
+                backward(step.number)
+                if clips_in_loop:
+                    accelerator.clip_grad_norm_(model.parameters(), 0.01)
+                step.advance()
+    for number in () if on_instep else range(1, 9):
+        backward(number)
+        if not accelerator.scaler:
+            accelerator.clip_grad_norm_(model.parameters(), 0.01)
+        optimizer.step()
+        scheduler.step()
+        optimizer.zero_grad()
+    log("end", result=scheduler.get_last_lr() + nn.utils.parameters_to_vector(model.parameters()).tolist())
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("precision", ["bf16", "scaled"])
+def test_accelerates_mixed_precision_and_schedule_are_the_stock_ones_through_a_restart(cluster, precision):
+    stock = cluster.spawn("stock", command_for(train_in_mixed_precision, {"precision": precision, "on_instep": False}))
+    host = cluster.host(train_in_mixed_precision, 1, {"precision": precision, "killed_in": 6}, restarts=1)
+    cluster.finish(host, timeout=600)
+    assert stock.wait(600) == 0
+    first, second = cluster.events("end")
+    assert first.result == pytest.approx(second.result, abs=1e-5)
+
+
+@pytest.mark.timeout(900)
+def test_accelerates_clipping_of_one_workers_gradient_is_refused(cluster):
+    host = cluster.host(train_in_mixed_precision, 1, {"precision": "bf16", "clips_in_loop": True}, restarts=0)
+    assert host.wait(600) != 0
+    assert "UsageError" in host.output() and "clip_grad_norm=" in host.output()
+
+
+def gather_with_accelerate():
+    from accelerate import Accelerator
+
+    accelerator, model = Accelerator(cpu=True), nn.Linear(3, 1)
+    with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.1), batch=1) as job:
+        for step in job.steps(until=1):
+            accelerator.backward(model(torch.ones(3)).sum())
+            log("gathered", samples=accelerator.gather(torch.tensor(step.samples)).tolist())
+            step.advance()
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(
+    reason="to Accelerate, each worker is a job of one process",
+    raises=pytest.RaisesExc(AssertionError, match="only its own"),
+    strict=True,
+)
+def test_accelerates_gather_has_every_workers_tensor(cluster):
+    cluster.finish(cluster.host(gather_with_accelerate, 2, min_workers=2), timeout=600)
+    assert cluster.events("gathered")[-1].samples == [0, 1], "a worker has only its own"

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import resource
 import threading
 import time
 
@@ -11,6 +12,7 @@ import pytest
 from chronicle import kill, restart
 from harness import wait_until
 from scenario import advance, assert_goes_on, assert_says_why, files_in, goes_on, newest, release, start_hosts
+from stolen_time import StolenTime
 
 
 def test_a_restarted_leader_does_not_wait_for_a_host_whose_disk_hangs(cluster):
@@ -33,21 +35,26 @@ def test_a_restarted_leader_does_not_wait_for_a_host_whose_disk_hangs(cluster):
 
 
 @pytest.mark.own_cores
+@pytest.mark.timeout(900)  # It checks the usual 300 s itself, without the time that the hypervisor takes.
 def test_a_long_log_of_many_shards_fits_an_etcd_with_default_limits(cluster):
     """200 tiny shards a step stand for the 1,200 of a model with 5 GB of gradients."""
     # A checkpoint that listed where each shard is would outgrow etcd's 1.5 MiB with this many steps since the snapshot.
     long_log = 135
-    # The restart comes after this many steps in any case, should snapshots keep the log short.
-    enough = 400
+    began, stolen = time.monotonic(), StolenTime(os.sched_getaffinity(0))
     coordinator = cluster.coordinator(etcd=cluster.etcd(1), min_workers=6, copies=6, patience=30)
-    start_hosts(cluster, 6, args={"waits": 200, "compute_s": 0, "ballast": 20 << 20})
+    args = {"waits": 200, "compute_s": 0, "ballast": 20 << 20}
+    hosts = start_hosts(cluster, 6, args=args, wrapper=("env", "--ignore-signal=XFSZ"))
     wait_until(lambda: newest(cluster), "the first step")
-    while newest(cluster) < enough and newest(cluster) - (cluster.status().get("snapshot") or 0) < long_log:
+    # Snapshots would keep the log short. The log's files stay within this limit, and a slice of the state does not.
+    for host in hosts:
+        resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (2 << 20, resource.RLIM_INFINITY))
+    while newest(cluster) - (cluster.status().get("snapshot") or 0) < long_log:
         assert_goes_on(cluster)
 
     kill(coordinator)
     coordinator.start()
     assert_goes_on(cluster)
+    assert (time.monotonic() - began) * (1 - stolen.share()) < 300
 
 
 @contextlib.contextmanager

@@ -168,6 +168,10 @@ def test_a_store_whose_log_shows_that_it_has_lost_records_waits_for_a_host(clust
     lose(coordinator)
     shutil.rmtree(records)
     older.rename(records)
+    export = "export", "--store", (cluster.dir / "store").as_uri(), "--out", cluster.dir / "state.safetensors"
+    refused = cluster.command(*export)
+    assert refused.returncode == 1 and "its log shows" in refused.stderr, refused.stderr
+    assert cluster.command(*export, "--allow-older").returncode == 0
 
     coordinator.start()
     assert_waits_for(cluster, "its log shows that steps")

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from released_jobs import COMMITTED, JOBS, WORKERS, start
+from released_jobs import COMMITTED, JOBS, JOBS_OF_FORMAT_5, WORKERS, start
 
 
 def put(etcd: str, row: dict) -> bool:
@@ -21,13 +21,13 @@ def put(etcd: str, row: dict) -> bool:
     return True
 
 
-def unpack(cluster, name: str) -> str | None:
+def unpack(cluster, name: str, saved_format: int = 4) -> str | None:
     """Puts the job's directories, store and etcd in place. Returns the address of etcd, if the job uses it."""
-    if JOBS[name].has_store:
+    if JOBS_OF_FORMAT_5[name].has_store:
         cluster.s3()
-    with tarfile.open(Path(__file__).parent / f"data/format-4/{name}.tar.xz") as archive:
+    with tarfile.open(Path(__file__).parent / f"data/format-{saved_format}/{name}.tar.xz") as archive:
         archive.extractall(cluster.dir, filter="data")
-    if not JOBS[name].has_etcd:
+    if not JOBS_OF_FORMAT_5[name].has_etcd:
         return None
     etcd = cluster.etcd(1)
     wait_until(lambda: put(etcd, {"key": "AQ=="}), "etcd")
@@ -70,3 +70,13 @@ def test_it_goes_on_from_the_disks_alone_and_from_the_store_alone(cluster, name,
     start(cluster, JOBS[name], until=COMMITTED + 3)
     cluster.finish()
     assert_exact(cluster, COMMITTED + 3)
+
+
+@pytest.mark.parametrize("name", JOBS_OF_FORMAT_5)
+def test_a_job_of_format_5_goes_on_and_survives_another_kill(cluster, name):
+    etcd = unpack(cluster, name, saved_format=5)
+    start(cluster, JOBS_OF_FORMAT_5[name], etcd, until=COMMITTED + 2, hang=True)
+    wait_until(lambda: cluster.events("saved"), "two steps", 120)
+    start(cluster, JOBS_OF_FORMAT_5[name], etcd, until=COMMITTED + 6)
+    cluster.finish()
+    assert_exact(cluster, COMMITTED + 6)

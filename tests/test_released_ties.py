@@ -40,7 +40,9 @@ def check_replay(program, records):
         worker.check_has(released[step])
         Worker(program).load(released[step])
     worker.apply(STEPS)
-    worker.check_has(snapshots[STEPS])
+    # The state goes on recording that its job began under an earlier version.
+    meta, *rest = snapshots[STEPS]
+    worker.check_has((meta.replace('"layout":6', '"layout":5'), *rest))
 
 
 def test_every_program_that_is_still_accepted_replays_its_released_steps():

@@ -111,3 +111,24 @@ def test_a_joiner_with_another_seed_is_refused_and_one_with_the_jobs_takes_part(
     assert wrong.wait(120) != 0 and "StateMismatch: this worker has Sampler(job, 100, seed=2)" in wrong.output()
     cluster.wait_events("receipt", host=right.name, timeout=120)
     assert first.running and not cluster.events("receipt", seed=2)
+
+
+def alternate(last, are_made_at_once):
+    """Takes turns in passes over two data sets, up to step `last`."""
+    with join() as job:
+        made = {size: instep.torch.Sampler(job, size) for size in (22, 14) if are_made_at_once}
+        until = 0
+        for phase, size in enumerate([22, 14, 22, 14]):
+            sampler, until = made.get(size) or instep.torch.Sampler(job, size), until + size // 2
+            for step, batch in sampler.steps(DataLoader(range(size), batch_sampler=sampler), min(until, last)):
+                if step.commit():
+                    log("items", phase=phase, items=batch.tolist())
+
+
+@pytest.mark.parametrize("are_made_at_once", [False, True])
+def test_each_phase_is_a_whole_pass_also_through_restarts(cluster, are_made_at_once):
+    for last in 14, 18, 36:
+        args = {"last": last, "are_made_at_once": are_made_at_once}
+        cluster.finish(cluster.host(alternate, args=args, dir=cluster.dir / "job"))
+    for phase, size in enumerate([22, 14, 22, 14]):
+        assert sorted(item for each in cluster.events("items", phase=phase) for item in each.items) == list(range(size))

@@ -325,3 +325,10 @@ def test_a_dry_run_does_not_say_that_an_emptied_store_has_the_data(cluster):
     delete_objects(cluster)
     refused = cluster.attempt("store", (cluster.dir / "new").as_uri(), "--dry-run")
     assert refused.returncode == 1 and "`instep recover`" in refused.stderr, refused.stdout
+
+
+def test_a_dry_run_refuses_a_malformed_url(cluster):
+    cluster.coordinator(store=cluster.store())
+    for url in ["nonsense", "file:run", "ftp://127.0.0.1/run", f"{cluster.store()}#1"]:
+        refused = cluster.attempt("store", url, "--dry-run")
+        assert refused.returncode == 1 and "is wrong" in refused.stderr, refused.stdout

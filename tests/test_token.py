@@ -89,6 +89,12 @@ def test_a_short_token_is_refused_with_a_hint(cluster):
     assert result.returncode > 0 and "too short" in result.stderr and "hint: " in result.stderr
 
 
+def test_a_token_that_can_be_guessed_is_refused(cluster):
+    arguments = ["coordinator", "--listen", cluster.free_address(), "--dir", cluster.dir / "data"]
+    result = cluster.command(*arguments, env={"INSTEP_TOKEN": "my-secret-token-123"})
+    assert result.returncode > 0 and "could be guessed" in result.stderr and "hint: " in result.stderr
+
+
 @pytest.mark.parametrize("plain", ["coordinator", "operator"])
 def test_both_ends_are_told_when_only_one_has_turned_tls_off(cluster, plain):
     cluster.env["INSTEP_TOKEN"] = TOKEN

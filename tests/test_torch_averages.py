@@ -429,7 +429,7 @@ def test_an_old_cycle_is_still_collected_and_the_search_still_finds_an_old_avera
             update()
 
     with pytest.raises(instep.UsageError, match="an average of weight"):
-        run(model, torch.optim.AdamW(model.parameters()), before, 12)
+        run(model, torch.optim.AdamW(model.parameters()), before)
 
 
 def test_a_process_that_makes_an_average_whose_start_it_has_missed_is_refused_in_its_first_steps(cluster):
@@ -440,4 +440,42 @@ def test_a_process_that_makes_an_average_whose_start_it_has_missed_is_refused_in
 
     run_here(cluster, train_until, {"until": 34})
     with pytest.raises(instep.UsageError, match="an average of weight"):
-        run_here(cluster, train_until, {"until": 46})
+        run_here(cluster, train_until, {"until": 37})
+
+
+SUMS = {
+    "plain": lambda total, weight, _: total + weight,
+    "weighted": lambda total, weight, number: total.add_(weight, alpha=number / 100),
+    "decayed": lambda total, weight, _: total.mul_(0.9).add_(weight),
+}
+
+
+@pytest.mark.parametrize("kind", SUMS)
+def test_a_running_sum_is_refused(kind):
+    model, kept = linear(), {"total": torch.zeros(6, 6)}
+
+    def before(number):
+        kept["total"] = SUMS[kind](kept["total"], model.weight.detach(), number)
+
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run(model, torch.optim.AdamW(model.parameters()), before)
+
+
+def deep():
+    torch.manual_seed(0)
+    return nn.Sequential(*(nn.Sequential(nn.Linear(6, 6), nn.Linear(6, 6)) for _ in range(6)))
+
+
+@pytest.mark.parametrize("keep", [stock, replacing, in_numpy])
+def test_an_average_of_one_deep_layer_is_refused(keep):
+    model = deep()
+    _, update = keep(model[4][1])
+    with pytest.raises(instep.UsageError, match=r"an average of 4\.1\.weight"):
+        run(model, torch.optim.AdamW(model.parameters()), lambda _: update())
+
+
+@pytest.mark.parametrize("keep", [copying, one_step_behind])
+def test_a_copy_of_a_deep_model_is_not_refused(keep):
+    model = deep()
+    _, update = keep(model)
+    run(model, torch.optim.AdamW(model.parameters()), lambda _: update(), 40)

@@ -47,7 +47,10 @@ def build(schedule="cosine", steps=12, bias_decay=0.0, kind="AdamW", **settings)
     torch.manual_seed(0)
     model = nn.Linear(3, 3)
     groups = [{"params": [model.weight]}, {"params": [model.bias], "weight_decay": bias_decay}]
-    optimizer = getattr(torch.optim, kind)(groups, **{"lr": 0.01} | settings)
+    settings = {"lr": 0.01} | settings
+    if settings.pop("is_tensor", False):
+        settings["lr"] = torch.tensor(settings["lr"])
+    optimizer = getattr(torch.optim, kind)(groups, **settings)
     return model, optimizer, SCHEDULES[schedule](optimizer, steps)
 
 
@@ -161,3 +164,84 @@ def test_the_current_rates_of_a_checkpoint_are_no_settings(cluster, schedule):
     assert resumed == adopted_after_4(settings, settings, 6)
     with pytest.raises(instep.StateMismatch, match="lr"):
         run_here(cluster, train, {"until": 8, "settings": settings | {"lr": 0.5}, "checkpoint_of": 3})
+
+
+@pytest.mark.parametrize("schedule", ["none", "cosine", "function", "transformers"])
+def test_a_rate_in_a_tensor_is_refused_until_it_is_adopted(cluster, schedule):
+    old = {"schedule": schedule, "is_tensor": True}
+    new = old | {"lr": 0.001}
+    run_here(cluster, train, {"until": 2, "settings": old})
+    run_here(cluster, train, {"until": 4, "settings": old})
+    with pytest.raises(instep.StateMismatch, match=r"lr is 0.001 here but 0.01 in the job"):
+        run_here(cluster, train, {"until": 9, "settings": new})
+    run_here(cluster, train, {"until": 9, "settings": new, "killed_in": 7}, env={"INSTEP_ADOPT_SETTINGS": "4"})
+    assert run_here(cluster, train, {"until": 9, "settings": new})[1] == adopted_after_4(old, new, 9)[1]
+
+
+def test_so_is_another_function_of_such_a_rate(cluster):
+    old = {"schedule": "function", "is_tensor": True}
+    new = old | {"steps": 24}
+    run_here(cluster, train, {"until": 4, "settings": old})
+    adopted = run_here(cluster, train, {"until": 9, "settings": new}, env={"INSTEP_ADOPT_SETTINGS": "4"})
+    assert adopted[1] == adopted_after_4(old, new, 9)[1]
+
+
+def migrate(until, schedule, loads=True, lr=0.01, written=None, halves=False):
+    """Begins with the checkpoint of three steps, and writes into its groups. Returns each step's rate and decay."""
+    model, optimizer, scheduler = parts = build(schedule, 20, lr=lr)
+    if loads:
+        plain_steps(3, *(saved := build(schedule, 20)))
+        for part, other in zip(filter(None, parts), saved, strict=False):
+            part.load_state_dict(other.state_dict())
+    for group in optimizer.param_groups:
+        group.update(written or {})
+
+    def halve(update):
+        for group in optimizer.param_groups if update.step == 2 else ():
+            group["lr"] /= 2
+
+    seen = []
+    with instep.torch.join(model, optimizer, batch=1, scheduler=scheduler, on_apply=halve if halves else None) as job:
+        for step in job.steps(until):
+            seen += [optimizer.param_groups[0][key] for key in ("lr", "weight_decay")]
+            model(torch.ones(3)).sin().sum().backward()
+            step.commit()
+    return seen
+
+
+@pytest.mark.parametrize(
+    ("program", "written", "expected"),
+    [
+        ({"schedule": "none"}, {"lr": 0.001}, [0.001, 0.01]),
+        ({"schedule": "none", "halves": True}, {"lr": 0.001}, [0.0005, 0.01]),
+        ({"schedule": "milestones"}, {"lr": 0.002}, [0.0002, 0.01]),
+        ({"schedule": "function"}, {"weight_decay": 0.5}, [0.0065, 0.5]),
+    ],
+    ids=str,
+)
+def test_what_is_written_into_loaded_groups_is_refused_until_it_is_adopted(cluster, program, written, expected):
+    for until in 3, 4:
+        run_here(cluster, migrate, program | {"until": until})
+    new = program | {"until": 5, "written": written}
+    with pytest.raises(instep.StateMismatch, match=f"param_groups/0/{min(written)}"):
+        run_here(cluster, migrate, new)
+    assert run_here(cluster, migrate, new, env={"INSTEP_ADOPT_SETTINGS": "4"}) == pytest.approx(expected)
+    assert run_here(cluster, migrate, new | {"until": 6})
+
+
+@pytest.mark.parametrize(
+    ("program", "rate"),
+    [
+        ({"schedule": "none"}, 0.001),
+        ({"schedule": "none", "halves": True}, 0.0005),
+        ({"schedule": "function"}, 0.00065),
+    ],
+    ids=str,
+)
+def test_a_job_that_began_with_a_checkpoint_adopts_a_rate_once_the_hint_is_followed(cluster, program, rate):
+    run_here(cluster, migrate, program | {"until": 4})
+    new, env = program | {"until": 5, "lr": 0.001}, {"INSTEP_ADOPT_SETTINGS": "4"}
+    with pytest.raises(instep.UsageError, match="take the loading of the checkpoint out"):
+        run_here(cluster, migrate, new, env=env)
+    assert run_here(cluster, migrate, new | {"loads": False}, env=env) == pytest.approx([rate, 0.01])
+    assert run_here(cluster, migrate, new | {"loads": False, "until": 6})

@@ -10,7 +10,7 @@ from torch import nn
 
 import instep.torch
 from harness import log
-from in_process import run_here
+from in_process import Killed, run_here
 
 DAY = 86_400
 
@@ -106,6 +106,62 @@ def test_a_time_that_is_not_declared_is_refused_and_the_corrected_program_goes_o
     for until in 2, 4:
         run_here(cluster, train_and_log, {"name": name, "until": until})
     assert [event.weight for event in cluster.events("ended")] == [-2, -4]
+
+
+class StoringLate(Clocked):
+    def __init__(self, parameters, reading, ballast=0):
+        super().__init__(parameters)
+        self.reading, self.count, self.ballast = reading, 0, torch.zeros(ballast, dtype=torch.uint8)
+
+    def is_over(self):
+        began, self.count = time.perf_counter(), self.count + 1
+        if self.count % 3 == 0:
+            self.kept = {"seconds": int(time.time()), "duration": time.perf_counter() - began}.get(self.reading, 0.5)
+
+
+@pytest.mark.parametrize("reading, ballast", [("seconds", 0), ("duration", 0), ("duration", 257 << 20)])
+def test_a_time_that_a_later_step_stores_is_refused_too(cluster, reading, ballast):
+    args = {"make_optimizer": lambda parameters: StoringLate(parameters, reading, ballast), "until": 4}
+    with pytest.raises(instep.UsageError, match=r"local=\['kept'\]"):
+        run_here(cluster, train, args | {"local": ()})
+    assert run_here(cluster, train, args)[0].weight.item() == -4
+
+
+def test_a_later_step_that_stores_something_else_counts_once():
+    model, optimizer = train(lambda parameters: StoringLate(parameters, None), 7, local=())
+    assert (model.weight.item(), optimizer.count, optimizer.kept) == (-7, 7, 0.5)
+
+
+def test_it_does_so_in_a_large_state_whose_log_is_replayed(cluster):
+    def make(parameters):
+        return StoringLate(parameters, None, 257 << 20)
+
+    def die(*_):
+        raise Killed
+
+    def make_dying(parameters):
+        optimizer = make(parameters := list(parameters))
+        parameters[0].register_hook(lambda _: die() if optimizer.count == 5 else None)
+        return optimizer
+
+    run_here(cluster, lambda: train(make_dying, 7, local=()))
+    model, optimizer = run_here(cluster, lambda: train(make, 7, local=()))
+    assert (model.weight.item(), optimizer.count, optimizer.kept) == (-7, 7, 0.5)
+
+
+TOO_LONG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/bugs/time-stored-after-the-first-step.md")
+
+
+@pytest.mark.parametrize("length", [4, pytest.param(257 << 17, marks=TOO_LONG)])
+def test_a_time_that_a_later_step_writes_into_an_array_is_refused(length):
+    class Filling(StoringLate):
+        def is_over(self):
+            self.count += 1
+            if self.count == 3:
+                self.reading[1] = time.time()
+
+    with pytest.raises(instep.UsageError, match=r"local=\['reading'\]"):
+        train(lambda parameters: Filling(parameters, torch.zeros(length, dtype=torch.float64)), 4, local=())
 
 
 def test_the_clocks_work_as_before_in_a_class_in_another_thread_and_after_an_error():

@@ -228,6 +228,28 @@ def test_early_stopping_counts_on_through_a_restart_and_stays_stopped(cluster):
         check_same_results(cluster.dir / "ours", cluster.dir / "stock")
 
 
+@pytest.mark.parametrize("optimizer", ["adamw_torch", "adamw_torch_fused"])
+def test_the_schedule_is_the_stock_one_through_skipped_steps_and_their_replay(cluster, optimizer):
+    class Kill(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            if state.global_step == 8:
+                raise Killed
+
+    def run(kind, name, *callbacks):
+        settings = {"optim": optimizer, "max_steps": 12, "logging_steps": 1, "eval_strategy": "no"}
+        trainer = make_trainer(kind, cluster.dir / name, settings, callbacks=list(callbacks))
+        # Accelerate makes a scaler only on a GPU. The hook stands for an overflow of float16.
+        scaler = trainer.accelerator.scaler = torch.amp.GradScaler("cpu")
+        trainer.model.lm_head.weight.register_hook(lambda it: it + (torch.inf if scaler.get_scale() > 2**13 else 0))
+        trainer.train()
+        return [entry["learning_rate"] for entry in trainer.state.log_history[:-1]]
+
+    assert run_here(cluster, lambda: run(instep.transformers.Trainer, "ours", Kill), env=ALONE) is None
+    ours = run_here(cluster, lambda: run(instep.transformers.Trainer, "ours"), env=ALONE)
+    assert ours == run(transformers.Trainer, "stock")
+    assert ours.count(0) == (4 if optimizer == "adamw_torch" else 1)
+
+
 class Stream(torch.utils.data.IterableDataset):
     def __iter__(self):
         return iter(texts(8, 0))

@@ -96,7 +96,10 @@ def count_and_break():
                 break
 
 
-@pytest.mark.xfail(reason="journal/bugs/healthy-lone-survivor-reloads.md", raises=AssertionError)
+@pytest.mark.xfail(
+    reason="journal/bugs/healthy-lone-survivor-reloads.md",
+    raises=pytest.RaisesExc(AssertionError, match="'loading it anew' not in"),
+)
 def test_the_loss_of_one_of_two_workers_makes_no_healthy_survivor_reload(cluster):
     cluster.coordinator(store=cluster.store(), min_workers=2, patience=600)
     host = cluster.host(count, 2, {"drifts": False})
@@ -107,7 +110,10 @@ def test_the_loss_of_one_of_two_workers_makes_no_healthy_survivor_reload(cluster
     assert "loading it anew" not in host.output()
 
 
-@pytest.mark.xfail(reason="journal/bugs/healthy-lone-survivor-reloads.md", raises=AssertionError)
+@pytest.mark.xfail(
+    reason="journal/bugs/healthy-lone-survivor-reloads.md",
+    raises=pytest.RaisesExc(AssertionError, match="no snapshot of that step can be read"),
+)
 def test_a_job_can_be_exported_if_its_healthy_survivor_leaves_by_break(cluster):
     store = cluster.store()
     cluster.coordinator(store=store, min_workers=2, patience=600)

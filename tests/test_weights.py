@@ -134,3 +134,10 @@ def test_a_mean_of_integers_needs_a_whole_weight(step):
     for submit in (buffer.submit, lambda: step.submit("late", 1, "sample_mean")):
         with pytest.raises(instep.UsageError, match="whole"):
             submit()
+
+
+def test_gathering_leaves_the_weight_open(step):
+    step.all_gather("early", np.ones(2)).wait()
+    step.weight = 0
+    assert step.submit("x", np.ones(2), "sample_mean").wait().tolist() == [0, 0]
+    assert step.commit()

@@ -27,6 +27,8 @@ HEALTHY["agreed_step"] = "0+100x40"
     [
         ({}, None),
         ({"finished": "1x40", "since_commit_seconds": "0+60x40", "goodput": "0x40"}, None),
+        ({"stopped": "1x40", "since_commit_seconds": "0+60x40", "goodput": "0x40"}, None),
+        ({"finished": "0x5 stale", "stopped": "1x5 stale", "leader": "1x5 stale"}, None),
         ({"finished": "1x5 stale", "leader": "1x5 stale"}, None),
         ({"finished": "0x5 stale", "leader": "1x5 stale"}, "HasNoLeader"),
         ({"leader": "0x40"}, "HasNoLeader"),

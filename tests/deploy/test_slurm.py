@@ -121,6 +121,13 @@ def train_through_requeues(cluster):
     assert len(cluster.events("left", start=1)) == 2, "the warning of the time limit has killed a worker"
 
     wait_for_steps_of_all_workers(cluster, 2)
+    agents = {it.node: it.agent for it in cluster.events("started", start=2)}
+    os.kill(agents["n2"], signal.SIGKILL)
+    cluster.wait_events("receipt", len(cluster.events("receipt")) + 12)
+    os.kill(agents["n1"], signal.SIGTERM)
+    slurm.start_again(job)
+
+    wait_for_steps_of_all_workers(cluster, 3)
     cluster.flag("stop")
     slurm.wait_state(job, "COMPLETED")
     exact_sums.check(cluster)

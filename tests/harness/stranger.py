@@ -9,7 +9,7 @@ import struct
 
 from .tap import split
 
-VERSION = 7
+VERSION = 8
 _GREETING_BYTES = 42
 _PROOF_BYTES = 32
 

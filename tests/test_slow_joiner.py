@@ -1,4 +1,4 @@
-"""Open bugs. Each test asserts the right behavior, and is expected to fail."""
+"""A joiner that is slower than the snapshots, in a store with little room."""
 
 import subprocess
 import time
@@ -36,7 +36,6 @@ def join_as_slowly_as_at_the_real_size():
             step.advance()
 
 
-@pytest.mark.xfail(reason="see journal/bugs/joiner-stays-out-at-the-real-size.md", raises=AssertionError, strict=False)
 def test_a_joiner_does_not_load_again_and_again_from_a_store_of_five_states(cluster, request):
     store, folder, least_memory = cluster.store(), cluster.dir / "store", int(13.3 * STEP_BYTES)
     if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={int(15.4 * STEP_BYTES)}", "none", folder]).returncode:
@@ -50,5 +49,10 @@ def test_a_joiner_does_not_load_again_and_again_from_a_store_of_five_states(clus
     def count(kind):
         return sum(event.host == joiner.name for event in cluster.events(kind))
 
-    wait_until(lambda: count("offered") or count("loads") > 2, "the joiner's first step, or its third load")
+    began = time.monotonic()
+    wait_until(
+        lambda: count("offered") or count("loads") > 2, "the joiner's first step, or its third load", timeout=180
+    )
     assert count("loads") <= 2
+    cause = "the wait for room" if "waiting for room in the store" in joiner.output() else "something else"
+    assert time.monotonic() - began < 60, f"{cause} kept the joiner out for a minute"

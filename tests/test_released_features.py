@@ -1,0 +1,67 @@
+"""Jobs that 2a8d7e20 saved with each of its features export and go on as they did under that version."""
+
+import tarfile
+from pathlib import Path
+
+import pytest
+from safetensors import safe_open
+
+from released_features import JOBS, LAST, Job, export, shards, start
+from released_jobs import kill
+
+
+def contents(folder):
+    exports = {}
+    for path in folder.iterdir():
+        with safe_open(path, "np") as file:
+            arrays = {name: file.get_tensor(name).tolist() for name in list(file.keys())}
+            exports[path.stem] = file.metadata()["step"], file.metadata()["cursor"], arrays
+    return exports
+
+
+def unpack(cluster, name):
+    job = JOBS[name]
+    if job.has_store:
+        cluster.s3()
+    with tarfile.open(Path(__file__).parent / f"data/format-5/features/{name}.tar.xz") as archive:
+        archive.extractall(cluster.dir, filter="data")
+    return job
+
+
+@pytest.mark.parametrize("name", JOBS)
+def test_it_exports_the_same_bits_before_and_after_it_goes_on(cluster, name):
+    job = unpack(cluster, name)
+    export(cluster, job, cluster.dir / "before")
+    assert contents(cluster.dir / "before") == contents(cluster.dir / "released/before")
+    start(cluster, job, LAST)
+    cluster.finish()
+    if job.has_store and name != "kept-unsaved":
+        assert cluster.wait_committed(LAST)["missed"] == ([10] if name == "kept-missed" else [])
+    kill(cluster)
+    export(cluster, job, cluster.dir / "after")
+    # This version may keep a step that the released one has lost.
+    assert contents(cluster.dir / "after").items() >= contents(cluster.dir / "released/after").items()
+
+
+def last_event(cluster, job, event):
+    """A run that fails raises no `AssertionError`, so it is no expected failure."""
+    start(cluster, job, LAST)
+    if cluster.hosts[0].wait(300):
+        pytest.fail("the job did not go on")
+    return cluster.events(event)[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2a8d7e20 did not save the flags")
+def test_diloco_remembers_what_on_apply_froze_before_the_snapshot(cluster):
+    assert last_event(cluster, unpack(cluster, "diloco-frozen"), "ended").is_frozen
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a saved job keeps its order for each type")
+def test_a_numpy_integer_gives_the_same_item_as_pythons(cluster):
+    with_numpy = last_event(cluster, unpack(cluster, "numpy-positions"), "items")
+    assert last_event(cluster, Job(shards), "items").items == with_numpy.items
+
+
+def test_a_step_that_was_unsaved_at_the_kill_is_kept(cluster):
+    last_event(cluster, unpack(cluster, "kept-unsaved"), "result")
+    assert 10 in cluster.wait_committed(LAST)["kept"]

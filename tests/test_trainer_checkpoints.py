@@ -1,0 +1,34 @@
+"""What the Trainer concludes from the checkpoints that it finds in its folder."""
+
+import json
+import math
+import os
+
+import pytest
+
+from instep.transformers._checkpoints import _times_of_checkpoints, has_continuation
+
+
+def logs(*losses):
+    return [{"step": step, "loss": loss} for step, loss in enumerate(losses, 1)]
+
+
+@pytest.mark.parametrize(
+    ("history", "continues"), [(logs(2.0, math.nan, 1.0), True), (logs(2.5), False), ([], True), (None, True)]
+)
+def test_a_later_checkpoint_shows_a_fork_unless_it_has_other_losses(tmp_path, history, continues):
+    (later := tmp_path / "checkpoint-8").mkdir()
+    if history is not None:
+        (later / "trainer_state.json").write_text(json.dumps({"global_step": 8, "log_history": history}))
+    assert has_continuation(str(tmp_path), 3, logs(2.0, math.nan)) == continues
+
+
+@pytest.mark.parametrize("left", ["trainer_state.json", "model.safetensors", "head.pt"])
+def test_a_checkpoint_that_a_callback_made_again_is_older_than_later_steps(tmp_path, left):
+    for time, (step, name) in enumerate([(500, left), (12, left), (16, left), (4, "head.pt")], 1):
+        (folder := tmp_path / f"checkpoint-{step}").mkdir()
+        (folder / name).touch()
+        for path in folder / name, folder:
+            os.utime(path, (time, time))
+    times = _times_of_checkpoints(str(tmp_path), 20)
+    assert [it.name for it in sorted(times, key=times.get)] == [f"checkpoint-{it}" for it in (500, 4, 12, 16)]
