@@ -62,7 +62,7 @@ RECOVERY = [
     ),
     scripted(
         "stale-fence-repeated",
-        [Edit(MODULE, "still_counts && committed >", "false && still_counts && committed >")],
+        [Edit("protocol/src/commit.rs", "still_counts && committed >", "false && still_counts && committed >")],
         "a_fence_is_not_put_again_once_a_host_has_told_of_later_steps",
     ),
     scripted(

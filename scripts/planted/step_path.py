@@ -31,13 +31,13 @@ STEP_PATH = [
     ),
     scripted(
         "uncovered-result-believed",
-        [Edit("protocol/src/worker/replica.rs", "(self.covered != Some(attempt)).then(", "false.then(")],
+        [Edit("protocol/src/worker/replica.rs", "self.baseline.hash_whole_result(process, step.next())?", "hashes")],
         "a_change_in_that_block_is_refused_however_few_survive",
     ),
     scripted(
         "whole-hash-stays-on-its-host",
-        [Edit("protocol/src/host/integrity/result_hashes.rs", "if is_kept {", "if false {")],
-        "a_change_is_refused_although_the_first_hasher_of_each_host_is_lost_too",
+        [Edit("protocol/src/host/integrity/result_hashes.rs", "if is_first &&", "if false && is_first &&")],
+        "nor_does_such_a_change_get_into_the_last_snapshot",
     ),
     scripted(
         "hash-given-up-with-a-step",

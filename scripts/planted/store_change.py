@@ -13,7 +13,7 @@ COMMIT = "protocol/src/commit.rs"
 STORE_CHANGE = [
     scripted(
         "closed-before-the-copy",
-        [Edit(CHANGE, "copier.is_complete(cx) && retest", "true || copier.is_complete(cx) && retest")],
+        [Edit(CHANGE, "  is_copied(cx, copier, through_disks)", "  true || is_copied(cx, copier, through_disks)")],
         "a_stopped_job_moves_to_another_store_which_is_then_enough",
     ),
     scripted(

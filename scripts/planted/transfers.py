@@ -7,7 +7,9 @@ STORE_CALLS = "protocol/src/coordinator/shared/store_calls.rs"
 
 # A request gets a fixed time from its start, which assumes a speed.
 FIXED_DEADLINE = [
-    Edit("protocol/src/transfer/timing.rs", "self.last_moved + self.limit", "self.newest_copy + self.limit")
+    Edit(
+        "protocol/src/transfer/timing.rs", "self.last_moved + self.waited + self.limit", "self.newest_copy + self.limit"
+    )
 ]
 # The leader gives a late part to another host, although the first is sending it.
 MOVING_PUT_DOUBLED = [

@@ -344,7 +344,7 @@ def fork(job):
     job.note("path", name=FORK)
     for victims in job.hosts[:1], job.hosts + job.coordinators:
         job.one_fault("D109", lambda victims=victims: job.killed(victims, "empty"), goes_on=False)
-    job.is_spoiled = True  # It lacks the old job's kept steps.
+    job.kept_after = step  # It lacks the old job's kept steps.
     job.end()
     job.expect("D109", sizes(job.folder / "store") == old, "the fork has changed the old job's store")
 

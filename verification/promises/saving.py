@@ -16,7 +16,7 @@ from faults import PATIENCE_S
 from fleet import change_disks, shell, start, until
 from jobs import PATIENT, unless_control
 
-UNWRITTEN = "steps after a kept step that is not yet written"
+UNWRITTEN = "a kept step that is applied and not yet written"
 
 SLOW_DISK = r"""
 #define _GNU_SOURCE
@@ -49,7 +49,9 @@ def unwritten_kept_step(job):
     job.need(lambda: job.status().get("committed") == kept - 2, "the step before a kept one")
     with job.paused(job.s3):
         job.order()
-        if until(lambda: job.step("apply") > kept + 3, 5):
+        is_overtaken = until(lambda: job.step("apply") > kept, 5)
+        job.expect("D108", not is_overtaken, f"steps went on although the kept step {kept} was not written")
+        if job.step("apply") >= kept:
             job.note("path", name=UNWRITTEN)
         yield
 

@@ -1,0 +1,80 @@
+"""What the manual lets a program choose, and which choices can't be combined. The first of each is the default."""
+
+from typing import NamedTuple
+
+_COMMON = {
+    "event": "no kill loss blackout pause join restart settings fork",
+    "moment": "middle first_step epoch_end",
+    "workers": "2 1 3",
+    "save": "log snapshots",
+    "processes": "no fresh persistent",
+    "clip": "no yes",
+}
+_LOOPS = _COMMON | {
+    "sizes": "global_batch batch micro_batch",
+    "model": "plain tied checkpointing compiled",
+    "optimizer": "sgd momentum adamw tensor_rate two handwritten",
+    "schedule": "no cosine one_cycle warmup",
+    "scaler": "no yes",
+    "weight": "no tokens",
+    "extra": "no average module",
+    "freezing": "no in_step on_apply",
+    "data": "sampler positions unshuffled shards tokens parquet stream",
+    "evaluation": "no shared own aside",
+    "loops": "one stages second_sampler",
+    "start": "no weights checkpoint",
+    "ending": "advance commit",
+}
+_TRAINERS = _COMMON | {
+    "sizes": "accumulated split ranks",
+    "last_batch": "whole short",
+    "loss": "mean class_weights ignored_labels sum",
+    "optimizer": "momentum adamw",
+    "data": "shuffled unshuffled own_generator set_epoch shards parquet",
+    "items": "fixed by_epoch augmented",
+    "evaluation": "no epoch steps",
+    "checkpoints": "no steps epoch newest best",
+    "callback": "no early_stopping window numpy",
+    "freezing": "no by_epoch",
+    "length": "steps epochs",
+}
+_FRONTS = {
+    "loop": _LOOPS | {"schedule": _LOOPS["schedule"] + " on_apply", "accelerate": "no yes", "overlap": "yes no"},
+    "diloco": _LOOPS | {"weight": "no tokens zero", "until": "exact rounded", "local": "optimizer no"},
+    "trainer": _TRAINERS
+    | {"schedule": "no linear cosine", "metrics": "loss computed", "callback": "no early_stopping window"},
+    "lightning": _TRAINERS | {"schedule": "no step epoch", "logs": "step epoch torchmetrics"},
+}
+FACTORS = {front: {name: text.split() for name, text in factors.items()} for front, factors in _FRONTS.items()}
+
+
+class Exclusion(NamedTuple):
+    """No case on these fronts has one of the given choices for each of the factors."""
+
+    fronts: str
+    choices: dict[str, str]
+
+    def forbids(self, row: dict[str, str]) -> bool:
+        return all(row.get(factor) in values.split() for factor, values in self.choices.items())
+
+
+_EXCLUSIONS = [
+    # Somebody must be left to go on.
+    Exclusion("loop diloco trainer lightning", {"workers": "1", "event": "loss pause"}),
+    # The manual does not say whether local steps that are dropped leave a trace in the inner optimizer's moments.
+    Exclusion("diloco", {"optimizer": "momentum adamw handwritten", "event": "kill loss pause"}),
+    Exclusion("diloco", {"optimizer": "momentum adamw handwritten", "evaluation": "aside"}),
+    # These need a metric, also without instep.
+    Exclusion("trainer lightning", {"evaluation": "no", "checkpoints": "best"}),
+    Exclusion("trainer lightning", {"evaluation": "no", "callback": "early_stopping"}),
+    # Persistent processes keep the data set as it was when they began, also without instep.
+    Exclusion("trainer lightning", {"processes": "persistent", "items": "by_epoch"}),
+    # DDP pads a short batch with other items, so no stock training is the same.
+    Exclusion("trainer lightning", {"sizes": "ranks", "last_batch": "short"}),
+    # One process with a larger batch stands in for Lightning's ranks, which is the same only for a plain mean.
+    Exclusion("lightning", {"sizes": "ranks", "loss": "class_weights ignored_labels sum"}),
+]
+
+
+def exclusions(front: str) -> list[Exclusion]:
+    return [each for each in _EXCLUSIONS if front in each.fronts.split()]

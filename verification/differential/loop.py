@@ -1,0 +1,135 @@
+"""A PyTorch loop on instep, also with Accelerate or DiLoCo.
+
+Each batch gets a random tag, which is submitted at its positions. So each update says which batches it has counted.
+"""
+
+import functools
+import os
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from torch.utils.data import DataLoader
+
+import instep.torch
+from harness import log
+
+from .case import STEPS_IN_EPOCH, Case
+from .cues import Launch
+from .data import HELD_OUT, loader_options, numbers_of, sharded
+from .recipe import CLIP, Recipe
+from .stages import GLOBAL_BATCH, Stage, first_position, stages_of
+
+_POSITIONS = 1024
+_SIZES = {
+    "batch": {"batch": 3},
+    "global_batch": {"global_batch": GLOBAL_BATCH},
+    "micro_batch": {"global_batch": GLOBAL_BATCH, "micro_batch": 2},
+}
+
+
+def train(launch: Launch) -> None:
+    case, recipe = launch.case, Recipe(launch.case, launch.rate_factor)
+    # The manual says to take the loading out if it would overwrite new settings.
+    if case.has("start") and launch.rate_factor == 1:
+        recipe.load_checkpoint()
+    if case["model"] == "compiled":
+        recipe.model.second = torch.compile(recipe.model.second, backend="eager", dynamic=True)
+    scaler = torch.amp.GradScaler("cpu", growth_interval=5) if case.has("scaler") else None
+    model, optimizers, schedulers = recipe.model, recipe.optimizers, recipe.schedulers
+    backward: Any = torch.Tensor.backward
+    if case.has("accelerate"):
+        from accelerate import Accelerator
+
+        accelerator = Accelerator(cpu=True)
+        model, *prepared = accelerator.prepare(model, *optimizers, *schedulers)
+        optimizers, schedulers = prepared[: len(optimizers)], prepared[len(optimizers) :]
+        backward = accelerator.backward
+    options = _options(launch, recipe)
+    launch.wait_for_the_others()
+    with instep.torch.join(model, optimizers, scheduler=schedulers or None, scaler=scaler, **options) as job:
+        for stage in stages_of(case):
+            for step, items in _batches(case, job, stage):
+                jobs_step = -(-step.number // case.local_steps)
+                recipe.begin_step(step.number)
+                for loss in _losses(recipe, step, jobs_step, items):
+                    backward(scaler.scale(loss) if scaler else loss)
+                launch.reach(jobs_step, is_after=False)
+                if getattr(step, case["ending"])() and step.number % (STEPS_IN_EPOCH * case.local_steps) == 0:
+                    launch.reach(jobs_step, is_after=True)
+                    _evaluate(recipe, job, stage)
+            if job.outcome != "finished":
+                return
+            if case["evaluation"] != "aside":
+                _evaluate(recipe, job, stage)
+    log("finished", step=job.applied, weights=recipe.weights())
+
+
+def _options(launch: Launch, recipe: Recipe) -> dict[str, Any]:
+    def on_apply(update: Any) -> None:
+        recipe.after_step(update.step)
+        tags = [[position, tag] for position, tag in enumerate(update["tags"].tolist()) if tag]
+        log("applied", step=update.step, epoch=update.epoch, tags=tags, loss=float(update["loss"]))
+
+    case = launch.case
+    options: dict[str, Any] = {"on_apply": on_apply, "start_step": case.start_step, **_SIZES[case["sizes"]]}
+    if case.has("start") and case["sizes"] == "batch":
+        options["start_cursor"] = first_position(case)
+    if case.has("clip"):
+        options["clip_grad_norm"] = CLIP
+    if recipe.average:
+        options["extra_state"] = {"average": recipe.average}
+    if case["optimizer"] == "two":
+        options["shared_losses"] = False
+    if case.has("local"):
+        options["local"] = [*recipe.optimizers, *recipe.schedulers]
+    if case.front == "loop":
+        return options | {"overlap": case.has("overlap")}
+    return options | {"local_steps": case.local_steps, "outer_optimizer": recipe.outer_optimizer(launch.rate_factor)}
+
+
+def _batches(case: Case, job: Any, stage: Stage) -> Iterator[tuple[Any, list[int]]]:
+    size = len(stage.items)
+    until = stage.last_step * case.local_steps - 2 * (case["until"] == "rounded")
+    if case["data"] == "positions":
+        return ((step, [stage.items[position % size] for position in step.samples]) for step in job.steps(until))
+    if case["data"] in ("sampler", "unshuffled"):
+        data: Any = list(stage.items)
+        sampler = instep.torch.Sampler(job, size, seed=case.seed, shuffle=case["data"] == "sampler")
+    else:
+        data = sharded(case, stage.items, **({} if case["sizes"] == "batch" else _SIZES[case["sizes"]]))
+        sampler = data.sampler(job)
+    loader = DataLoader(data, batch_sampler=sampler, collate_fn=numbers_of, **loader_options(case))
+    return ((step, batch or []) for step, batch in sampler.steps(loader, until))
+
+
+def _losses(recipe: Recipe, step: Any, jobs_step: int, items: list[int]) -> Iterator[torch.Tensor]:
+    """Yields each micro-batch's share of the loss, and records the batch."""
+    case, total = recipe.case, 0.0
+    weight = 0 if case["weight"] == "zero" and step.number % 5 == 0 else recipe.weight(items)
+    if case.has("weight"):
+        step.weight = weight
+    size = _SIZES[case["sizes"]].get("micro_batch", _POSITIONS)
+    for part in (items[start : start + size] for start in range(0, len(items), size)):
+        loss = recipe.loss(part) * recipe.weight(part) / recipe.weight(items)
+        total += loss.item()
+        yield loss
+    tag, tags = 1 + int.from_bytes(os.urandom(6), "little"), torch.zeros(_POSITIONS, dtype=torch.int64)
+    tags[step.samples] = tag
+    log("batch", step=jobs_step, number=step.number, tag=tag, positions=step.samples, items=items, weight=weight)
+    step.submit("tags", tags, "sum")
+    step.submit("loss", torch.tensor(total, dtype=torch.float64), "sample_mean")
+
+
+def _evaluate(recipe: Recipe, job: Any, stage: Stage) -> None:
+    step = job.applied
+    match recipe.case["evaluation"]:
+        case "shared":
+            sums = job.evaluate(functools.partial(recipe.evaluate, stage.number), len(HELD_OUT))
+        case "own" | "aside" as kind:
+            with job.evaluation() if kind == "own" else job.aside():
+                sums = recipe.evaluate(stage.number)
+        case _:
+            return
+    if recipe.case["evaluation"] == "aside" or job.flush():
+        log("number", step=step, name=f"stage {stage.number} after step {step}", value=float(sums["error"]))
