@@ -5,6 +5,11 @@ BIN := $(CURDIR)/.venv/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 
+# Builds of the releases, for the tests of upgrades. They never change, so all checkouts share them.
+RELEASES := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/instep
+export INSTEP_RELEASED := $(RELEASES)/759261fb
+export INSTEP_LAST_RELEASE := $(RELEASES)/2a8d7e20
+
 # The tests start thousands of interpreters, and each would compile the package and its test again.
 unexport PYTHONDONTWRITEBYTECODE
 
@@ -13,7 +18,7 @@ CORES := $(shell nproc)
 MEMORY_GIB := $(shell awk '/^MemTotal/ { print int($$2 / 2^20) }' /proc/meminfo)
 TEST_JOBS ?= $(shell printf '%s\n' $$(( $(CORES) + 1 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
 OWN_CORES_JOBS ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 8 )))
-SCENARIO_JOBS ?= $(shell echo $$(( $(CORES) < 17 ? ($(CORES) + 3) / 4 : 5 )))
+SCENARIO_JOBS ?= $(shell echo $$(( ($(CORES) + 2) / 3 )))
 
 PYTEST := $(BIN)/pytest --dist loadgroup --no-loadscope-reorder --longest-first $(PYTEST_ARGS)
 REAL_TIME_CRATES := --workspace --exclude instep-python --exclude instep-sim --exclude instep-model
@@ -60,7 +65,18 @@ format: .venv/lint.installed
 	$(BIN)/ruff check --fix-only
 	$(BIN)/ruff format
 
-test-tools: build tools network-tools s3-server .venv/test.installed .venv/trainers.installed
+test-tools: build tools network-tools s3-server .venv/test.installed .venv/trainers.installed releases
+
+.PHONY: releases
+# They borrow PyTorch and the trainers from this checkout.
+releases: $(addsuffix /python/instep/_native.abi3.so,$(INSTEP_RELEASED) $(INSTEP_LAST_RELEASE)) .venv/created
+	for packages in $(RELEASES)/*/.venv/lib/*/site-packages; do echo $(CURDIR)/.venv/lib/*/site-packages > $$packages/tests.pth; done
+
+$(RELEASES)/%/python/instep/_native.abi3.so:
+	mkdir -p $(RELEASES)/$*
+	git archive $* | tar -x -C $(RELEASES)/$*
+	env -u CARGO_TARGET_DIR $(MAKE) -C $(RELEASES)/$* build
+	rm -rf $(RELEASES)/$*/target
 
 build-rust-tests:
 	cargo test $(REAL_TIME_CRATES) --no-run
@@ -108,6 +124,11 @@ test-wheel: wheel build tools .venv/test.installed .tools/validators/installed
 attacks: test-tools
 	$(BIN)/python tests/attacks/run.py --jobs $(SCENARIO_JOBS) $(ARGS)
 
+.PHONY: test-scenarios
+# The scenarios that are the test of a fix, and those of open bugs, which must fail as expected.
+test-scenarios: test-tools
+	$(BIN)/python tests/attacks/run.py --jobs $(SCENARIO_JOBS) --listed-in tests/attacks/guards.txt tests/attacks/open_bugs.txt
+
 .PHONY: test-minio
 # A job on another maker's S3 server, which `micromamba` installs.
 test-minio: build .venv/test.installed .venv/minio.installed .tools/minio/bin/minio
@@ -120,7 +141,7 @@ test-minio: build .venv/test.installed .venv/minio.installed .tools/minio/bin/mi
 # The integrations with the oldest transformers, Accelerate and Lightning that they support. `test` has the newest.
 test-oldest: test-tools .venv/oldest-trainers/installed
 	PYTHONPATH=$(CURDIR)/.venv/oldest-trainers $(PYTEST) -n 2 -p no:huggingface_hub \
-		tests/test_transformers.py tests/test_lightning.py tests/test_other_libraries.py::test_the_accelerate_example_trains_one_model \
+		tests/test_transformers.py tests/test_lightning.py tests/test_trainers_together.py tests/test_other_libraries.py::test_the_accelerate_example_trains_one_model \
 		'tests/test_streams.py::test_a_resume_reads_and_maps_only_its_present_chunk[json]' \
 		'tests/test_streams.py::test_any_stages_give_the_streams_own_items_wherever_it_is_opened[parquet]'
 
@@ -131,9 +152,19 @@ test-oldest: test-tools .venv/oldest-trainers/installed
 	touch $@
 
 .PHONY: promises
-# The check of the promises, in about ten minutes, as root. For example ARGS='--seed 5', or ARGS=--self-test.
+# The check of the promises, in about ten minutes, as root. For example ARGS='--seed 5'.
 promises: build tools network-tools s3-server
 	$(BIN)/python verification/promises/check.py $(ARGS)
+
+.PHONY: test-judge
+# That its judge catches every forged record.
+test-judge: test-tools
+	$(BIN)/python verification/promises/check.py --self-test
+
+.PHONY: differential
+# Programs that cover every pair of the manual's choices, against training without instep. For example ARGS='--seed 5'.
+differential: build .venv/test.installed .venv/trainers.installed
+	PYTHONPATH=tests $(BIN)/python -m verification.differential $(ARGS)
 
 .PHONY: bench
 # For example ARGS=--quick. benchmarks/peers/README.md has the rest.
