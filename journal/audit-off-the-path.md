@@ -1,5 +1,7 @@
 # Taking the audit off the step's path
 
+This design was given up, since it [blamed a drift on the loop](bugs/drift-taken-for-a-change.md). Every member now hashes all of each result.
+
 ## The problem
 After `apply`, each member hashes its share of the state. In 759261fb it then hashed the whole state, if that had at most 32 MiB, or waited until the leader had
 a hash of every block. Only then did its loop get the state. So 512 workers with 12 MiB each read 6 GB more in every step, which is 22% of the machine's processor time.

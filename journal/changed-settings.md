@@ -7,7 +7,7 @@
 | --- | --- |
 | The program's values with the job's current ones | A scheduler or `on_apply` changes the rate, so every resume would be refused. |
 | Only attributes named like a constructor's arguments | It misses `self.warmup = steps`, and a group's own decay. |
-| The program's values with those that the first worker had at `join` (chosen) | A program that loads a checkpoint of its own has current values there. For it, only `defaults`, `initial_lr` and the constructor's names count. |
+| The program's values with those that the first worker had at `join` (chosen) | A program that loads a checkpoint of its own has current values there. For it, `defaults`, `initial_lr`, the constructor's names and [the groups' entries](bugs/1311-settings-after-a-checkpoint.md) count. |
 
 The numbers in a scheduler's `functools.partial` count too, since every schedule of transformers is one. Those in a lambda's closure don't: the transformer example is run again with more steps, and its new
 schedule takes effect, as it always has.

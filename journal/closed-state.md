@@ -85,7 +85,7 @@ Such a job stays as 759261fb left it, and opens after `instep stop` under that v
 ## Limits
 These break the contract where no check can see it. Plain PyTorch resumes them wrongly too, and the hashes remain the backstop.
 - A false `local=`, or an entry under a step's number that a later step reads. A dict with over 256 such entries is no longer watched.
-- State in a library's globals, in a native object, in a file, or behind `globals()`.
+- State in a library's globals, in a native object, in a file, or in a container or a new variable whose name is computed and looked up in `globals()`.
 - A variable that the loop sets and `apply` reads.
 - A `state_dict` that saves a value only in part, or a `load_state_dict` that replaces a container for which the program has another name.
 - An `apply` that depends on the order of a plain dict in the state.

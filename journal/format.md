@@ -76,6 +76,10 @@ at the same step. A snapshot is taken after the first new step, so that the old 
 - The version is in the greeting, before the token is proved. So a stranger who can reach the port can delay a migration, and so can an old `instep status` in a loop. The reason names the address.
 - Until the migration, a standby doesn't relieve a live leader that hears too few hosts. One host with a worker is enough to migrate.
 
+## Fields added after 0.2.0
+Commit records and their updates have new fields, and the format is still 5. A format 6 was considered, in case 0.2.0 dropped those fields in silence. It does not: its types refuse a field that they don't know, and every field is always written.
+So it stops at the first record or ledger entry of a later version with "saved by another version", and changes nothing. A new number would add a migration and no safety. `tests/test_migration.py` shows this with 2a8d7e20 itself.
+
 ## Tests
 - `tests/data/format-4` has six jobs that 759261fb saved, and `tests/test_released_jobs.py` resumes them to the bit. `tests/test_migration.py` also runs 759261fb itself, if `INSTEP_RELEASED` names its checkout.
 - `crates/sim/tests/scripts/migration.rs` plays the rules above. They failed when the wait for a worker, the wait for an old host, the standby's rule or the snapshot was taken out.

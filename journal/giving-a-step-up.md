@@ -35,6 +35,8 @@ takes 790 s to fetch, which is more than the default `timeout`. But not every by
 
 The exception is there because a write that fails is sent again from its start, and a store that refuses every object would otherwise look busy for ever.
 
+The sum also starts again when [members without samples take a step over](bugs/3602-takeover-makes-idle-members-time-out.md).
+
 ## Can the checks fail?
 Three of the five tests in `tests/test_timeout.py` fail on the code before this change. The other two, of a slow `apply` and a slow body, only guard what was right.
 `make planted` has `aborts-uncounted`, `no-error-for-aborts` and `first-abort-fails`.

@@ -50,7 +50,7 @@ Both need every worker and every replay to know which steps were bad. So each ag
 ## Limits
 - An `apply` that skips the update but stores the bad gradient itself in the state is undone too, with its loss scale. One that stores a norm or a loss is not.
 - A worker that only loads the last snapshot has not seen what its `apply` does, so it grants no excuse ([why](bugs/second-run-excuses-skipped-steps.md)).
-- A `sum` of finite parts that is too large for its type is infinite, as the manual says, and no rule here counts it.
+- A `sum` of finite parts that is too large for its type is infinite, as the manual says. [The workers count it](bugs/2004-skips-that-only-workers-saw.md).
 - A scaler has backed off 20 times before a faulty worker is gone, and grows back only at its own rate.
 - A worker that fails in a fifth of its steps or fewer is named in warnings, and stays.
 - The counts are in the leader's memory, and a new leader starts again.

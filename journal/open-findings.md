@@ -1,16 +1,12 @@
 # Open findings
 
-The bugs that are open are ranked in [docs/limitations.md](../docs/limitations.md), and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
+The bugs that are open are ranked in [the README](../README.md#known-issues), and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
 This page has the smaller findings that are still open, worst first, by what they can cost a user. None is known to lose a committed step by itself, or to give a wrong answer.
 The entries were last compared with the code just after `9b1c4605`, mostly by reading. A † marks one that rests on an earlier run, which was not repeated.
 
 ## Risks to data
 Each of these leaves less slack, so that a further fault costs more.
-- Without a store, a host that is silent for a quarter of a second stops counting, so steps may be committed with fewer than `--copies` copies until it is heard again.
-  They still [need two](../docs/promises.md#copies-without-a-store). `survives` says so, and a snapshot follows when the host returns.
-- A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
 - A witness whose disk is late is left out for 30 s if the others survive as many lost disks. "Fewer than half of the hosts" then means half of the others.
-- The leader looks for a segment's objects by name only. If a store confirms a put and truncates it, the step gets its receipt, and the damage is left to the scrub, whose listing has the sizes.
 - In a bucket, another job's commit record can be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records). That job's ledger and hosts repair it.
 - At 15.8 GB, only one host without a store [has run](../journal/runs/performance.md#the-real-size-on-one-machine). The other figures for that size in this journal are arithmetic, or the simulator's.
 - Nothing was run against Amazon's S3. Uploads over TLS were tried once by hand, against a local server, and no test covers them.
@@ -72,6 +68,9 @@ Those that can give a wrong model in silence are among the known issues.
 - Clipping in the loop is an error only from the first step in which it changes something, which may be late in a job. No wrong step is agreed.
 - An encoder that only some batches reach needs `shared_losses=True` if it has its own optimizer, since it looks like a GAN's generator. The error may come late in a job.
 - Thawing after `advance`, as some GANs do, is refused although it would be right if it happened in every step ([why](review-users-loop.md#a-second-review-of-the-adapter)).
+- A `state_dict` whose keys are parameters is refused at `join`. Attributes with such keys are saved.
+- Under DiLoCo, a part of `extra_state` that holds the model is refused. `ema_pytorch` needs `include_online_model=False` there.
+- A hand-written scheduler that the loop steps is refused only once it changes a rate.
 - An optimizer that keeps a generator from which the loop also draws gets `UsageError`, unless that is a default generator of PyTorch or NumPy.
 - Dividing gradients in the loop by a number other than that of the step's backward passes or samples, such as its tokens, needs `local_edits=True`. So does a mask.
 
@@ -86,14 +85,14 @@ Those that can give a wrong model in silence are among the known issues.
 - A worker that has left by `break` with a borrowed state prints "loading it anew", although it loads nothing and exits.
 
 ## Unverified leads
-Independent testers reported these. Nobody has confirmed or traced them, and none has a test that is expected to fail. The first three could prove to be a wrong model or lost data.
-- A hand-written scheduler that is no subclass of `LRScheduler` probably gets no error if it is not saved.
-- A non-persistent buffer with random values stays different on each worker.
+Independent testers reported these. Nobody has confirmed or traced them, and none has a test that is expected to fail. Several could prove to be a wrong model or lost data.
+- If six of eight hosts go silent, the other two commit nothing for 40 s, even after a notice.
+- An `instep stop` during `instep store --none` can make that move time out.
+- A cut of three hosts from three once removed five members. A thin link once cost 11.5 s without a receipt.
+- TRL's GRPO may keep generations outside the state.
+- While kept steps filled a slow new store, hosts stayed for 78 s after a notice.
 - Silent damage in the store may be forgotten at a takeover.
 - In two runs on one machine, SIGTERM left no last snapshot of a program that uses `aside`. The log had every step.
-- For a job at rest, the warning of `instep export` can name fewer committed steps than had receipts.
-- A host exits with 1 if it starts while every sync fails.
-- The PyTorch adapter refuses a `torch.dtype` or an enumeration in a parameter group, state that is keyed by parameters, and `ema_pytorch` with BatchNorm.
 - `instep stop` warns that no worker is left while workers are still starting.
 - In `workloads/grey.toml` on a starved machine, the leader changed 18 times, although no fault was aimed at a coordinator.
 - The script `nor_does_it_if_its_loop_ends_just_as_the_survivor_is_removed` [panics in its set-up](second-readings-testers-core.md) at timing 19, which `make test` doesn't play.

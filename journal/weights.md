@@ -16,7 +16,7 @@ Only the last option was built. The others were set aside by reasoning.
 | The weights follow each partial's bytes | A partial is sliced without a copy, and a trailer would need one. |
 | Each partial's head has the total weight of its members | Chosen. There is no new message, no wait, and nothing new to save: the log has the finished means. |
 
-A partial is scaled by a power of two that covers both its own weight and the step's samples. The owner brings the partials to the scale of their sum,
+A partial is scaled by a power of two that covers both its own weight and the step's samples, or only its weight if that is below 1. The owner brings the partials to the scale of their sum,
 which is exact unless a term is subnormal. If no member sets a weight, no partial outweighs the step's samples, every scale is the old one, and so is every bit.
 The reference in `crates/reduce/tests` kept its arithmetic, and checks both cases.
 

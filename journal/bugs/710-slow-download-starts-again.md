@@ -1,6 +1,6 @@
 # 710: A slow download lost its hold after six snapshots
 
-**Status:** partly fixed. Without a store, a download still begins again if about 3,000 steps pass during it. The log still counts against the bound, so a learner that downloads more slowly than the log grows starts again.
+**Status:** partly fixed. A download still begins again if 50,000 steps pass during it, or if the leader changes after about 3,000. The log still counts against the bound, so a learner that downloads more slowly than the log grows starts again.
 
 **How it showed.** A learner whose download took more than six snapshot intervals began again for ever, and got no error.
 It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
@@ -30,6 +30,9 @@ Scenario 710 therefore passed only below about 34 steps a second.
 
 **Fix.** When a record has to release a log that is still held, both keep its description in a `HeldLog`, by the same rule. The store keeps those objects while it has room. The bound in bytes is as before, and there is one of 50,000 steps.
 
-**Limits.** It needs a store, since hosts trim their disks by the record. A new leader doesn't know that part of the log, so the learner then begins again.
+Without a store, hosts trim their disks by the record, so the leader tells them every second from which step to keep their pieces. That part was known as KH2.
 
-**Test.** `a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_meanwhile`. `such_a_download_is_finished_without_a_store_too` is expected to fail.
+**Limits.** A new leader doesn't know that part of the log, so the learner then begins again.
+
+**Test.** `a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_meanwhile` and `such_a_download_is_finished_without_a_store_too`.
+Both limits are expected failures at the end of `retention.rs`.

@@ -5,21 +5,21 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 [docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
+- [Damage that nobody has read outlasts the hosts](damage-that-the-scrub-has-not-reached.md)
+- [A store that is slow to answer](slow-first-byte.md)
+- [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
 - [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
 - [On starved machines, a wide fleet sometimes removes a healthy host](starved-host-removed-from-a-wide-fleet.md)
-- [Two waits in recovery that the sweep of overtaken steps found](open-seeds-of-the-overtaking-sweep.md)
 - [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
-- [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
-- [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
+- [Accelerate's `gather` gathers nothing](accelerates-gather.md)
+- [Some of Lightning's calls did not cover all workers](collectives-that-the-trainers-lack.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
-- [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
-- [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [A store that deletes more slowly than the job writes grows without bound, and nothing says so](store-that-deletes-slowly.md)
 
@@ -45,8 +45,23 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md)
 
 ## Fixed
+- [Two waits in recovery that the sweep of overtaken steps found](open-seeds-of-the-overtaking-sweep.md)
+- [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
+- [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
 - [At the least `--memory`, a host could exceed it](real-size-exceeds-its-memory.md)
 - [A takeover delayed commits by snapshot by two further snapshots' time](takeover-delays-commits-by-snapshot.md)
+- [A sampler that keeps state ran an epoch ahead](2902-sampler-runs-an-epoch-ahead.md)
+- [A kill at an epoch's end lost that epoch's log](2903-kill-loses-an-epochs-log.md)
+- [The preview of the first epoch drew from a shared generator](2904-preview-draws-from-a-shared-generator.md)
+- [A batch is split under hard negatives, or a mean over classes](3101-split-batch-with-hard-negatives-or-dice.md)
+- [A sum of equal values is not summed](3102-sum-of-equal-values.md)
+- [A hook draws other numbers on each worker](3105-hooks-draw-otherwise-on-each-worker.md)
+- [A notice to one worker finishes the job](3106-notice-to-one-worker-finishes-the-job.md)
+- [A writer that wakes up still calls `on_save`](3108-woken-writer-calls-on-save.md)
+- [A restart mixes up the checkpoints of two callbacks](3205-restart-mixes-up-two-checkpoints.md)
+- [A fork deletes the old job's checkpoint in a subfolder](3206-fork-deletes-a-checkpoint-in-a-subfolder.md)
+- [A fork in the old job's folder overwrote and deleted its checkpoints](fork-in-the-old-jobs-folder.md)
+- [`save_model` replaced a PEFT model's README.md](model-card-is-replaced.md)
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
 - [103: A forgotten run wrote into the next run's directory](103-old-run-writes-into-a-new-directory.md)
 - [104, 105, 311, 708: Snapshots that nobody needed filled the disk for good](104-105-311-708-snapshots-fill-the-disk.md)
@@ -225,6 +240,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [The last members left with every copy, although their replacements' hosts were connected](last-members-leave-with-every-copy.md)
 - [After a job's end, a damaged snapshot and a lost log were not repaired in the store](last-snapshot-damaged-by-the-store.md)
 - [Hosts exited with 0 although the store had lost the last snapshot](last-snapshot-lost-by-the-store.md)
+- [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
 - [A member that hashed a result in the others' place was removed as late](late-for-hashing-in-the-others-place.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
 - [A worker that has left its loop is asked to check a later step, and is never released](leaver-is-asked-about-a-later-step.md)
@@ -342,3 +358,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [`instep recover` waited for starting hosts after they had had ten seconds](recover-waits-twice-for-hosts.md)
 - [A learner dropped a replay that nothing had contradicted](replay-dropped-before-its-hash.md)
 - [The job hung on the step that admitted a host which can fetch no copy](newcomer-that-fetches-no-copy.md)
+- [A new job whose state is no container counted as one of 0.2.0](bare-state-counts-as-released.md)
+- [A program that ran anew left its loader behind, or did not find its script](program-that-runs-anew.md)
+- [An average that holds the model was refused if that had BatchNorm](average-that-holds-the-model.md)
+- [A repeated hook that set a buffer to `None` raised a `TypeError`](hook-sets-a-buffer-to-none.md)

@@ -1,6 +1,6 @@
 # A sole survivor can't tell a drift from a change by its loop
 
-**Status:** partly fixed. No change is dropped any more. With eight or more members and a large state, a drift can still be taken for a change, and only reading the whole state in every step could prevent that.
+**Status:** fixed. The last section has the present rule, and the rest is its history.
 
 **How it showed.** Two mistakes, each of which needs the loss of every member that has hashed some part of a result.
 Who found them was not recorded.
@@ -37,3 +37,10 @@ and [that did drop the change](change-hidden-by-a-drift.md). It is fixed. No fix
 **Since then.** For a while, a job with twelve or more hosts hashed no small state whole, and what is left applied to it at any size. Now [one member of each host does](../audit-off-the-path.md), so hosts of one worker are as they were.
 On twelve or more hosts of several workers, a small state can still get the needless error. That takes a drift in the very step in which every other host is lost, and the member that hashed for the last host must be lost too, or be the one that has drifted.
 A whole hash by every member would close that, at 7% of the main job. `a_drifted_sole_survivor_that_has_relied_on_anothers_hash_gets_no_error` in `uncovered_results.rs` is expected to fail.
+
+## Every member hashes every result
+The fix that had been declined for its cost is now applied: `Replica::commit` hashes all of each result, in every job. The wait for the others' hashes, the hash that one member took for its host, and the excuse for a member that hashed in the others' place are gone.
+
+**Cost.** It was not measured again. The earlier figures were 7% of the main job, 6% of medium.toml, and by arithmetic 2 s a step at 15.8 GB. Jobs of up to seven members pay nothing more.
+
+**Test.** The case of eight members in `tests/test_lone_drift.py`, and `a_drifted_sole_survivor_that_was_the_last_on_its_host_to_apply_gets_no_error`. Both were expected failures.

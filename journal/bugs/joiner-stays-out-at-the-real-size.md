@@ -1,6 +1,6 @@
 # A joiner can stay out while the store is short of room
 
-**Status:** open. No step is lost, and no answer is wrong.
+**Status:** fixed at a small size. The real size has not been run again. It was known as KH1.
 
 **How it showed.** At [the real size](../real-size.md), on 927fe3a7, the joiner had no first step within the script's 600 s. On 1bc139d8 it had taken 71 s. The disk had 75 GiB free in place of 77, which is five times the state, and the machine's own host was busier.
 Of 242 samples of `status`, 96 waited for room in the store and 116 for the store itself. The hosts kept to their budgets. That run's logs were not kept, so we don't know how many steps the survivor took meanwhile. It was not run again.
@@ -15,8 +15,13 @@ We reproduced that with steps of 17 MB, a sole member, and a load that takes as 
 
 So the room decides, and the budget hardly does. With a load of four steps it took 3, 2 and 2 loads. The small joiner always got in at last, so a further cause at the real size, or a change between the two commits, is not ruled out.
 
-**What to do.** Give a store that has a limit room for the joiner's hold too: 11 times the state in all.
+**Fix.** The leader remembers a learner whose hold a shortage has dropped. At the next shortage, steps wait until that learner has caught up or stops making progress, and `status` says so. Only then is the snapshot ordered.
+Waiting at the first shortage was not chosen, since most joiners get in by themselves. A first version waited only for a learner that had begun again from the new snapshot, and failed when its first load outlasted two shortages.
 
-**A fix** could put off the snapshot that the shortage orders, and so slow the steps, while a learner makes progress. Or the joiner could ask for a frozen state once it has lost its log. Neither was built.
+**Cost.** In such a store, a slow joiner stops the job for up to one load and replay. A store that can't say how much room it has still drops every hold when it refuses a write.
 
-**Test.** `test_a_joiner_does_not_load_again_and_again_from_a_store_of_five_states` in tests/test_open_bugs.py is expected to fail.
+**A wait that the fix added.** In six of nine runs of the test on a loaded machine, the job waited for a minute for room, although the joiner no longer needed its hold.
+The snapshot that frees the room was ordered only with a new step, or after twice `--patience` without one. When the wait for the joiner ended, no step could come.
+It is now ordered as soon as the store has room only for it (`is_only_room_for_snapshot`).
+
+**Test.** tests/test_slow_joiner.py. A third load fails it. So does the long wait.

@@ -11,3 +11,5 @@ Its `late_write_after_a_stop` does that every time, by slowing the old leader's 
 many times, and each copy moved the pulse. A pulse is now conditional on the newest revision that its sender has seen, so one copy lands.
 
 **What is left.** A standby that starts beside a stopped job's leader needs about a quarter of a second to learn of the stop, where it needed a tenth. If every other coordinator dies within that, it lifts the stop.
+No fix is possible while a restart lifts a stop. A standby that has seen one or two pulses of a live leader has read exactly what it would read of a dead leader's late writes, and one that has yet to read has seen nothing.
+Closing the gap would take a command that lifts the stop, which breaks the documented way to go on. `a_standby_that_starts_just_before_the_leader_dies_does_not_lift_a_stop` is expected to fail.

@@ -1,6 +1,6 @@
 # Steps were committed again although the store's log showed that it had lost their records
 
-**Status:** partly fixed. The operator may be asked twice, as is described below. What leaves no trace is still [open](l5-l9-l10-l12-l15-no-evidence-is-left.md).
+**Status:** fixed. What leaves no trace is still [open](l5-l9-l10-l12-l15-no-evidence-is-left.md).
 
 **How it showed.** A store lost its newest commit records and kept its data, as when only the folder `records` is restored. The ledger was lost or restored too, and the hosts were away. A new leader went on
 from the newest record that was left, and committed the later steps again without a word. This was listed as part of L9. Who found it was not recorded.
@@ -17,13 +17,13 @@ The log of steps that were never committed names no such step, however long it i
 
 **Cost.** Such a leader makes one more listing, and waits while that fails. A takeover with a sound ledger and one of the job's hosts makes none. With a store, a segment's id has 52 random bits in place of 64.
 
-**Limits.** No name shows the records that came after the last segment was begun, which is usually one. `instep export` doesn't look at the names. Nor does a leader whose ledger has gone back to the store's very record
+**Limits.** No name shows the records that came after the last segment was begun, which is usually one. The names are not looked at by a leader whose ledger has gone back to the store's very record
 while a host is there that knows of no later one, unless it has listed the log before that host came. That would take a listing in every takeover.
 
 **Found by an independent review.** A leader that was already waiting forgot what the log had shown as soon as a host with an old disk arrived, and committed the steps again. A listing now counts for as long as the leader has it.
 `a_host_with_an_old_disk_does_not_end_the_wait_for_records_that_the_log_has_shown` fails without that. The review also [read the replaced tests](../second-readings-lost-records.md).
 
-**What is left.** If the lost records include that of an earlier `instep recover`, the next one uses the same generation again, so the log of the lost one still counts. Until the job has passed its steps, a leader that
-lists the log asks the operator once more, for steps that are given up already. Nothing more is lost. `they_are_given_up_once_although_the_store_has_also_lost_the_record_of_an_earlier_recover` is expected to fail.
+**The operator was asked twice** if the lost records included that of an earlier `instep recover`. The next one used the same generation again, so the log of the lost one still counted.
+A new generation is now above those of the listed objects. `they_are_given_up_once_although_the_store_has_also_lost_the_record_of_an_earlier_recover` fails without that.
 
-**Attempts.** None. The new generation could be chosen above those of the listed objects.
+**`instep export`** did not look at the names, and wrote an older step without a word. It now fails unless it has `--allow-older` or `--step`, at the cost of one listing.

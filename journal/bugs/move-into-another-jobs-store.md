@@ -1,6 +1,6 @@
 # `instep store` moved a job into a store that another job was using
 
-**Status:** fixed in three forms. A race between two moves is open if one of the jobs had no store, and so is the third form after an accepted loss.
+**Status:** fixed in three forms. A race between two moves is open if one of the jobs had no store.
 
 **How it showed.** An independent tester of the operator's tools found the first form, and suspected the others.
 
@@ -20,9 +20,11 @@ A store that was given up with steps that the job lacks, or that has lost its cl
 `instep store --accept-data-loss` with its old URL or `--none` took it back without a loss in 8 runs of 8. A fix needs a claim in the store under a fixed name,
 which is a change of the format, and there was no time for it. The expected failure is `a_job_without_a_store_goes_on_when_another_job_wins_the_race_for_its_first`.
 
-**Limits.** Another run's store still passes if that run has taken no step since the two parted, and the moving run has accepted a loss since. That looks exactly like
-a store that was given up. The new `is_left` is not applied by `--accept-data-loss` when the job's own store is lost, since a copy of the job's store that was made by hand must be accepted there.
-The expected failure is `another_runs_store_is_refused_although_the_job_has_given_a_store_up_since`.
+**The third form after a loss.** Another run's store still passed if that run had taken no step since the two parted, and the moving run had accepted a loss since. Its contents look exactly like
+those of a store that was given up, so the commit record now has the names of those stores. Any other needs `--accept-data-loss`, and so does one that 0.2.0 gave up.
+`another_runs_store_is_refused_although_the_job_has_given_a_store_up_since` fails without that.
+
+**Limits.** `is_left` is not applied by `--accept-data-loss` when the job's own store is lost, since a copy of the job's store that was made by hand must be accepted there.
 
 **Review.** An independent tester tried this on `31042c7f`, on real processes. The first form was refused. In a fleet and on one machine, 14 sound moves each were accepted, among two directories, a bucket and no store, also back to stores that the job had closed or given up.
 Three random sequences of moves and faults lost no step. The race and the third form were only read.

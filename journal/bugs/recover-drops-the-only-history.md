@@ -10,7 +10,7 @@ which commits a step. `instep recover --accept-data-loss` then went on from step
 **Fix.** When no state of the chosen history is left, the job goes on from the newest committed step of the other that can be rebuilt (`other_history` in `recovery/salvage.rs`). The report says "after step N of its other history".
 The other history is tried last, after reserves and kept steps, since step numbers of two histories can't be compared. For the same reason the forecast still says that every step of the first is lost.
 
-**Limits.** If any state of the first history is left, it is kept, even if the second is longer. `status` says how to keep the second. The bound of `--accept-data-loss` covers only the first history's steps.
+**Limits.** If any state of the first history is left, it is kept, even if the second is longer. `status` says how to keep the second. The bound of `--accept-data-loss` covers the steps of both, by `Loss::kept_of_other`.
 
 **Test.** `the_steps_of_a_second_history_are_kept_when_nothing_is_left_of_the_first` fails without the fix. The seed passes with it.
 

@@ -21,7 +21,10 @@ So does `test_the_last_hosts_snapshot_outlasts_the_ledger` in `tests/test_lone_h
 
 **Cost.** One small write for each reserve.
 
-**Limit.** The host must live until that write is done, a moment after the ledger names the reserve. A reserve whose slices are spread over several disks, with all of them on none, is still known only to the ledger.
+**Limit.** The host must live until that write is done, a moment after the ledger names the reserve.
+
+**A reserve that is spread over several disks,** with all of it on none that is left, was known only to the ledger. Each disk with a slice now keeps the description, unless it has a whole reserve of its own.
+`such_a_reserve_outlasts_the_ledger_and_the_only_disk_that_has_all_of_it` tests that.
 
 **A reserve from before the job's snapshot** may have drifted, and only the ledger kept the members' hash of it. So it was still lost with the ledger. Its description now says whether it has been compared
 with that hash (`Reserve::is_compared`), and each snapshot's manifest has the newest 256 of the ledger's hashes, for a host that never heard them. That adds up to 6 KB to a commit record without a store.

@@ -20,7 +20,7 @@ The reserve counts only if it has the one hash that is found. An entry that is m
 - The leader sends one page every 50 ms at most, which is 4 MB/s at most. A new host is sent 0.35 MB for each day of the job's age, and a new leader fetches as much once. After a takeover, each host may be sent the newest page again.
 - A reserve that can't be judged stays on its disk until the job's next snapshot.
 
-**Limits.** The hash is gone if no disk that had it is left, since nothing else has then seen it. It is never kept if a spare is missed only after more than 128 steps.
+**Limits.** The hash is gone if no disk that had it is left, since nothing else has then seen it. That is an expected failure in `removed_member.rs`. It is never kept if a spare is missed only after more than 128 steps.
 With a new host every 10 s, copying falls behind once the archive has 200 pages. Each term begins a page, and so does every 8,192nd entry of the ledger. With steps of 10 s, 200 pages are about three months.
 The leader then completes one host's copy after another, so some hosts have only a part. One whole copy is enough for a recovery.
 

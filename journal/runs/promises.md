@@ -184,3 +184,10 @@ All 15 reproductions of lost steps, wrong models and fleets passed. So did the s
 With `ca45a778`, a `join` keeps 256 MiB of addresses. In one process each, the survey resumed 209 cases, and the fuzzers found nothing wrong in 700 fresh programs: 444 were exact, and 256 refused.
 Scenario 514 and two jobs with a tight `--memory` passed. The other scenarios and the reproductions were not run again.
 On `d6eaad75`, which has that fix, the seven released jobs went on. A fifth seed, 20270505, held all 102 promises there, in 142 jobs with 77,940 steps and 1,414 faults.
+
+## After the judge lost its excuses for kept steps
+On `f83dbed0`, seed 21 ran the seven jobs `kept`, `kept_step_is_unwritten`, `kept_steps_are_lost`, `fork`, `kept_steps_move`, `kept_without_a_log` and `kept_without_a_store`.
+They broke nothing in 198 faults and 337 exports of kept steps. The whole check was not run.
+
+An independent review of the core ran 200 jobs of its own on `3bd73c1c`, with seeds 7000 to 7199, and judged 80 promises, several only in part. In 24,432 committed steps and 1,725 faults and commands, it found no lost step and no wrong result.
+Its judge flagged 39 jobs, all of which changed the state on purpose. Those that were traced follow the manual, but not all were traced.

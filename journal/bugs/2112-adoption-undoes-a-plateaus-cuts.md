@@ -1,0 +1,7 @@
+# An adoption undoes the cuts of ReduceLROnPlateau
+
+- **Found by** an independent review of the clients and connectors.
+- **How it showed.** With a warm-up and a `ReduceLROnPlateau`, adopting half the rate raised it fiftyfold.
+- **Cause.** `Adoption._run_schedules` (python/instep/torch/_adoption.py) begins at the first rate, and runs only the warm-up.
+- **Fix.** It is open.
+- **Test.** Scenario 2112.

@@ -1,0 +1,11 @@
+# A move back vouches for a damaged kept step
+
+**Found by** an independent review of the operator's tools and the upgrade.
+
+**How it showed.** `instep store` back to the old store succeeded, and status listed a kept step that the move before had reported lost.
+
+**Cause.** `ObjectCopier::handle_store` (store/copy.rs) ignores a failed copy of a kept slice, and a listing shows the damaged object as sound.
+
+It is open.
+
+**Test.** Scenario 2203 in tests/attacks.

@@ -1,0 +1,32 @@
+# What the fixes after 0.2.0 cost the main job
+
+We ran `instep drill workloads/lumenfold-s3.toml --set duration_s=120` in turns on one idle machine of 32 cores. Every run passed its checker, and none removed a healthy worker.
+
+| commit | goodput | median step | wait for stragglers | commit lag |
+| --- | --- | --- | --- | --- |
+| 2a8d7e20 | 0.923, 0.923, 0.921 | 322 ms | 12 ms | 0.63 s |
+| 479bffba | 0.668, 0.673, 0.671 | 445 ms | 120 ms | 0.75 to 0.78 s |
+
+## The likely cause
+Since 0b300d02, a worker without an adapter scans the averaged gradients for values that are not finite before it calls `apply`. That takes 0.6 ms for 4 MiB.
+The stand-in starts its clock only inside `apply`, so 512 workers on 32 cores now queue for a core before their clocks start.
+
+Short runs on two cores of a heavily loaded machine gave these waits for stragglers, in ms. The full size was not run without the scan, so a second cause is not ruled out.
+
+| workers | 479bffba | without the scan | 2a8d7e20 |
+| --- | --- | --- | --- |
+| 32 | 27, 25 | 13, 10 | 14, 14 |
+| 48 | 56, 57 | 16, 43 | 14, 23 |
+| 80, one after another | 252 | 132 | 27 |
+
+The stand-in could skip the scan, as the PyTorch adapter does without a scaler. We did not do that, since it would change the benchmark and not the product.
+
+## The fix
+The hosts already test each sum as they finish it. Their votes now say whether any was not finite, and the agreed step records that as its `UndoRule`. Workers and replays scan only such a step.
+That test had to be widened: it looked at a sum before it was rounded, and so missed one that is finite in float32 and too great for float16.
+
+In turns again, 2a8d7e20 gave 0.916, 0.923 and 0.921, and 8ed8ecee, which has the fix, gave 0.923, 0.923 and 0.921. Every run passed its checker. No test fails if the scan comes back.
+
+## With a whole hash by every member
+In turns again, 2a8d7e20 gave 0.898, 0.923 and 0.926, and d9f3b526 gave 0.888, 0.888 and 0.886. The hypervisor took 11% of the first run, and at most 3% of the others. Every run passed its checker.
+The likely cause is [the whole hash](../bugs/drift-taken-for-a-change.md), which had been measured at 7%. It was not run apart from the other changes, such as [the slower polling](../bugs/polling-starves-a-starved-machine.md).
