@@ -80,4 +80,6 @@ pub enum EvaluationReply {
 pub struct JobPosition {
     pub job: JobId,
     pub agreed: Step,
+    /// The step of another job with which this one began, if it is a fork.
+    pub forked_at: Option<Step>,
 }

@@ -227,7 +227,8 @@ fn reply(cx: &mut Context, worker: WorkerId, id: EvaluationId, reply: Evaluation
 }
 
 fn reply_with_sums(cx: &mut Context, worker: WorkerId, id: EvaluationId, sums: &Sums) {
-    let position = JobPosition { job: cx.job.commit.job, agreed: cx.job.agreed };
+    let forked_at = cx.job.commit.origin.as_ref().map(|origin| origin.step);
+    let position = JobPosition { job: cx.job.commit.job, agreed: cx.job.agreed, forked_at };
     reply(cx, worker, id, EvaluationReply::Finished(sums.clone(), position));
 }
 
