@@ -16,7 +16,7 @@ _SILENCE_SECONDS = 10
 """After the job, a worker takes a save over when nobody has been seen at work on it for this long, or up to twice."""
 _TOUCH_SECONDS = 1
 _POLL_SECONDS = 0.1
-_OF_WEIGHTS = ".safetensors", ".bin", ".pt", ".pth", ".ckpt"
+OF_WEIGHTS = ".safetensors", ".bin", ".pt", ".pth", ".ckpt"
 
 
 def _fill(draft: Draft, write: Write) -> Sequence[str]:
@@ -90,7 +90,7 @@ def _written(folder: Folder, name: str | None) -> float | None:
     if name is not None:
         return folder.modified(name)
     names = (path.rpartition("/")[2] for path in folder.files.find(folder.path, maxdepth=1))
-    return max((folder.modified(it) or 0 for it in names if it.endswith(_OF_WEIGHTS)), default=None)
+    return max((folder.modified(it) or 0 for it in names if it.endswith(OF_WEIGHTS)), default=None)
 
 
 def _await_another(folder: Folder, is_saved: Callable[[], bool]) -> bool:

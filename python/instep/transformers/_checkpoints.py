@@ -6,6 +6,8 @@ import json
 import math
 import os
 import re
+import shutil
+import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -15,9 +17,12 @@ from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
 from .._trainers.hooks import replaced
 from .._trainers.run import Run
+from .._trainers.saving import OF_WEIGHTS
 
 _OF_BEST = "best_metric", "best_global_step", "best_model_checkpoint"
 _WEIGHTS = re.compile(r"(model|pytorch_model)(?:-\d{5}-of-\d{5})?\.(safetensors|bin)(?:\.index\.json)?")
+_MOST_BYTES_COPIED = 32 << 20
+"""Of each file that a fork's subfolder begins with. That is enough for a tokenizer."""
 
 
 def _checkpoint_in(folder: str, step: int) -> str:
@@ -78,7 +83,32 @@ def subfolder_of_fork(run: Run, folder: str, old_jobs_folder: str | None) -> str
     A fork that was restarted before its first step may have saved the present one. The Hub is sent no `_*`.
     """
     is_shared = os.path.abspath(folder) == old_jobs_folder or saved_steps(folder) - {run.job.applied}
-    return f"_fork-{run.members.job_id or 0:x}" if is_shared else ""
+    name = f"_fork-{run.members.job_id or 0:x}" if is_shared else ""
+    make_subfolder(folder, name)
+    return name
+
+
+def make_subfolder(folder: str, name: str) -> None:
+    """It stands in for `output_dir`, where a callback may expect the small files and the folders of its script."""
+    if not name or (subfolder := Path(folder, name)).is_dir():
+        return
+    (draft := Path(folder, f".{name}-{uuid.uuid4().hex}")).mkdir(parents=True)
+    for old in Path(folder).iterdir():
+        if old.name.startswith((".", "_fork-", f"{PREFIX_CHECKPOINT_DIR}-")) or old.name.endswith(OF_WEIGHTS):
+            continue
+        # The old job may still be running, and may be another user's.
+        with contextlib.suppress(FileNotFoundError, PermissionError):
+            if old.is_dir():
+                for each in filter(Path.is_dir, (old, *old.iterdir())):
+                    (draft / each.relative_to(folder)).mkdir(parents=True)
+            elif old.is_file() and old.stat().st_size <= _MOST_BYTES_COPIED:
+                shutil.copyfile(old, draft / old.name)
+    try:
+        draft.rename(subfolder)
+    except OSError:
+        # Another worker has been first.
+        shutil.rmtree(draft)
+        subfolder.mkdir(exist_ok=True)
 
 
 def stale_weights(new: str | Path, old: str | Path) -> list[str]:

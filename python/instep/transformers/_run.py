@@ -24,7 +24,7 @@ from .._trainers.saving import SavesAfterJob
 from ..torch import Job, Step, join
 from ..torch._optimizers import needs_arguments
 from ..torch._wrappers import accelerate_sees_skips, unwrapped
-from ._checkpoints import has_continuation, recall_best, subfolder_of_fork
+from ._checkpoints import has_continuation, make_subfolder, recall_best, subfolder_of_fork
 
 _OF_STATE = "best_metric", "best_global_step", "best_model_checkpoint", "total_flos", "num_input_tokens_seen"
 _OF_TRAINER = "_total_loss_scalar", "_globalstep_last_logged"
@@ -302,6 +302,7 @@ class TrainerRun(Run):
         vars(trainer.state).update(counters["state"])
         vars(trainer).update(counters["trainer"])
         trainer._subfolder = self._choose_subfolder(counters)
+        make_subfolder(self.output_dir, trainer._subfolder)
         trainer.args.output_dir = trainer._with_subfolder(trainer.args.output_dir)
         trainer._tr_loss.fill_(counters["loss"])
         self._learning_rate = counters["learning_rate"]

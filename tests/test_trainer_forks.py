@@ -1,0 +1,53 @@
+"""A trainer's fork runs the old job's script, in that job's folder."""
+
+from pathlib import Path
+
+import pytest
+import transformers
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.loggers import CSVLogger
+
+import instep.transformers
+from in_process import run_here
+from test_trainers_together import Line, contents, fit, fork_at, in_the_clusters_folder, out  # noqa: F401
+from test_transformers import ALONE, make_trainer
+
+pytestmark = pytest.mark.timeout(900)
+
+
+def test_a_forks_callback_finds_what_the_script_has_put_into_output_dir(cluster):
+    class Logging(transformers.TrainerCallback):
+        def on_step_begin(self, args, state, control, **_):
+            for name in "log.txt", "samples/train/log.txt":
+                with Path(args.output_dir, name).open("a") as file:
+                    file.write(Path(args.output_dir, "mark.txt").read_text())
+
+    def run(steps, mark):
+        settings = {"max_steps": steps, "eval_strategy": "no", "save_steps": 3, "lr_scheduler_type": "constant"}
+        trainer = make_trainer(instep.transformers.Trainer, out(), settings, callbacks=[Logging()])
+        (out() / "samples/train").mkdir(parents=True, exist_ok=True)
+        (out() / "mark.txt").write_text(mark)
+        trainer.train()
+        trainer.save_model()
+
+    run_here(cluster, lambda: run(2, "a"), env=ALONE)
+    fork_at(cluster, 2)
+    for steps in 3, 4:
+        run_here(cluster, run, {"steps": steps, "mark": "b"}, folder="fork", env=ALONE)
+    (own,) = out().glob("_fork-*")
+    assert [(folder / "log.txt").read_text() for folder in (out(), out() / "samples/train", own)] == ["aa", "aa", "aabb"]
+    assert not {"checkpoint-2", "model.safetensors"} & {path.name for path in own.iterdir()}
+
+
+def test_a_lightning_forks_hooks_may_write_into_its_new_log_dir(cluster):
+    class Module(Line):
+        def on_train_start(self):
+            Path(self.trainer.log_dir, "began.txt").write_text(str(self.global_step))
+
+    def run(epochs):
+        fit(Module(), ModelCheckpoint(), logger=CSVLogger(out(), ""), max_epochs=epochs)
+
+    run_here(cluster, lambda: run(1))
+    fork_at(cluster, 4)
+    run_here(cluster, lambda: run(2), folder="fork")
+    assert [contents()[out() / f"version_{it}/began.txt"] for it in range(2)] == [b"0", b"4"]
