@@ -11,3 +11,5 @@
 **An attempt that failed.** The hosts exited with 250 after a notice, which is higher than any signal's code. The scenario passed, but the real `srun` of Slurm 22.05 still gave 137.
 
 **Test.** Scenario 3201 in tests/attacks. tests/deploy/test_slurm.py does the same on a real Slurm.
+
+**Cost.** One more shell for each host, and an empty file in the shared directory after a notice.

@@ -12,3 +12,5 @@ That alone was not enough, since the ledger's forecast has fields that 0.2.0 ref
 **What is left.** If the ledger has a forecast already, it is still replaced there, since the old one would bind for ever. 0.2.0 then refuses that ledger if the new forecast [uses a later field](3601-dry-run-locks-the-last-release-out.md).
 
 **Test.** Scenario 3203 in tests/attacks.
+
+**Cost.** A dry run leaves a file `dry-run-*.json` in the job's directory.

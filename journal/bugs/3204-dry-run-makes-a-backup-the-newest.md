@@ -9,3 +9,5 @@
 **Fix.** The dry run writes no fence. A backup on which a job was merely started has one too, so an export or a fork now believes the newest record that lacks no committed step of another. If there is none, it refuses to choose between the two histories.
 
 **Test.** Scenario 3204 in tests/attacks, and `test_a_backup_that_was_run_does_not_pass_for_the_newest_state` in tests/test_fork.py.
+
+**Cost.** An export or a fork from sources with two histories fails until it is given those of only one.

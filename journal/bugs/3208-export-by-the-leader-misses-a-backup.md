@@ -9,3 +9,5 @@
 **Fix.** They are read with `--join` too, once the newest snapshot has failed. If the store can't be listed then, the command warns and tries the kept steps.
 
 **Test.** Scenario 3208 in tests/attacks.
+
+**Cost.** With `--join`, such an export lists the store's records and reads older ones. One whose newest snapshot is readable pays nothing.

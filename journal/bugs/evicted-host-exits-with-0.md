@@ -11,3 +11,5 @@
 **Not chosen.** An eviction could have counted as a notice. But `--exit-code-on-notice` is promised only for notices, and the supervisors that use it would at once restart the host on the machine that it was to leave.
 
 **Test.** The two tests of an evicted host's exit in tests/test_operations.py.
+
+**Cost.** A supervisor now sees a failure when a host with `--join` is evicted with one of the last copies. Other evicted hosts still exit with 0, unless the new flag is given.

@@ -10,3 +10,5 @@
 Its other warning now also names the log's last step, whose commit a job at rest may not have confirmed.
 
 **Test.** `test_export_warns_of_a_later_snapshot_whose_records_are_lost` in tests/test_fork.py. The other warning has none.
+
+**Cost.** The warning also appears for a job that is running or was killed, although its export is right. The hint says so.

@@ -9,3 +9,5 @@
 **Fix.** Each is refused if it has the other kind.
 
 **Test.** `test_a_jobs_store_is_refused_as_a_directory_and_its_directory_as_a_store` in tests/test_fork.py.
+
+**Cost.** One more look at the destination's folder. A fork that was accepted there must now be given another place.

@@ -9,3 +9,5 @@
 **Fix.** They are synced before the first write, and that is repeated until it succeeds. `Disk::restore_records` now also restores the record of an older state, which another lead had named.
 
 **Test.** The last tests of tests/test_bad_disks.py and of crates/storage/tests/storage/disk.rs.
+
+**Cost.** No further sync on a healthy disk. A disk whose syncs fail shows that at the first write, and no longer at the start.
