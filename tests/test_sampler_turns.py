@@ -123,6 +123,37 @@ def test_a_job_from_a_checkpoint_goes_on_with_each_samplers_pass(cluster, kind, 
     assert taken == {step: it for step, it in whole.items() if step > options["start_step"] * (local_steps or 1)}
 
 
+_UNKNOWN_START = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="repeats and misses items"),
+    reason="journal/bugs/3103-checkpoint-in-a-second-samplers-pass.md",
+)
+
+
+@pytest.mark.parametrize(
+    "first_loop, first_batch",
+    [(0, BATCH), pytest.param(1, BATCH, marks=_UNKNOWN_START), pytest.param(0, 2 * BATCH, marks=_UNKNOWN_START)],
+)
+def test_a_job_from_a_checkpoint_finds_where_the_second_samplers_pass_began(cluster, first_loop, first_batch):
+    def train(loops, **options):
+        with join(**options) as job:
+            for size, until in loops:
+                loader = loader_of(job, size)
+                for step, batch in loader.batch_sampler.steps(loader, until):
+                    items[size] += batch.tolist()
+                    step.commit()
+
+    (first, second), items = SIZES, {size: [] for size in SIZES}
+    switch = first // first_batch
+    loops = [(first, switch), (second, switch + second // BATCH)]
+    run_here(cluster, lambda: train(loops[:1], global_batch=first_batch))
+    run_here(cluster, lambda: train([loops[0], (second, switch + 7)]))
+    start = {"start_step": switch + 7, "start_cursor": first + 7 * BATCH}
+    run_here(cluster, lambda: train(loops[first_loop:], **start), folder="new")
+    assert len(items[second]) == second
+    assert len(set(items[second])) == second, "the pass repeats and misses items"
+
+
 @pytest.mark.parametrize("local_steps", [None, 2])
 def test_a_job_that_exists_ignores_start_step_even_if_it_has_no_places(cluster, local_steps):
     def begin():

@@ -35,7 +35,11 @@ def test_a_forks_callback_finds_what_the_script_has_put_into_output_dir(cluster)
     for steps in 3, 4:
         run_here(cluster, run, {"steps": steps, "mark": "b"}, folder="fork", env=ALONE)
     (own,) = out().glob("_fork-*")
-    assert [(folder / "log.txt").read_text() for folder in (out(), out() / "samples/train", own)] == ["aa", "aa", "aabb"]
+    assert [(folder / "log.txt").read_text() for folder in (out(), out() / "samples/train", own)] == [
+        "aa",
+        "aa",
+        "aabb",
+    ]
     assert not {"checkpoint-2", "model.safetensors"} & {path.name for path in own.iterdir()}
 
 
