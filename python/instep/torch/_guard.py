@@ -104,7 +104,7 @@ class Guard:
         """Until `remember`, the loop may overwrite parameters in place, if it puts the same bits back."""
         for (name, parameter), version in zip(self._parameters.items(), self._versions, strict=True):
             if name not in self._checksums and parameter._version == version:
-                self._checksums[name] = _checksum(parameter)
+                self._checksums[name] = checksum(parameter)
 
     def forget_versions(self) -> None:
         """For writes that `lend` came too late for. The samples still show most, and the state's hash shows any."""
@@ -155,7 +155,7 @@ class Guard:
         if (versions := _native.versions_of(self._parameters.values())) == self._versions:
             return
         for (name, parameter), now, before in zip(self._parameters.items(), versions, self._versions, strict=True):
-            if now != before and (name not in self._checksums or self._checksums[name] != _checksum(parameter)):
+            if now != before and (name not in self._checksums or self._checksums[name] != checksum(parameter)):
                 _complain(name)
         self._versions = versions
 
@@ -229,7 +229,7 @@ class Guard:
                     if leaf.layout == torch.strided:
                         tensors[name] = leaf
                         if is_whole and leaf.numel() > _SAMPLED_ELEMENTS:
-                            values[name] = _checksum(leaf)
+                            values[name] = checksum(leaf)
                 elif isinstance(leaf, np.ndarray):
                     values[name] = (leaf if is_whole else leaf.flat[:: leaf.size // _SAMPLED_ELEMENTS | 1]).tobytes()
                 else:
@@ -349,7 +349,7 @@ def _bits(views: list[torch.Tensor]) -> bytes:
     return _native.elements_of(views) or torch.cat(views).view(torch.uint8).numpy(force=True).tobytes()
 
 
-def _checksum(parameter: torch.Tensor) -> int:
+def checksum(parameter: torch.Tensor) -> int:
     return zlib.crc32(parameter.detach().contiguous().view(-1).view(torch.uint8).numpy(force=True).data)
 
 

@@ -95,6 +95,7 @@ class LocalTraining(Trained):
     def close(self) -> None:
         super().close()
         self._gradients.close()
+        self.outer.constraints.close()
         for hook in self._hooks:
             hook.remove()
 
@@ -139,6 +140,7 @@ class LocalTraining(Trained):
         self.is_outdated = self.has_jobs_weights = True
         self._resets += 1
         self._mask_weights()
+        self.outer.constraints.begin_watching()
         self._accept_changes()
 
     def _accept_changes(self) -> None:
@@ -165,6 +167,7 @@ class LocalTraining(Trained):
         finally:
             self.is_in_on_apply = False
         self.has_jobs_weights = True
+        self.outer.constraints.begin_watching()
         self._accept_changes()
         if saves_flags:
             self.outer.pass_flags()
@@ -189,6 +192,7 @@ class LocalTraining(Trained):
 
     def begin_step(self, outer: Step, number: int, samples: int, *, scheduled: int) -> None:
         """The schedulers are taken `scheduled` steps past where they stood at `join`."""
+        self.outer.constraints.end_watching()
         self.schedule.go_to(scheduled)
         self.has_jobs_weights, self._has_job_trained = False, outer._training.has_trained()
         self.buffers.reset()

@@ -10,6 +10,7 @@ import torch
 
 from .._errors import Refused, changed_state
 from .._replica import Update
+from ._constraints import Constraints
 from ._job import Step
 from ._transfers import fill
 from ._wire import MOVED, MOVEMENT
@@ -29,12 +30,10 @@ class OuterCopy:
         """Each parameter's `requires_grad` when the two models last had the same."""
         self.unsaved_flags: dict[torch.nn.Parameter, bool] = {}
         """What the steps of 0.2.0 have frozen or thawed. The next step saves it."""
-        tables = (it for it in own.modules() if isinstance(it, torch.nn.Embedding | torch.nn.EmbeddingBag))
-        self._constrained = {it.weight for it in tables if it.max_norm is not None}
-        """The weights that a forward pass changes. Nothing is lost if an evaluation's change to them is undone."""
+        self.constraints = Constraints(own)
 
     def note_constrained(self, names: Iterable[str]) -> None:
-        self._constrained.update(self._pairs[name][0] for name in names)
+        self.constraints.note(self._pairs[name][0] for name in names)
 
     def _read_flags(self) -> dict[torch.nn.Parameter, bool]:
         return {own: own.requires_grad for own in self.parameters}
@@ -59,7 +58,8 @@ class OuterCopy:
     def check_is_same(self) -> None:
         """Raises `UsageError` for a change to the weights that the job's next step would undo."""
         for name, own in self._own.named_parameters():
-            if name not in self._pairs or not (own in self._constrained or _is_same(own, self._pairs[name][1])):
+            _, jobs = self._pairs.get(name, (None, None))
+            if jobs is None or not (_is_same(own, jobs) or self.constraints.explains(own, jobs)):
                 raise changed_state(
                     f"{name} was changed outside the local steps, where the job would undo that\n"
                     "hint: load or initialize the weights before join(), and move other changes to on_apply="
