@@ -248,3 +248,38 @@ def gather_with_accelerate():
 def test_accelerates_gather_has_every_workers_tensor(cluster):
     cluster.finish(cluster.host(gather_with_accelerate, 2, min_workers=2), timeout=600)
     assert cluster.events("gathered")[-1].samples == [0, 1], "a worker has only its own"
+
+
+def train_with_unlike_schedulers(on_instep):
+    from accelerate import Accelerator
+
+    def backward(number):
+        accelerator.backward(model(torch.ones(3)).square().mean() * (torch.inf if number in (2, 3) else 1))
+
+    torch.manual_seed(0)
+    accelerator, model = Accelerator(), nn.Linear(3, 2)
+    accelerator.scaler = torch.amp.GradScaler("cpu")
+    inner = torch.optim.SGD([model.weight], 0.1), torch.optim.SGD([model.bias], 0.1, fused=True)
+    schedulers = [torch.optim.lr_scheduler.ExponentialLR(each, 0.8) for each in inner]
+    optimizers, schedulers = accelerator.prepare(*inner), accelerator.prepare(*schedulers)
+    if on_instep:
+        options = {"scheduler": schedulers, "scaler": accelerator.scaler, "shared_losses": False}
+        with instep.torch.join(model, optimizers, batch=1, **options) as job:
+            for step in job.steps(until=5):
+                backward(step.number)
+                step.advance()
+    for number in () if on_instep else range(1, 6):
+        backward(number)
+        for each in *optimizers, *schedulers:
+            each.step()
+        model.zero_grad()
+    log("end", result=[each.get_last_lr()[0] for each in schedulers] + model.weight.view(-1).tolist())
+
+
+@pytest.mark.timeout(900)
+def test_a_prepared_scheduler_stands_still_in_a_skipped_step_beside_one_that_does_not(cluster):
+    stock = cluster.spawn("stock", command_for(train_with_unlike_schedulers, {"on_instep": False}))
+    cluster.finish(cluster.host(train_with_unlike_schedulers, 1, {"on_instep": True}), timeout=600)
+    assert stock.wait(600) == 0
+    first, second = cluster.events("end")
+    assert first.result == pytest.approx(second.result, abs=1e-5)

@@ -45,6 +45,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md)
 
 ## Fixed
+- [A prepared scheduler moved in a skipped step, beside one that should](prepared-scheduler-beside-another.md)
 - [Two waits in recovery that the sweep of overtaken steps found](open-seeds-of-the-overtaking-sweep.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)

@@ -36,7 +36,9 @@ class Trained:
         self.model = model
         self.optimizers = list(map(unwrapped, stepping.optimizers))
         self._schedulers = list(map(unwrapped, stepping.schedulers))
-        self.holds_schedule = {holds_in_skipped_steps(each, stepping.scaler) for each in stepping.schedulers} == {True}
+        holds = [holds_in_skipped_steps(each, stepping.scaler) for each in stepping.schedulers]
+        self.holds_schedule: bool | list[bool] = holds if len(set(holds)) > 1 else any(holds)
+        """Whether the schedulers stand still in a skipped step. If they differ, it has a flag for each."""
         self._layers = layers_of(self.optimizers)
         self._innermost = [layer for layer in self._layers if not inner_optimizers(layer)]
         check_can_step(self._layers, self._schedulers, stepping.scaler)
