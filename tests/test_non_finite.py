@@ -345,6 +345,30 @@ def test_also_beside_an_unchanged_copy_of_the_weights():
     assert model[-1] == -4
 
 
+@pytest.mark.xfail(
+    strict=True,
+    reason="see journal/bugs/3305-lower-loss-scale-is-undone.md",
+    raises=pytest.RaisesExc(AssertionError, match="the lower scale was undone"),
+)
+def test_a_skip_is_kept_if_flat_weights_have_an_average_for_each_layer():
+    state = {"flat": np.zeros(6), "averages": [np.zeros(4), np.zeros(2)], "norm": 0.0, "scale": 8.0}
+
+    def apply(update):
+        state["norm"] = float(np.linalg.norm(update["grad/flat"]))
+        if np.isfinite(state["norm"]):
+            state["flat"] -= update["grad/flat"]
+        else:
+            state["scale"] /= 2
+        for average, layer in zip(state["averages"], np.split(state["flat"], [4]), strict=True):
+            average += 0.1 * (layer - average)
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(5):
+            step.submit("grad/flat", np.array([np.inf if step.number == 3 else 1.0, *[1] * 5]))
+            step.advance()
+    assert state["scale"] == 4, "the lower scale was undone"
+
+
 def test_a_recorded_norm_is_not_taken_for_such_a_bias():
     assert divide_a_flat_gradient(0.0, [4], skips=True) == ([-4] * 5, 4)
 

@@ -6,4 +6,4 @@
 - **Fix.** A skipped update leaves the weights as they were. So no single number counts as a bias if unchanged, smaller arrays add up to half of the gradient.
 - **Cost.** [NaN stays in a bias](nan-in-a-bias-of-one-element.md) if the state also has an unchanged copy of the weights.
 - **What is left.** By the rule, the bug remains if the weights are one flat array and the averages are not. Counting an unchanged array of the gradient's own size was tried, and left NaN in the bias of 3307's control.
-- **Test.** Scenario 3305 in tests/attacks.
+- **Test.** Scenario 3305 in tests/attacks. `test_a_skip_is_kept_if_flat_weights_have_an_average_for_each_layer` in tests/test_non_finite.py is expected to fail.
