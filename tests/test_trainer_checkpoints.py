@@ -1,26 +1,10 @@
 """What the Trainer concludes from the checkpoints that it finds in its folder."""
 
-import json
-import math
 import os
 
 import pytest
 
-from instep.transformers._checkpoints import _times_of_checkpoints, has_continuation
-
-
-def logs(*losses):
-    return [{"step": step, "loss": loss} for step, loss in enumerate(losses, 1)]
-
-
-@pytest.mark.parametrize(
-    ("history", "continues"), [(logs(2.0, math.nan, 1.0), True), (logs(2.5), False), ([], True), (None, True)]
-)
-def test_a_later_checkpoint_shows_a_fork_unless_it_has_other_losses(tmp_path, history, continues):
-    (later := tmp_path / "checkpoint-8").mkdir()
-    if history is not None:
-        (later / "trainer_state.json").write_text(json.dumps({"global_step": 8, "log_history": history}))
-    assert has_continuation(str(tmp_path), 3, logs(2.0, math.nan)) == continues
+from instep.transformers._checkpoints import _times_of_checkpoints
 
 
 @pytest.mark.parametrize("left", ["trainer_state.json", "model.safetensors", "head.pt"])

@@ -62,6 +62,8 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A restart mixes up the checkpoints of two callbacks](3205-restart-mixes-up-two-checkpoints.md)
 - [A fork deletes the old job's checkpoint in a subfolder](3206-fork-deletes-a-checkpoint-in-a-subfolder.md)
 - [A fork in the old job's folder overwrote and deleted its checkpoints](fork-in-the-old-jobs-folder.md)
+- [A fork of a step of 0.2.0 overwrote and rotated the old job's checkpoints](3710-fork-of-a-released-jobs-last-step.md)
+- [A fork's output folder does not exist](3702-forks-output-folder-does-not-exist.md)
 - [`save_model` replaced a PEFT model's README.md](model-card-is-replaced.md)
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
 - [103: A forgotten run wrote into the next run's directory](103-old-run-writes-into-a-new-directory.md)

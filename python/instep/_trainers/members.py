@@ -29,6 +29,8 @@ class Members:
         self._job = job
         self.job_id: int | None = None
         """Known once the leader has answered. A fork has another."""
+        self.forked_at: int | None = None
+        """The step that the job has taken over from another, if it is a fork. It is known once `job_id` is."""
         self.is_working_alone = False
         """Whether this worker is computing a share, in which it can't begin another evaluation."""
         self._agreed: int | None = None
@@ -41,7 +43,10 @@ class Members:
             sums = self._job.evaluate(fn, items, name=name)
         finally:
             self.is_working_alone = False
-        self.job_id, self._agreed = self._job._job._native.position_at_evaluation() or (self.job_id, None)
+        native = self._job._job._native
+        self.job_id, self._agreed = native.position_at_evaluation() or (self.job_id, None)
+        if self._agreed is not None:
+            self.forked_at = native.forked_at()
         return sums
 
     def ask_position(self) -> None:

@@ -44,8 +44,8 @@ class Author(enum.Enum):
     THIS_JOB = enum.auto()
     ANOTHER_JOB = enum.auto()
     """This one is its fork, and has taken no step."""
-    UNKNOWN = enum.auto()
-    """Either of those, since 0.2.0 did not say and no checkpoint shows it."""
+    THIS_FORK_UNDER_0_2_0 = enum.auto()
+    """That version let a fork take the old job's checkpoints for its own."""
 
 
 class Hooks(enum.IntEnum):
@@ -134,10 +134,6 @@ class Run(abc.ABC):
     @abc.abstractmethod
     def read_notes(self, *, has_missed: bool) -> None:
         """`has_missed` says that this worker has loaded or replayed the step, and so has run none of its hooks."""
-
-    @abc.abstractmethod
-    def has_later_checkpoint(self) -> bool:
-        """Whether an output folder has one that may continue this job beyond the step that it has reached."""
 
     def end(self) -> None:  # noqa: B027
         """Does what needs all members after the last step."""
@@ -230,9 +226,11 @@ class Run(abc.ABC):
 
     def _find_author(self) -> Author:
         if "job" not in self.notes.latest:
-            # The notes of a new job's first step may not have fitted into it.
-            is_fork = "callbacks" in self.notes.latest and self.members.once("fork", self.has_later_checkpoint)
-            return Author.ANOTHER_JOB if is_fork else Author.UNKNOWN
+            if self.members.forked_at is None:
+                return Author.THIS_JOB
+            # The notes of a fork's first step may not have fitted into it.
+            has_own = self.job.applied > self.members.forked_at and self.notes.is_complete
+            return Author.THIS_FORK_UNDER_0_2_0 if has_own else Author.ANOTHER_JOB
         theirs = json.loads(self.notes.latest["job"])
         is_another = None not in (theirs, self.members.job_id) and theirs != self.members.job_id
         return Author.ANOTHER_JOB if is_another else Author.THIS_JOB
@@ -275,7 +273,7 @@ class Run(abc.ABC):
         has_just_missed = self._taken != step
         if has_just_missed or self.notes.is_complete:
             self.author_of_notes = self._find_author()
-            self.is_fork = self.author_of_notes is Author.ANOTHER_JOB or self.notes.latest.get("fork") == "true"
+            self.is_fork = self.author_of_notes is not Author.THIS_JOB or self.notes.latest.get("fork") == "true"
             self.read_notes(has_missed=has_just_missed or self._has_missed)
             self._has_missed = not self.notes.is_complete
         if self.notes.latest.get("splits") == "false":

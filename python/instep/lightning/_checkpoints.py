@@ -92,11 +92,6 @@ def _read_stamp(files: Any, path: str) -> _Stamp | None:
     return _Stamp(*json.loads(start[1])) if start[:1] == [STAMP] else None
 
 
-def _read_step(files: Any, path: str) -> int:
-    step = dict(itertools.pairwise(_read_start(files, path))).get("global_step")
-    return step if isinstance(step, int) else 0
-
-
 def _paths(callback: Any) -> list[str]:
     """Of all checkpoints in its folder."""
     files, depth = callback._fs, 1 + 2 * (callback.filename or "").count("/")
@@ -167,10 +162,6 @@ class Checkpoints:
         """Whether an earlier process has saved this step with this callback."""
         members = self._run.members
         return callback in self._callbacks and members.once("saved before", lambda: any(self._stamps(callback)))
-
-    def has_later(self) -> bool:
-        steps = (_read_step(callback._fs, path) for callback in self._callbacks for path in _paths(callback))
-        return any(step > self._run.job.applied for step in steps)
 
     def _own_stamp(self, callback: Any, path: str) -> _Stamp | None:
         stamp = _read_stamp(callback._fs, path)

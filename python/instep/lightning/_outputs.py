@@ -56,17 +56,16 @@ class Outputs:
     def _choose_folder(self, callback: Any, entries: dict[str, Any]) -> None:
         """A fork resumes as stock Lightning does. Any other job keeps its best checkpoints, in whichever folder.
 
-        Only a job that is known to be the same goes on in a folder that Lightning chose.
+        A job goes on in a folder that Lightning chose only if that is known to be its own.
         """
         is_default = callback in self._trainer.strategy.without_dirpath
         if is_default and self._author is Author.THIS_JOB:
             callback.dirpath = entries.get("dirpath", callback.dirpath)
-        elif is_default or self._author is Author.ANOTHER_JOB:
+        elif self._author is not Author.THIS_JOB:
             self._inherited |= {*entries.get("best_k_models", ()), entries.get("best_model_path", "")}
+            entries["last_model_path"] = ""
         if self._author is not Author.ANOTHER_JOB:
             entries.pop("dirpath", None)
-        else:
-            entries["last_model_path"] = ""
 
     def keep_metrics(self) -> None:
         self._metrics = json.dumps(pack_metrics(self._trainer._logger_connector._callback_metrics))

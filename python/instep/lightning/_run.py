@@ -101,9 +101,6 @@ class FitRun(Run):
         with self.checkpoints.installed(), replaced(self._logs, "log_metrics", log_metrics):
             return super().train()
 
-    def has_later_checkpoint(self) -> bool:
-        return self.checkpoints.has_later()
-
     def end(self) -> None:
         self.checkpoints.end()
         folders = [getattr(each, "dirpath", None) for each in self._trainer.checkpoint_callbacks]

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import json
-import math
 import os
 import re
 import shutil
@@ -16,7 +15,7 @@ from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
 from .._trainers.hooks import replaced
-from .._trainers.run import Run
+from .._trainers.run import Author, Run
 from .._trainers.saving import OF_WEIGHTS
 
 _OF_BEST = "best_metric", "best_global_step", "best_model_checkpoint"
@@ -32,27 +31,6 @@ def _checkpoint_in(folder: str, step: int) -> str:
 def saved_steps(folder: str) -> set[int]:
     ends = (it.name.partition("-")[2] for it in Path(folder).glob(f"{PREFIX_CHECKPOINT_DIR}-*"))
     return {int(end) for end in ends if end.isdecimal()}
-
-
-def _losses(history: list[Any]) -> dict[int, float]:
-    """The first that was logged for each step."""
-    pairs = ((entry.get("step"), entry.get("loss")) for entry in reversed(history))
-    return {step: loss for step, loss in pairs if isinstance(loss, float) and math.isfinite(loss)}
-
-
-def has_continuation(folder: str, step: int, history: list[Any]) -> bool:
-    """Whether there is a checkpoint after this step, other than those whose state shows another experiment."""
-    losses = _losses(history)
-
-    def may_continue(later: int) -> bool:
-        try:
-            saved = json.loads(Path(_checkpoint_in(folder, later), TRAINER_STATE_NAME).read_text())
-            theirs = _losses(saved["log_history"])
-            return saved["global_step"] > step and all(theirs.get(at, loss) == loss for at, loss in losses.items())
-        except (OSError, ValueError, KeyError):
-            return True
-
-    return any(may_continue(each) for each in saved_steps(folder) if each > step)
 
 
 def _time_of_saving(checkpoint: Path) -> float | None:
@@ -80,9 +58,12 @@ def _times_of_checkpoints(folder: str, step: int) -> dict[Path, float]:
 def subfolder_of_fork(run: Run, folder: str, old_jobs_folder: str | None) -> str:
     """The Trainer overwrites and rotates every checkpoint in a folder, so a fork shares none with another job.
 
-    A fork that was restarted before its first step may have saved the present one. The Hub is sent no `_*`.
+    A fork that was restarted before its first step may have saved the present one. But that is taken for the old job's
+    if the notes don't name that job's folder, as those of 0.2.0 don't. The Hub is sent no `_*`.
     """
-    is_shared = os.path.abspath(folder) == old_jobs_folder or saved_steps(folder) - {run.job.applied}
+    may_have_own = old_jobs_folder or run.author_of_notes is Author.THIS_FORK_UNDER_0_2_0
+    own = range(run.members.forked_at or 0, run.job.applied + 1) if may_have_own else ()
+    is_shared = os.path.abspath(folder) == old_jobs_folder or any(it not in own for it in saved_steps(folder))
     name = f"_fork-{run.members.job_id or 0:x}" if is_shared else ""
     make_subfolder(folder, name)
     return name

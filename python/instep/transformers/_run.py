@@ -24,7 +24,7 @@ from .._trainers.saving import SavesAfterJob
 from ..torch import Job, Step, join
 from ..torch._optimizers import needs_arguments
 from ..torch._wrappers import accelerate_sees_skips, unwrapped
-from ._checkpoints import has_continuation, make_subfolder, recall_best, subfolder_of_fork
+from ._checkpoints import make_subfolder, recall_best, subfolder_of_fork
 
 _OF_STATE = "best_metric", "best_global_step", "best_model_checkpoint", "total_flos", "num_input_tokens_seen"
 _OF_TRAINER = "_total_loss_scalar", "_globalstep_last_logged"
@@ -273,11 +273,8 @@ class TrainerRun(Run):
         pairs = zip(self._stateful_callbacks(), json.loads(text), strict=False)
         self._load_callbacks({name: attributes for name, (kind, attributes) in pairs if name.split()[0] == kind})
 
-    def has_later_checkpoint(self) -> bool:
-        return has_continuation(self.output_dir, self.job.applied, self.notes.history(0))
-
     def _choose_subfolder(self, counters: dict[str, Any]) -> Any:
-        if self.author_of_notes is not Author.ANOTHER_JOB:
+        if self.author_of_notes is Author.THIS_JOB:
             return counters.get("subfolder", "")
         folder, old = self.output_dir, counters.get("output_dir")
         return self.members.once("subfolder", lambda: subfolder_of_fork(self, folder, old))
