@@ -7,6 +7,7 @@ from torch.nn import functional
 from torch.utils.data import DataLoader, Sampler
 
 from in_process import run_here
+from instep._trainers.loader import _MicroBatches
 from instep._trainers.losses import weight_of_part
 from instep.lightning import InstepStrategy
 from test_trainers_together import ROWS, Line, in_the_clusters_folder  # noqa: F401
@@ -86,3 +87,36 @@ def test_a_batch_is_split_only_if_its_parts_add_up_to_it(loss):
     if loss is unmixed or None not in weights:
         mean = sum(part * weight for part, weight in zip(parts, weights, strict=True)) / sum(weights)
         assert torch.allclose(mean, loss(model, ROWS[:10])), "the parts do not add up"
+
+
+def masked_sum(scores, inputs):
+    return (scores * inputs.any(-1)).sum(1).square().mean()
+
+
+def first_token(scores, _):
+    return functional.cross_entropy(scores, torch.zeros(len(scores), dtype=torch.int64))
+
+
+def unmasked_mean(scores, _):
+    return scores.mean(1).square().mean()
+
+
+@pytest.mark.parametrize(
+    "loss",
+    [
+        masked_sum,
+        first_token,
+        known_to_fail(unmasked_mean, "do not add up", "journal/bugs/3902-split-batch-is-padded-otherwise.md"),
+    ],
+)
+def test_a_batch_is_split_only_if_the_padding_of_its_parts_does_not_count(loss):
+    def loss_of(indices):
+        (batch,) = batches.__getitems__([[(index, index)] for index in indices])
+        return loss(model(batch.data)[..., 0], batch.data)
+
+    model, rows = Line().line, [ROWS[:length] for length in range(3, 13)]
+    batches = _MicroBatches(rows, lambda items: torch.nn.utils.rnn.pad_sequence(items, batch_first=True), None, 0)
+    parts = [loss_of(range(5)), loss_of(range(5, 10))]
+    weights = [weight_of_part(part, 5, model=model) for part in parts]
+    assert loss is not masked_sum or weights == [5, 5]
+    assert None in weights or torch.allclose(sum(parts) / 2, loss_of(range(10))), "the parts do not add up"

@@ -13,6 +13,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [Accelerate's `gather` gathers nothing](accelerates-gather.md)
+- [The parts of a split batch are padded otherwise than the whole](3902-split-batch-is-padded-otherwise.md)
 - [Some of Lightning's calls did not cover all workers](collectives-that-the-trainers-lack.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
@@ -64,6 +65,10 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A fork in the old job's folder overwrote and deleted its checkpoints](fork-in-the-old-jobs-folder.md)
 - [A fork of a step of 0.2.0 overwrote and rotated the old job's checkpoints](3710-fork-of-a-released-jobs-last-step.md)
 - [A fork's output folder does not exist](3702-forks-output-folder-does-not-exist.md)
+- [A new job took an earlier experiment's best metric](3903-new-job-takes-an-old-best-metric.md)
+- [A batch without labels hid its whole step's loss](3904-batch-without-labels-zeroes-the-logged-loss.md)
+- [A notice left a stale last.ckpt](3906-notice-leaves-a-stale-last-checkpoint.md)
+- [A trainer ignored a sampler over `instep.data`](3907-sampler-over-shards-is-ignored.md)
 - [`save_model` replaced a PEFT model's README.md](model-card-is-replaced.md)
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
 - [103: A forgotten run wrote into the next run's directory](103-old-run-writes-into-a-new-directory.md)

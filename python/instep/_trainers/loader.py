@@ -10,7 +10,7 @@ import hashlib
 import itertools
 import math
 import random
-from collections.abc import Iterator
+from collections.abc import Iterator, Sized
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ from torch.utils.data import (
     BatchSampler,
     DataLoader,
     Dataset,
+    DistributedSampler,
     IterableDataset,
     RandomSampler,
     SequentialSampler,
@@ -32,6 +33,9 @@ from .previews import copy_batch_sampler, keeping_generators
 
 _CACHED_INDICES = 1 << 20
 """Short epochs are kept up to this many indices in all, since the job may go back by several of them."""
+_OF_ALL_ITEMS = SequentialSampler, RandomSampler, DistributedSampler
+_COMPARED_INDICES = 1 << 20
+"""A sampler that repeats no item among this many is taken to repeat none."""
 
 
 class MicroBatch(NamedTuple):
@@ -98,6 +102,8 @@ class StepLoader:
         """Of each epoch's order that this process has drawn from the program's own sampler."""
         self._order = functools.lru_cache(2 + _CACHED_INDICES // max(1, self._most_samples))(self._draw_order)
         self.is_drawn_ahead = False
+        self._has_order_of_shards = isinstance(loader.dataset, Shards) and self._draws_all_items()
+        """Shards are read in their own order, which is sequential, unless the sampler chooses among their items."""
         first = self._preview_order()
         self._fingerprint = _fingerprint(first)
         self.samples = len(first)
@@ -212,11 +218,25 @@ class StepLoader:
         with keeping_generators(self._loader):
             return self._ask_sampler(batches, 0)
 
+    def _draws_all_items(self) -> bool:
+        loader, size = self._loader, len(self._loader.dataset)
+        sampler = getattr(loader.batch_sampler, "sampler", None)
+        counts = size // self.batch_size, math.ceil(size / self.batch_size)
+        if not (len(sampler) == size if isinstance(sampler, Sized) else len(loader.batch_sampler) in counts):
+            return False
+        if type(loader.batch_sampler) is BatchSampler and type(sampler) in _OF_ALL_ITEMS:
+            return True
+        if (batches := copy_batch_sampler(loader)) is None:
+            return False
+        with keeping_generators(loader):
+            order = self._ask_sampler(batches, 0, _COMPARED_INDICES)
+        return len(np.unique(order)) == len(order)
+
     def _stock_order(self, epoch: int) -> Any:
         """`None` if the program's sampler must be asked."""
         loader, batches = self._loader, self._loader.batch_sampler
         sampler, size = getattr(batches, "sampler", None), len(loader.dataset)
-        if isinstance(loader.dataset, Shards):
+        if self._has_order_of_shards:
             return range(epoch * size, (epoch + 1) * size)[: self._most_samples]
         if type(batches) is BatchSampler and type(sampler) is SequentialSampler:
             return range(size)[: self._most_samples]
@@ -245,7 +265,7 @@ class StepLoader:
         for missed in range(max(self._digests, default=-1) + 1, epoch):
             self._digests[missed] = _digest(self._ask_sampler(self._loader.batch_sampler, missed))
 
-    def _ask_sampler(self, batches: Any, epoch: int) -> Any:
+    def _ask_sampler(self, batches: Any, epoch: int, count: int | None = None) -> Any:
         sampler = getattr(batches, "sampler", None)
         for part in self._loader, batches, sampler:
             getattr(part, "set_epoch", int)(epoch)
@@ -253,7 +273,7 @@ class StepLoader:
             self._generator_seed = own.initial_seed() if self._generator_seed is None else self._generator_seed
             own.manual_seed(self._generator_seed + epoch)
         with seeded(self._seed + epoch):
-            return np.fromiter(itertools.islice(self._indices(batches), self._most_samples), np.int64)
+            return np.fromiter(itertools.islice(self._indices(batches), count or self._most_samples), np.int64)
 
     def _indices(self, batches: Any) -> Iterator[int]:
         was_short = False

@@ -14,8 +14,8 @@ from typing import Any
 import torch
 from torch.nn.modules.batchnorm import _BatchNorm
 
-from .graph import inputs_of, kind_of, walk
-from .mixing import mixes_samples
+from .graph import inputs_of, kind_of, shape_of, walk
+from .mixing import is_layer, mixes_samples
 
 _MEAN, _SUM = 1, 2
 """Values of a loss function's `reduction`."""
@@ -39,6 +39,8 @@ def weight_of_part(
     if _scales_by(root, samples, count) or mixes_samples(root, samples, model):
         return None
     terms = _terms(root, count)
+    if any(_is_cross_entropy(term) and _chooses_a_position(term) for term in terms):
+        return None
     if len(terms) == 1 and _is_cross_entropy(terms[0]) and not _compares_samples(terms[0], samples):
         return float(terms[0]._saved_total_weight)
     # Nothing shows what a compiled or a fused function does, unless it was told what to divide by.
@@ -92,6 +94,12 @@ def _scales_by(node: Any, samples: int, count: int) -> bool:
 
 def _is_cross_entropy(node: Any) -> bool:
     return kind_of(node).startswith("NllLoss") and _reduction(node) == _MEAN
+
+
+def _chooses_a_position(node: Any) -> bool:
+    """Whether each class is a row of the last layer, as an answer's first token is. The padding then adds classes."""
+    layers = (it for it in walk([node], is_layer) if is_layer(it))
+    return any(shape_of(layer)[:1] == [node._saved_self.numel()] for layer in layers)
 
 
 def _compares_samples(node: Any, samples: int) -> bool:

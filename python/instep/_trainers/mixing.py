@@ -20,7 +20,7 @@ _ALONG_AXES = _REDUCTIONS | set("Softmax LogSoftmax Cumsum Logcumsumexp Roll Fli
 
 
 def mixes_samples(root: Any, samples: int, model: torch.nn.Module | None) -> bool:
-    if any(_makes_pairs(node, samples) and not _is_frozen_layer(node, model) for node in walk([root], _is_layer)):
+    if any(_makes_pairs(node, samples) and not _is_frozen_layer(node, model) for node in walk([root], is_layer)):
         return True
     nodes = list(walk([root]))
     if any(_works_across(node, samples) for node in nodes):
@@ -31,12 +31,12 @@ def mixes_samples(root: Any, samples: int, model: torch.nn.Module | None) -> boo
     return any(_has_samples(each, samples) for node in reductions for each in inputs_of(node))
 
 
-def _is_layer(node: Any) -> bool:
+def is_layer(node: Any) -> bool:
     return kind_of(node) in _LAYERS
 
 
 def _follows_layer(node: Any) -> bool:
-    return any(map(_is_layer, walk([node])))
+    return any(map(is_layer, walk([node])))
 
 
 def _is_weight(node: Any) -> bool:

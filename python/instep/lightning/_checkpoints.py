@@ -25,6 +25,8 @@ from .._trainers.run import Run
 
 STAMP = "instep"
 """The first key of a checkpoint."""
+_ON_EXCEPTION = "on_exception"
+"""The decision in the stamp of a last.ckpt that a worker has saved as it left."""
 _UNSAVED = "_last_checkpoint_saved", "_last_global_step_saved", "_defer_save_until_validation"
 """Attributes that decide what is saved, and are not in the `state_dict`."""
 Metrics = dict[str, tuple[float, str]]
@@ -153,6 +155,13 @@ class Checkpoints:
         stamp = {STAMP: json.dumps(_Stamp(self._run.members.job_id, self._run.job.applied, *self._decision, role))}
         return stamp | checkpoint | stamp
 
+    def stamped_after_exception(self, checkpoint: dict[str, Any], path: str) -> dict[str, Any]:
+        """The job is closed by then, so only the file can tell it that this last.ckpt is its own. It ends no step."""
+        if all(path != callback.last_model_path for callback in self._callbacks):
+            return checkpoint
+        stamp = {STAMP: json.dumps(_Stamp(self._run.members.job_id, -1, _ON_EXCEPTION, {}))}
+        return stamp | checkpoint | stamp
+
     def end(self) -> None:
         """`on_train_end` may save a first last.ckpt, and comes too late for the workers to agree on its name."""
         for callback in self._callbacks:
@@ -201,6 +210,9 @@ class Checkpoints:
             return stamp.job != self._run.members.job_id if stamp else bool(callback._fs.exists(path))
 
         def look() -> bool:
+            stamp = _read_stamp(callback._fs, path)
+            if stamp and (stamp.job, stamp.decision) == (self._run.members.job_id, _ON_EXCEPTION):
+                return any(path == other.last_model_path for other in self._callbacks if other is not callback)
             stamp = None if path in self._saved else self._own_stamp(callback, path)
             is_repeated = stamp is not None and (stamp.is_by(callback) or not stamp.role)
             return not is_repeated and bool(callback._fs.exists(path))

@@ -73,6 +73,8 @@ class InstepStrategy(SingleDeviceStrategy):
         self.without_dirpath: list[Any] = []
         """The checkpoint callbacks whose folder Lightning has chosen."""
         self._run: FitRun | None = None
+        self._interrupted: FitRun | None = None
+        """The last one that has left its job with an exception."""
         self._saves: SavesAfterJob | None = None
         self._meeting: Meeting | None = None
         self._data_setup: contextlib.ExitStack | None = None
@@ -207,6 +209,9 @@ class InstepStrategy(SingleDeviceStrategy):
         self._run, self._saves, self._meeting = run, None, None
         try:
             self._saves = run.train()
+        except BaseException:
+            self._interrupted = run if hasattr(run, "members") else None
+            raise
         finally:
             self._run = None
             del self.lightning_module.trainer.fit_loop.run
@@ -267,6 +272,8 @@ class InstepStrategy(SingleDeviceStrategy):
         elif self._saves:
             self._saves.save(folder, name, write)
         elif self.is_global_zero:
+            if self._interrupted and not run:
+                checkpoint = self._interrupted.checkpoints.stamped_after_exception(checkpoint, str(filepath))
             io.save_checkpoint(checkpoint, filepath, storage_options=storage_options)
 
     def remove_checkpoint(self, filepath: Any) -> None:

@@ -20,6 +20,8 @@ from .._trainers.saving import OF_WEIGHTS
 
 _OF_BEST = "best_metric", "best_global_step", "best_model_checkpoint"
 _WEIGHTS = re.compile(r"(model|pytorch_model)(?:-\d{5}-of-\d{5})?\.(safetensors|bin)(?:\.index\.json)?")
+_STAMP = ".instep-job"
+"""A file in each checkpoint that was saved as the best, with the id of the job that has saved it."""
 _MOST_BYTES_COPIED = 32 << 20
 """Of each file that a fork's subfolder begins with. That is enough for a tokenizer."""
 
@@ -133,6 +135,8 @@ def save_checkpoint(trainer: Any, run: Run, save_stock: Callable[[], None]) -> N
         is_best = state.best_global_step == state.global_step
         with replaced(state, "best_model_checkpoint", os.path.join(folder, new.name) if is_best else find_best()):
             state.save_to_json(str(new / TRAINER_STATE_NAME))
+        if is_best:
+            (new / _STAMP).write_text(str(run.members.job_id))
         kept = [old for old in olds if Path(draft, old.name).exists()]
         for old in kept:
             Path(draft, old.name).rmdir()
@@ -149,7 +153,7 @@ def save_checkpoint(trainer: Any, run: Run, save_stock: Callable[[], None]) -> N
         trainer._push_from_checkpoint(_checkpoint_in(folder, state.global_step))
 
 
-def recall_best(trainer: Any) -> bool:
+def recall_best(trainer: Any, run: Run) -> bool:
     """Returns whether an earlier process has saved this step as the best.
 
     That verdict stands, even if the evaluation is not repeated or gives another result, since files were deleted by it.
@@ -160,11 +164,18 @@ def recall_best(trainer: Any) -> bool:
         saved = json.loads(file.read_text())
     except (OSError, ValueError):
         return False
-    # An earlier experiment may have left a checkpoint of the same step.
-    has_deleted = state.best_model_checkpoint and not os.path.isdir(state.best_model_checkpoint)
-    earlier = [entry for entry in state.log_history if entry.get("step", 0) < state.global_step]
-    has_same_logs = earlier and saved["log_history"][: len(earlier)] == earlier
-    if saved.get("best_global_step") != state.global_step or not (has_deleted or has_same_logs):
+    if saved.get("best_global_step") != state.global_step or not _is_own(file.parent, saved, state, run):
         return False
     vars(state).update({name: saved[name] for name in _OF_BEST})
     return True
+
+
+def _is_own(checkpoint: Path, saved: dict[str, Any], state: Any, run: Run) -> bool:
+    """An earlier experiment may have left a checkpoint of the same step, even with the same logs."""
+    with contextlib.suppress(OSError):
+        return (checkpoint / _STAMP).read_text() == str(run.members.job_id)
+    # A callback may have removed the stamp, and 0.2.0 wrote none.
+    if state.best_model_checkpoint and not os.path.isdir(state.best_model_checkpoint):
+        return True
+    earlier = [entry for entry in state.log_history if entry.get("step", 0) < state.global_step]
+    return "job" not in run.notes.latest and bool(earlier) and saved["log_history"][: len(earlier)] == earlier

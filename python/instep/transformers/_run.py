@@ -215,16 +215,25 @@ class TrainerRun(Run):
         # The stock Trainer holds its own scheduler as Accelerate would.
         self.job._training.holds_schedule = accelerate_sees_skips(trainer.optimizer, trainer.accelerator.scaler)
         self._logged_before_advance = len(state.log_history)
-        return Numbers([float(sum(losses)) * workers * step.weight if step.weight else 0, step.weight, flos, seen])
+        total = float(sum(losses)) * workers * step.weight if step.weight else 0
+        return Numbers([total, step.weight, flos, seen, *self._by_place(batches, losses)])
+
+    def _by_place(self, batches: list[MicroBatch], losses: list[torch.Tensor]) -> list[float]:
+        """The loss of each batch of an accumulation, and 0 for those of other workers."""
+        if not self.loader.is_accumulating:
+            return []
+        places = [0.0] * (self.loader.global_batch // self.loader.batch_size)
+        for batch, loss in zip(batches, losses, strict=True):
+            places[self.loader.index_in_epoch(batch) % len(places)] += float(loss)
+        return places
 
     def end_step(self, step: int, sums: list[float], *, must_stop: bool) -> bool:
         trainer = self._trainer
-        total, weight, flos, seen = sums
+        total, weight, flos, seen, *losses = sums
         trainer.control.should_training_stop |= must_stop
-        loss = total / weight if weight else 0
-        if trainer.args.logging_nan_inf_filter and not math.isfinite(loss):
-            loss = trainer._tr_loss / (step - trainer._globalstep_last_logged)
-        trainer._tr_loss += loss
+        for loss in losses or [total / weight if weight else 0]:
+            is_filtered = trainer.args.logging_nan_inf_filter and not math.isfinite(loss)
+            trainer._tr_loss += trainer._tr_loss / (step - trainer._globalstep_last_logged) if is_filtered else loss
         trainer.state.total_flos += flos
         trainer.state.num_input_tokens_seen += int(seen)
         self._move_to(step)
@@ -237,7 +246,7 @@ class TrainerRun(Run):
         elif trainer.control.should_epoch_stop:
             raise unsupported("should_epoch_stop", "the job skips no sample, so make the data set shorter instead")
         if self._taken != step:
-            recall_best(trainer)
+            recall_best(trainer, self)
         return bool(trainer.control.should_training_stop)
 
     def _log_evaluate_and_save(self) -> None:

@@ -144,7 +144,7 @@ class Trainer(transformers.Trainer):
 
     def _determine_best_metric(self, *args: Any, **kwargs: Any) -> bool:
         is_best = super()._determine_best_metric(*args, **kwargs)
-        return bool(self._run and recall_best(self)) or bool(is_best)
+        return bool(self._run and recall_best(self, self._run)) or bool(is_best)
 
     def evaluation_loop(
         self,

@@ -1,0 +1,50 @@
+"""Samplers, collators and losses that the stock trainers treat batch by batch."""
+
+import pytest
+import torch
+import transformers
+from torch.utils.data import DataLoader, DistributedSampler, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
+
+import instep.transformers
+from in_process import run_here
+from instep._trainers.loader import StepLoader
+from instep.data import Shards
+from test_transformers import ALONE
+
+pytestmark = pytest.mark.timeout(900)
+
+SHARDS = Shards([22], lambda _, start: range(start, 22), shuffle=False)
+
+
+def second_epoch(sampler, **options):
+    loader = StepLoader(DataLoader(SHARDS, 4, sampler=sampler, drop_last=True), 8, 0, **options)
+    return list(loader._order(1))
+
+
+@pytest.mark.parametrize("sampler", [None, RandomSampler(SHARDS), DistributedSampler(SHARDS, 1, 0), range(22)[::-1]])
+def test_shards_keep_their_order_under_a_sampler_of_all_items(sampler):
+    assert second_epoch(sampler) == list(range(22, 42))
+
+
+@pytest.mark.parametrize("most_batches", [1, None])
+@pytest.mark.parametrize("sampler", [SubsetRandomSampler(range(1, 22)), WeightedRandomSampler([0] + [1] * 21, 22)])
+def test_a_sampler_may_leave_items_of_shards_out(sampler, most_batches):
+    assert set(second_epoch(sampler, most_batches=most_batches)) <= set(range(1, 22))
+
+
+def test_the_trainer_filters_each_batchs_loss_that_is_not_finite(cluster):
+    class Tagger(torch.nn.Linear):
+        def forward(self, inputs, tags):
+            return {"loss": torch.nn.functional.cross_entropy(super().forward(inputs), tags)}
+
+    def train(kind):
+        torch.manual_seed(0)
+        rows = [{"inputs": torch.randn(2), "tags": -100 if at in (1, 4, 6, 11, 13) else at % 2} for at in range(16)]
+        options = {"per_device_train_batch_size": 1, "gradient_accumulation_steps": 4, "logging_steps": 2}
+        options |= {"max_steps": 4, "train_sampling_strategy": "sequential", "save_strategy": "no"}
+        trainer = kind(Tagger(2, 2), transformers.TrainingArguments(str(cluster.dir / "out"), **options), None, rows)
+        trainer.train()
+        return [entry["loss"] for entry in trainer.state.log_history if "loss" in entry]
+
+    ours = run_here(cluster, lambda: train(instep.transformers.Trainer), env=ALONE)
+    assert ours == pytest.approx(train(transformers.Trainer), rel=1e-3)
