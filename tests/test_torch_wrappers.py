@@ -5,6 +5,7 @@ import torch
 from torch import nn
 
 import instep.torch
+from harness import log, wait_until
 from in_process import Killed, run_here
 
 IS_SYNCING = True
@@ -109,3 +110,22 @@ def test_on_apply_may_step_the_scheduler_from_accelerate(cluster):
     env = {"LOCAL_RANK": "-1"}
     run_here(cluster, step_accelerates_scheduler_in_on_apply, {"killed_in": 4}, env=env)
     assert run_here(cluster, step_accelerates_scheduler_in_on_apply, env=env) == 6
+
+
+def join_with_a_scheduler_on_accelerates_optimizer():
+    from accelerate import Accelerator
+
+    model = nn.Linear(3, 1)
+    optimizer = Accelerator(cpu=True).prepare(torch.optim.AdamW(model.parameters()))
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    with instep.torch.join(model, optimizer, scheduler=scheduler, batch=1) as job:
+        assert not list(job.steps(1))
+    log("end", outcome=job.outcome)
+
+
+def test_a_notice_before_the_state_is_loaded_is_not_taken_for_a_change(cluster):
+    host = cluster.host(join_with_a_scheduler_on_accelerates_optimizer, 1, min_workers=2, patience=120)
+    wait_until(lambda: "for the job's state" in host.output(), "the worker to join", 280)
+    host.terminate()
+    cluster.finish(host)
+    assert [each.outcome for each in cluster.events("end")] == ["preempted"]

@@ -47,6 +47,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 
 ## Fixed
 - [A prepared scheduler moved in a skipped step, beside one that should](prepared-scheduler-beside-another.md)
+- [A notice before the first load was taken for a wrong program](3901-notice-before-the-state-is-loaded.md)
 - [Two waits in recovery that the sweep of overtaken steps found](open-seeds-of-the-overtaking-sweep.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
