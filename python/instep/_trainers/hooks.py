@@ -41,7 +41,7 @@ class HookChanges:
 
     @contextlib.contextmanager
     def recording(self, *, compares_values: bool) -> Iterator[None]:
-        """Only the values show a write through `.data`, and they are too slow to compare in every step."""
+        """Only the values show a write through `.data`, but they are slow to compare."""
         flags, buffers = [each.requires_grad for each in self._parameters], self._read_buffers()
         versions = {at: each._version for at, each in buffers.items()}
         values = {at: each.clone() for at, each in buffers.items() if compares_values}

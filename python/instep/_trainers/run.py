@@ -62,6 +62,8 @@ class Run(abc.ABC):
     job: Job
     members: Members
     callback_states: CallbackStates
+    has_hook_after_step = False
+    """Whether the program's own code follows every step, and so may write a buffer through `.data` there."""
 
     def __init__(
         self, model: torch.nn.Module, loader: StepLoader, last_step: int | None, seed: int, local: Sequence[object]
@@ -181,7 +183,8 @@ class Run(abc.ABC):
         """Calls the hooks that come before an attempt, and only then fetches its batches. `None` ends the training."""
         membership, is_retry = step.membership, self._ended == self.job.applied
         is_new_epoch = self.loader.position_after(step.number)[0] != self.epoch
-        with contextlib.nullcontext() if is_retry else self._hook_changes.recording(compares_values=is_new_epoch):
+        compares = is_new_epoch or self.has_hook_after_step
+        with contextlib.nullcontext() if is_retry else self._hook_changes.recording(compares_values=compares):
             self._between_steps(membership.rank == 0)
             if self._do_all_stop(step):
                 return None

@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import os
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -22,6 +22,7 @@ from .._trainers.notes import Numbers, to_json
 from .._trainers.run import KNOWN_LOCAL, Run
 from .._trainers.saving import SavesAfterJob
 from ..torch import Job, Step, join
+from ._batch_end import has_own_hook, pass_buffers_on
 from ._checkpoints import Checkpoints, pack_metrics, unpack_metrics
 from ._collectives import BatchCollectives
 from ._counts import RankCounts
@@ -33,6 +34,8 @@ from ._torchmetrics import MetricStates
 AFTER_BACKWARD = "on_after_backward", "on_train_batch_end"
 _ARRIVALS = 4
 """How often the members wait for a slow one, which the leader leaves out after 5 s. A hung one must be removed soon."""
+_HAS_IDLE, _GATHERS = "has idle member", "batch end gathers"
+"""Of the last step, and of any step's last `on_train_batch_end`. As notes, they are known to a joiner too."""
 _SUMMING_UP = "on_train_epoch_end", "on_train_end"
 _ENDING_VALIDATION = "on_validation_epoch_end", "on_validation_end"
 
@@ -83,6 +86,13 @@ class FitRun(Run):
         self._last_batch: tuple[int, tuple[Any, Any, int]] | None = None
         """A step, and the arguments of the `on_train_batch_end` that is due after it."""
         self._last_size = 1
+        self.has_hook_after_step = has_own_hook(trainer)
+        self._has_hook_gathered = False
+        self._has_idle_member = False
+        self._hook_called_after: int | None = None
+        """The last step after which this worker has called `on_train_batch_end`."""
+        self._first_steps: dict[int, int] = {}
+        """The first step of the present membership, by its epoch."""
         self._has_loggers_open = False
 
     def _gather(self, name: str, own: object) -> list[Any]:
@@ -238,6 +248,7 @@ class FitRun(Run):
 
     def compute(self, step: Step, batches: list[MicroBatch]) -> Numbers:
         epoch, _ = self.loader.position_after(step.number)
+        self._make_up_for_hook(step)
         self._metrics.begin_step(step.number)
         self.collectives.begin_attempt()
         with self._states.attempt(self.members, step.membership):
@@ -253,6 +264,31 @@ class FitRun(Run):
         self.collectives.check(lambda own: self._gather(f"collectives {step.membership.epoch}", own))
         logged, states = self._metrics.numbers(), self._states.numbers(is_writer=self.is_writer)
         return Numbers([self._trainer.should_stop, *logged.sums, *states.sums], [*states.maxima, *logged.maxima])
+
+    def _make_up_for_hook(self, step: Step) -> None:
+        """All members must decide alike whether one of them may have skipped the last `on_train_batch_end`."""
+        epoch, members, before = step.membership.epoch, len(step.membership.members), step.number - 1
+        self._first_steps = {epoch: self._first_steps.get(epoch, step.number)}
+        if not (self.has_hook_after_step and before and members > 1):
+            return
+        if step.number <= self._first_steps[epoch] or self._most_shares(before) < members:
+            pass_buffers_on(step, self._trainer.lightning_module, has_called_hook=self._hook_called_after == before)
+
+    def _most_shares(self, step: int) -> int:
+        """How many members this step has work for, at best."""
+        loader, (_, indices) = self.loader, self._batches_of(step)
+        if loader.is_accumulating:
+            return len(indices)
+        return min(loader.batch_size, loader.samples - indices.start * loader.batch_size)
+
+    @contextlib.contextmanager
+    def _ending_batch(self) -> Iterator[None]:
+        """The members without a batch stay with those that call the hook, unless it is not expected to gather."""
+        is_due = self.has_hook_after_step and "true" in map(self.notes.latest.get, (_HAS_IDLE, _GATHERS))
+        before = self.members.gatherings
+        with self.members.accompanied() if is_due else contextlib.nullcontext():
+            yield
+        self._has_hook_gathered |= self.members.gatherings > before
 
     def await_turn(self, hook: str) -> bool:
         """Waits for the members that call this hook after a backward pass too. Returns whether to exchange values."""
@@ -273,6 +309,8 @@ class FitRun(Run):
         step.weight = 0 if is_empty_part else sum(weights)
         self._last_batch, members = None, len(step.membership.members)
         in_step = members if self.loader.is_splitting else len(self._batches_of(step.number)[1])
+        shares = self._most_shares(step.number) if self.loader.is_accumulating or self.loader.is_splitting else 1
+        self._has_idle_member = shares < members
         for turn, (batch, weight) in enumerate(zip(batches, weights, strict=True)):
             index, self.turn = self.loader.index_in_epoch(batch), Turn(step.membership.epoch, turn, members, in_step)
             # Where `global_batch` is that of one rank, a script may still take the workers for ranks.
@@ -327,9 +365,10 @@ class FitRun(Run):
         self._logs.on_batch_start(own and own[1])
         self._metrics.end_step(step, numbers[:SUMS], numbers[-MAXIMA:])
         self._states.end_step(numbers[SUMS:-MAXIMA])
-        if own:
-            with self._states.unchanged_by("on_train_batch_end"):
+        with self._ending_batch(), self._states.unchanged_by("on_train_batch_end"):
+            if own:
                 self._call("on_train_batch_end", *own, only=lambda each: not _is_collective(each))
+                self._hook_called_after = step
         self._metrics.end_batches(self._last_size, is_writer=self.is_writer)
         last = self._counts.index_on_rank(indices[-1])
         self._call("on_train_batch_end", *(own or ({}, None))[:2], last, only=_is_collective)
@@ -433,6 +472,9 @@ class FitRun(Run):
 
     def write_notes(self) -> tuple[dict[str, str], Sequence[object]]:
         own = {"metrics": self._metrics.to_text(), "drawn ahead": to_json(self.loader.is_drawn_ahead)}
+        own[_HAS_IDLE] = to_json(self._has_idle_member)
+        if self._has_hook_gathered:
+            own[_GATHERS] = "true"
         return self._outputs.to_notes() | self._note_for_export | own, ()
 
     def read_notes(self, *, has_missed: bool) -> None:

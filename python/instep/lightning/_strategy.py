@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import functools
 import os
 import sys
 import traceback
@@ -30,18 +31,11 @@ from ._counts import RankCounts
 from ._csv import open_shared
 from ._metrics import BATCH_HOOKS, EPOCH_HOOKS
 from ._outputs import csv_loggers
+from ._reducing import REDUCTIONS, rows_after_fit, rows_in_job, write_back
 from ._refusals import check_supported
 from ._run import AFTER_BACKWARD, FitRun
 
 _MOST_BROADCAST_BYTES = 1 << 19
-_NUMBERS_IN_MESSAGE = 1 << 14
-_REDUCTIONS: dict[str, Any] = {
-    "sum": torch.sum,
-    "mean": torch.mean,
-    "avg": torch.mean,
-    "max": torch.amax,
-    "min": torch.amin,
-}
 
 
 def _is_called_by_lightning() -> bool:
@@ -77,6 +71,8 @@ class InstepStrategy(SingleDeviceStrategy):
         """The last one that has left its job with an exception."""
         self._saves: SavesAfterJob | None = None
         self._meeting: Meeting | None = None
+        self._has_evaluated = False
+        """Whether a test, a validation or a prediction has followed `fit`."""
         self._data_setup: contextlib.ExitStack | None = None
         """It lasts while Lightning sets up the training data."""
         self._data_lock: int | None = None
@@ -160,14 +156,17 @@ class InstepStrategy(SingleDeviceStrategy):
         trainer = self.lightning_module.trainer
         meeting = None if trainer.evaluating or trainer.predicting else self._after_fit()
         members = self._members() if trainer.training else None
-        if not (meeting or members):
+        if (meeting or members) and operation not in REDUCTIONS:
+            raise unsupported(f"reduce_op={reduce_op}", f"use one of {', '.join(REDUCTIONS)}")
+        if meeting:
+            rows = rows_after_fit(meeting, tensor, is_of_all_data=self._has_evaluated and operation == "sum")
+        elif members and self.job:
+            rows = rows_in_job(functools.partial(members.gather, self._place()), self.job.worker, tensor)
+        else:
             return tensor
-        if (reduction := _REDUCTIONS.get(operation)) is None:
-            raise unsupported(f"reduce_op={reduce_op}", f"use one of {', '.join(_REDUCTIONS)}")
-        gather, name = (members.gather, self._place()) if members else (self._gather, "reduce")
-        pieces = (gather(name, piece.tolist()) for piece in torch.split(tensor.flatten(), _NUMBERS_IN_MESSAGE))
-        reduced = torch.cat([reduction(torch.tensor(parts, dtype=torch.float64), 0) for parts in pieces])
-        return reduced.view(tensor.shape).to(tensor)
+        result = REDUCTIONS[operation](rows, 0).view(tensor.shape).to(tensor)
+        write_back(tensor, result, self.lightning_module)
+        return result
 
     def teardown(self) -> None:
         self._unlock_data()
@@ -180,6 +179,7 @@ class InstepStrategy(SingleDeviceStrategy):
             self._data_lock = None
 
     def setup(self, trainer: Any) -> None:
+        self._has_evaluated = trainer.state.fn != TrainerFn.FITTING
         if trainer.state.fn == TrainerFn.FITTING:
             check_supported(trainer)
             try:
@@ -242,10 +242,16 @@ class InstepStrategy(SingleDeviceStrategy):
                 return []
 
         self._note_in_batch("broadcast", obj)
+        rank = src
         if meeting := self._after_fit():
-            _, received = min(meeting.gather("broadcast", (self.global_rank, offer())), key=lambda it: it[0])
+            offers = meeting.gather("broadcast", (self.global_rank, offer()))
+            rank, received = min(offers, key=lambda it: (it[0] != src, it[0]))
+        elif (members := self._members()) and src:
+            rank, received = members.broadcast_from(self._place(), self.global_rank, src, offer)
         else:
-            received = members.broadcast(self._place(), offer) if (members := self._members()) else []
+            received = members.broadcast(self._place(), offer) if members else []
+        if src and rank != src and received and received[0] is None:
+            raise unsupported(f"strategy.broadcast from rank {src}", "no worker has that rank now. Use src=0")
         if not received:
             return obj
         return received[0].to(obj.device) if torch.is_tensor(obj) and torch.is_tensor(received[0]) else received[0]
