@@ -1,5 +1,8 @@
 """The end of a job: early stops, hosts that come back afterwards, and when `status` says "finished"."""
 
+import contextlib
+import os
+import signal
 import time
 
 import numpy as np
@@ -93,6 +96,38 @@ def test_no_timeout_is_short_enough_to_turn_a_missed_end_into_a_loss(cluster, ti
     again = cluster.host(count, 1, end | {"timeout": timeout}, dir=late.dir)
     assert again.wait() == 0 or "Unreachable" in again.output()
     assert "DataLost" not in again.output()
+
+
+def start_again_after_an_early_stop(cluster):
+    late = start_and_lose_one(cluster, {"loops": [None], "stop_at": 40}, lambda host: host.kill())
+    again = cluster.host(count, 1, {"loops": [None], "stop_at": 40, "timeout": 14}, dir=late.dir)
+    wait_until(lambda: "has been waiting" in again.output(), "its worker to wait")
+    return again
+
+
+def test_a_worker_that_keeps_losing_its_core_is_told_of_a_missed_end(cluster):
+    again = start_again_after_an_early_stop(cluster)
+    (worker,) = again.children()
+
+    def has_ended():
+        with contextlib.suppress(ProcessLookupError):
+            for number, seconds in [(signal.SIGSTOP, 0.4), (signal.SIGCONT, 1)]:
+                os.kill(worker, number)
+                time.sleep(seconds)
+        return worker not in again.children()
+
+    wait_until(has_ended, "the worker to end", timeout=120)
+    cluster.finish(again)
+    assert outcomes(cluster, again) == ["stopped"]
+
+
+def test_an_agent_that_stands_still_does_not_turn_a_missed_end_into_a_loss(cluster):
+    again = start_again_after_an_early_stop(cluster)
+    again.pause_parent()
+    time.sleep(5)
+    again.resume()
+    cluster.finish(again)
+    assert outcomes(cluster, again) == ["stopped"]
 
 
 def test_a_host_that_has_been_told_of_an_early_stop_waits_for_the_others_when_the_job_is_run_again(cluster):

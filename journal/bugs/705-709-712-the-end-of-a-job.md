@@ -44,3 +44,5 @@ So did a host that came after a finished job. A `timeout` below 14 s now stands 
 **Review.** A fifth review saw that test fail on the earlier code, and still got `DataLost` with a `timeout` of 1.2 s. The `timeout` now stands still from the first ping, unless the leader has just given a reason to wait on.
 One that runs out between two pings raises `Unreachable`, and speaks of no loss. `test_no_timeout_is_short_enough_to_turn_a_missed_end_into_a_loss` fails without that.
 A sixth review read that change for a wait without an end and for a real loss that it would hide, and found neither. It ran no new case.
+
+Every `timeout` now stands still in this way: see [missed-end-on-a-busy-machine.md](missed-end-on-a-busy-machine.md).

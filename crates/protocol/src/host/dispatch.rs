@@ -24,7 +24,7 @@ impl Host {
             (self.last_heard, self.cx.has_answered_inquiry) = (self.cx.now, false);
         }
         if matches!(message, ToHost::Ping { .. } | ToHost::Holdup(_)) {
-            self.hold_short_timeouts();
+            self.hold_timeouts_until_end();
         }
         match message {
             ToHost::Welcome { record, store, is_in_herd } => {

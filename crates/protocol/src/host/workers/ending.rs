@@ -1,6 +1,6 @@
 //! The end of a worker's loop: when it is told to end, and when it may leave. See journal/end-of-a-loop.md.
 
-use super::missed_end::MissedEnd;
+use super::missed_end::{MissedEnd, Readiness};
 use super::offer::Offer;
 use super::phase::Phase;
 use super::states::Flush;
@@ -86,10 +86,10 @@ impl Worker {
         self.is_leaving() && is_unchecked && cx.job.hash_after(self.reached).is_none()
     }
 
-    /// A worker that was started after an early stop may be the first of another run. The others get nearly all of its
-    /// `timeout` to come, and it is told of the stop just in time to end without an error.
+    /// A worker that was started after an early stop may be the first of another run. The others get its `timeout`
+    /// to come, and it is then told of the stop.
     fn awaits_another_run(&self, cx: &Context) -> bool {
-        !self.has_seen_job_run && cx.since(self.attached) + missed_end::TIME_TO_END < self.introduction.timeout
+        !self.has_seen_job_run && cx.since(self.attached) < self.introduction.timeout
     }
 
     /// Whether it waits for a finished job's state, to take further steps.
@@ -105,8 +105,8 @@ impl Worker {
         }
     }
 
-    fn may_time_out_before_its_end(&self, now: Time) -> bool {
-        self.introduction.timeout < missed_end::TIME_TO_END && self.missed_end.is_coming(now, self.kept_waiting)
+    fn is_end_coming(&self, now: Time) -> bool {
+        self.missed_end.is_coming(now, self.kept_waiting)
     }
 
     /// The worker is in a loop again, if it was resting.
@@ -164,11 +164,11 @@ impl Host {
         self.pass_on(&ToWorker::Progress, |_| true);
     }
 
-    /// A `timeout` that is too short for its worker to be told of an end doesn't run meanwhile. Its error would speak of
-    /// a loss, or of a job that is stuck.
-    pub(in crate::host) fn hold_short_timeouts(&mut self) {
+    /// The `timeout` of a worker that will be told of an end doesn't run meanwhile. It could expire first, since the host's
+    /// clock stops with the host, and its error would speak of a loss, or of a job that is stuck.
+    pub(in crate::host) fn hold_timeouts_until_end(&mut self) {
         for (serial, worker) in &self.workers {
-            if worker.may_time_out_before_its_end(self.cx.now) {
+            if worker.is_end_coming(self.cx.now) && worker.reads_messages(self.cx.now) {
                 self.cx.tell(*serial, ToWorker::Progress);
             }
         }
@@ -179,8 +179,8 @@ impl Host {
         let now = self.cx.now;
         self.hold_timeouts_of_candidates(&holdup);
         let no_loss = Holdup { data_lost: false, ..holdup.clone() };
-        self.pass_on(&ToWorker::Holdup(no_loss), |worker| worker.may_time_out_before_its_end(now));
-        self.pass_on(&ToWorker::Holdup(holdup), |worker| !worker.may_time_out_before_its_end(now));
+        self.pass_on(&ToWorker::Holdup(no_loss), |worker| worker.is_end_coming(now));
+        self.pass_on(&ToWorker::Holdup(holdup), |worker| !worker.is_end_coming(now));
     }
 
     pub(in crate::host) fn handle_skip_snapshot(&mut self, step: Step) {
@@ -247,12 +247,18 @@ impl Host {
             // A stop may come after the last step, when a spare has already replayed that without hashing.
             worker.end(cx, serial, Ending::Stopped);
         }
-        let is_in_loop = worker.phase.rest().is_none() && worker.silence(cx.now).is_none();
         worker.has_seen_job_run |= cx.job.can_step() && !cx.job.closed;
         let end = missed_end::find(cx, worker.sent, worker.introduction.pace, worker.has_seen_job_run);
-        let end = end.filter(|end| !end.is_deserted || !worker.awaits_another_run(cx));
-        let is_idle = is_in_loop && worker.sent <= Some(worker.reached);
-        let has_stalled = worker.missed_end.update(cx, end.is_some(), worker.sent, is_idle);
+        let readiness = if worker.phase.rest().is_some() || worker.sent > Some(worker.reached) {
+            Readiness::Busy
+        } else if worker.silence(cx.now).is_some() {
+            Readiness::Silent
+        } else if end.is_some_and(|end| end.is_deserted) && worker.awaits_another_run(cx) {
+            Readiness::AwaitsOthers
+        } else {
+            Readiness::Idle
+        };
+        let has_stalled = worker.missed_end.update(cx, end.is_some(), worker.sent, readiness);
         if let Some(end) = end.filter(|_| has_stalled) {
             cx.tell(serial, ToWorker::MissedEnd(end));
         }

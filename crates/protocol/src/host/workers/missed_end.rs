@@ -12,9 +12,6 @@ use crate::local::JobEnd;
 use crate::transfer::{Flow, STALL};
 use crate::{Step, Time};
 
-/// How long a worker takes to be told of an end once that is found, with some slack.
-pub const TIME_TO_END: Duration = STALL.saturating_add(ms(4_000));
-
 /// The end that a worker has missed, if it is given nothing more. `sent` is the last step that it has been sent.
 ///
 /// | the job | the worker |
@@ -43,32 +40,47 @@ pub fn find(cx: &Context, sent: Option<Step>, pace: Pace, has_seen_job_run: bool
     is_missed.then_some(JobEnd { last: job.agreed, is_over, is_deserted })
 }
 
+/// Whether a worker could be given more, or be told of an end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    /// It is outside its loop, or has steps left to apply.
+    Busy,
+    /// Nothing is fetched for a silent worker, so this time doesn't count. On a busy machine, short silences are routine.
+    Silent,
+    /// It may be the first of another run, and the others still have time to come.
+    AwaitsOthers,
+    Idle,
+}
+
 /// How long one worker has been waiting for a finished job's state.
 #[derive(Clone, Copy, Debug, Default)]
 pub enum MissedEnd {
     #[default]
     NotWaiting,
-    /// It has had the state after `sent` since then, and has been given nothing more.
-    Waiting { sent: Option<Step>, since: Time },
+    /// It has the state after `sent`. At `as_of`, it had been awake and given nothing more for `idle`.
+    Waiting { sent: Option<Step>, idle: Duration, as_of: Time },
     /// It has been told that the state can't be had. `resumes`: it has answered that its loop goes further than the job did.
     Told { sent: Option<Step>, resumes: bool },
 }
 
 impl MissedEnd {
-    /// Takes whether [`find`] has found an end, what the worker has been sent, and whether it is in its loop with nothing
-    /// left to apply. Returns `true` when it is to be told of that end.
-    pub fn update(&mut self, cx: &Context, has_ended: bool, sent: Option<Step>, is_idle: bool) -> bool {
+    /// Takes whether [`find`] has found an end, and what the worker has been sent. Returns `true` when it is to be told
+    /// of that end.
+    pub fn update(&mut self, cx: &Context, has_ended: bool, sent: Option<Step>, readiness: Readiness) -> bool {
         match *self {
             _ if !has_ended => *self = Self::NotWaiting,
             Self::Told { sent: before, .. } if before == sent => {}
-            _ if !is_idle => *self = Self::NotWaiting,
-            Self::Waiting { sent: before, since } if before == sent => {
-                if cx.activity.has_stalled(Flow::Fetch, since, cx.now) {
+            _ if readiness == Readiness::Busy => *self = Self::NotWaiting,
+            Self::Waiting { sent: before, idle, as_of } if before == sent => {
+                let awake = if readiness == Readiness::Silent { Duration::ZERO } else { cx.since(as_of) };
+                let idle = (idle + awake).min(cx.since(cx.activity.last_moved(Flow::Fetch)));
+                if idle >= STALL && readiness == Readiness::Idle {
                     *self = Self::Told { sent, resumes: false };
                     return true;
                 }
+                *self = Self::Waiting { sent, idle, as_of: cx.now };
             }
-            _ => *self = Self::Waiting { sent, since: cx.now },
+            _ => *self = Self::Waiting { sent, idle: Duration::ZERO, as_of: cx.now },
         }
         false
     }
@@ -95,6 +107,7 @@ impl MissedEnd {
 mod tests {
     use std::sync::Arc;
 
+    use super::Readiness::{AwaitsOthers, Busy, Idle, Silent};
     use super::*;
 
     fn finished() -> Context {
@@ -103,23 +116,29 @@ mod tests {
         cx
     }
 
-    /// The seconds, of the first minute, at which a worker is told. `worker` gives what it was sent, and whether it is idle.
-    fn told_at(mut cx: Context, worker: impl Fn(u64) -> (u64, bool)) -> Vec<u64> {
+    /// The seconds, of the first minute, at which a worker is told. `worker` gives what it was sent, and its readiness.
+    fn told_at(mut cx: Context, worker: impl Fn(u64) -> (u64, Readiness)) -> Vec<u64> {
         let mut missed = MissedEnd::default();
         let is_told = |second: &u64| {
             cx.now = ms(second * 1_000);
-            let (sent, is_idle) = worker(*second);
+            let (sent, readiness) = worker(*second);
             let end = find(&cx, Some(Step(sent)), Pace::default(), true);
-            missed.update(&cx, end.is_some(), Some(Step(sent)), is_idle)
+            missed.update(&cx, end.is_some(), Some(Step(sent)), readiness)
         };
         (0..60).filter(is_told).collect()
     }
 
     #[test]
     fn a_worker_is_told_once_after_it_has_been_given_nothing_for_ten_seconds() {
-        assert_eq!(told_at(finished(), |_| (100, true)), [10]);
-        assert_eq!(told_at(finished(), |second| (second.min(25), true)), [35]);
-        assert_eq!(told_at(finished(), |second| (100, second >= 30)), [40]);
+        assert_eq!(told_at(finished(), |_| (100, Idle)), [10]);
+        assert_eq!(told_at(finished(), |second| (second.min(25), Idle)), [35]);
+        assert_eq!(told_at(finished(), |second| (100, if second < 30 { Busy } else { Idle })), [40]);
+        assert_eq!(told_at(finished(), |second| (100, if second < 30 { AwaitsOthers } else { Idle })), [30]);
+    }
+
+    #[test]
+    fn a_silence_does_not_count_and_does_not_start_the_wait_again() {
+        assert_eq!(told_at(finished(), |second| (100, if second % 2 == 1 { Silent } else { Idle })), [20]);
     }
 
     #[test]
@@ -127,8 +146,8 @@ mod tests {
         let (mut running, mut stored) = (finished(), finished());
         running.job.finished = false;
         Arc::make_mut(&mut stored.job.commit).store = Some("s3://bucket".into());
-        assert_eq!(told_at(finished(), |_| (300, true)), [0; 0]);
-        assert_eq!(told_at(running, |_| (100, true)), [0; 0]);
-        assert_eq!(told_at(stored, |_| (100, true)), [0; 0]);
+        assert_eq!(told_at(finished(), |_| (300, Idle)), [0; 0]);
+        assert_eq!(told_at(running, |_| (100, Idle)), [0; 0]);
+        assert_eq!(told_at(stored, |_| (100, Idle)), [0; 0]);
     }
 }
