@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -207,6 +208,12 @@ def test_faults_held_for_their_moment(tmp_path, finish):
     Drill(tmp_path, 8, faults).passes("--set", f"step.finish={finish}", "--set", "model.bytes=2097152")
 
 
+def test_the_end_waits_for_a_fault_that_is_held(tmp_path):
+    faults = [fault("kill", "leader", 0.5, 2), fault("pause", "leader", 0.8, 0.1)]
+    drill = Drill(tmp_path, 1, faults, hosts=2, workers_per_host=1).passes()
+    assert len(drill.events("undo")) == 2
+
+
 # The hosts that make the peak have only 2 s to join.
 @pytest.mark.own_cores
 def test_a_trace_sizes_the_fleet(tmp_path):
@@ -325,6 +332,15 @@ def test_three_machines_resume_from_an_external_store(tmp_path):
 def test_stand_ins_in_python(tmp_path):
     faults = [fault("pause", "worker", 0.5, 1), fault("mismatch", "worker", 2.5, how="reshape")]
     Drill(tmp_path, 4, faults, hosts=2, workers_per_host=2).passes("--stand-in", "python")
+
+
+def test_the_schedule_waits_for_a_stand_in_in_python_that_is_slow_to_start(tmp_path):
+    python = tmp_path / "python"
+    python.write_text(f'#!/bin/sh\nmkdir "{tmp_path}/first" && sleep 8\nexec "{sys.executable}" "$@"\n')
+    python.chmod(0o755)
+    drill = Drill(tmp_path, 1, [fault("pause", "worker", 0, 0.1)], hosts=3, workers_per_host=1)
+    drill.passes("--stand-in", "python", "--python", python)
+    assert drill.events("fault")[0]["t_us"] > drill.events("launch")[0]["t_us"] + 8e6
 
 
 def test_three_machines_of_which_one_is_killed_and_started_again(tmp_path):

@@ -6,6 +6,7 @@
 mod args;
 mod cpu;
 mod folders;
+mod imports;
 mod init;
 mod layout;
 mod news;

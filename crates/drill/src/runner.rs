@@ -8,7 +8,9 @@ use instep_protocol::status::Status;
 use instep_workload::events::{Applied, Event, now_us};
 use instep_workload::{Do, During, Target, Workload};
 
+use crate::args::StandIn;
 use crate::cpu::CpuTimes;
+use crate::imports::SinceImports;
 use crate::layout::Layout;
 use crate::news::News;
 use crate::plan::{Action, Agenda, Backlog, Hold, Node, Order, StoreOrder, Turn, applied, shortlist};
@@ -71,8 +73,9 @@ pub struct State {
     flawed: bool,
     /// Healthy workers may be spares.
     capped: bool,
-    /// Workers take seconds to import PyTorch, and some take far longer than others. So the schedule waits for all.
+    /// Workers in Python may take seconds to start, and some take far longer than others. So the schedule waits for all.
     awaits_fleet: bool,
+    imports_torch: bool,
     latest: Option<Box<Status>>,
     /// When a status was last recorded.
     recorded: Option<Instant>,
@@ -83,8 +86,9 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(capped: bool, awaits_fleet: bool) -> Self {
-        Self { capped, awaits_fleet, ..Self::default() }
+    pub fn new(capped: bool, stand_in: StandIn) -> Self {
+        let (awaits_fleet, imports_torch) = (stand_in != StandIn::Rust, stand_in == StandIn::Torch);
+        Self { capped, awaits_fleet, imports_torch, ..Self::default() }
     }
 
     /// When an object of the store was last damaged.
@@ -147,11 +151,19 @@ impl Runner<'_> {
         Duration::from_secs_f64((15.0 + step.compute_ms / 100.0 + bytes / 2e8).min(1e6))
     }
 
+    /// A stopwatch for these workers, which have just been launched.
+    pub fn time_start(&self, labels: impl IntoIterator<Item = String>) -> SinceImports {
+        let importing = labels.into_iter().filter(|_| self.state.imports_torch);
+        SinceImports::new(importing.map(|label| self.layout.history(&label)).collect())
+    }
+
     fn await_first_commit(&mut self) -> Result<Clock, Ending> {
         let (began, patience) = (Instant::now(), 4 * self.patience());
+        let mut start = self.time_start(self.agenda.healthy_workers().into_iter().map(|(_, label)| label));
         self.ask_every(WHILE_STARTING, true);
         let why = loop {
-            match self.news.recv_timeout(patience.saturating_sub(began.elapsed())) {
+            let left = patience.saturating_sub(start.elapsed());
+            match self.news.recv_timeout(left.min(SECOND)) {
                 Ok(News::Status(leader, status)) if status.committed.0 > 0 && self.has_gathered(&status) => {
                     self.set_leader(leader);
                     break None;
@@ -160,6 +172,7 @@ impl Runner<'_> {
                 Ok(News::Exited(what) | News::Failed(what)) => break Some(what),
                 Ok(News::Voting(_)) => {}
                 Ok(News::Interrupted) => return Err(Ending::Interrupted),
+                Err(_) if !left.is_zero() => {}
                 Err(_) if self.state.latest.as_ref().is_some_and(|status| status.committed.0 > 0) => {
                     break Some(format!("some workers had not joined after {} s", patience.as_secs()));
                 }
@@ -186,13 +199,16 @@ impl Runner<'_> {
     }
 
     fn play(&mut self, clock: Clock) -> Ending {
-        let mut moments = Vec::new();
+        let (mut moments, mut end) = (Vec::new(), self.workload.duration_s);
         loop {
             // What fell due before the end is applied, however late this thread was woken.
-            let now = clock.now().min(self.workload.duration_s);
+            let now = clock.now().min(end);
             self.advance(now, &std::mem::take(&mut moments));
-            if now == self.workload.duration_s {
-                break;
+            if now == end {
+                if !self.needs_overtime(now) {
+                    break;
+                }
+                end = clock.now() + GLANCE.as_secs_f64();
             }
             if self.layout.is_nearly_full() {
                 let data = self.layout.data.display();
@@ -203,7 +219,7 @@ impl Runner<'_> {
                 self.sample();
             }
             self.watch_as_needed(now);
-            let next = self.agenda.next_due(now).unwrap_or(f64::MAX).min(self.workload.duration_s);
+            let next = self.agenda.next_due(now).unwrap_or(f64::MAX).min(end);
             let wait = Duration::from_secs_f64((next - clock.now()).clamp(0.0, GLANCE.as_secs_f64()));
             match self.news.recv_timeout(wait) {
                 Ok(News::Status(leader, status)) => {
@@ -220,8 +236,16 @@ impl Runner<'_> {
                 Err(_) => {}
             }
         }
-        self.account_for_held_faults();
+        self.account_for_held_faults(end);
         if self.state.flawed { Ending::Flawed } else { Ending::Completed }
+    }
+
+    /// How long a fault is held depends on the machine's speed, so the end waits for it. Many machines couldn't agree on that.
+    fn needs_overtime(&self, now: f64) -> bool {
+        let planned = self.workload.duration_s;
+        self.layout.place().1 == 1
+            && now < planned + 4.0 * self.patience().as_secs_f64()
+            && self.agenda.is_behind(planned)
     }
 
     fn advance(&mut self, now: f64, moments: &[During]) {
@@ -349,8 +373,8 @@ impl Runner<'_> {
         self.state.recorded = Some(Instant::now());
     }
 
-    fn account_for_held_faults(&mut self) {
-        for overdue in self.agenda.overdue(self.workload.duration_s, &self.state.backlog) {
+    fn account_for_held_faults(&mut self, end: f64) {
+        for overdue in self.agenda.overdue(end, &self.state.backlog) {
             match overdue {
                 Ok(overtaken) => self.progress.warn(None, &overtaken),
                 Err(message) => self.fail(message),
