@@ -192,9 +192,7 @@ FIRST_ABORT_FAILS = [
 
 ABORTS_UNCOUNTED = [Edit("protocol/src/coordinator/step/aborts.rs", ".or_default() += 1;", ".or_default() += 0;")]
 NO_ERROR_FOR_ABORTS = [Edit("protocol/src/host/attempt/aborts.rs", "self.count += 1;", "")]
-NO_MISSED_END = [
-    never("protocol/src/host/workers/missed_end.rs", "cx.activity.has_stalled(Flow::Fetch, since, cx.now)")
-]
+NO_MISSED_END = [never("protocol/src/host/workers/missed_end.rs", "idle >= STALL")]
 
 NO_LAST_CHECK = [Edit(ENDING, "let has_result = self", "let has_result = false && self")]
 
