@@ -10,4 +10,4 @@
 
 **Cost.** A new leader begins the 40 s anew. A host that is left alone during that time waits for a second.
 
-**Test.** Scenario 3405 in tests/attacks. Scenarios 3402 to 3404 still fail, for what their own pages say.
+**Test.** Scenario 3405 in tests/attacks. Scenarios 3402 and 3403 still fail, for what their own pages say. The rest of 3404 [is fixed too](3404-notice-during-a-pause-leaves-one-copy.md).

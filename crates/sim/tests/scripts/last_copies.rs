@@ -122,3 +122,79 @@ fn a_host_with_a_notice_hands_its_only_copies_over_although_a_worker_keeps_it_fr
         });
     }
 }
+
+/// All hosts from `running` on are paused, further steps are committed, and host 1 then gets its notice.
+fn give_notice_during_a_pause(job: &mut Script, running: usize, hosts: usize) {
+    job.run_for(secs(2));
+    (running..hosts).for_each(|host| _ = job.pause_host(host));
+    job.run_until_members(running);
+    job.run_steps(5);
+    job.give_notice(1);
+}
+
+/// See journal/bugs/3404-notice-during-a-pause-leaves-one-copy.md.
+#[test]
+fn a_host_keeps_its_disk_if_only_paused_hosts_could_replace_its_copies() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        for changes_leader in [false, true] {
+            Setup { finish, steady: true, timings: 2, ..Setup::default() }.play(|job| {
+                give_notice_during_a_pause(job, 2, 3);
+                job.expect_within(secs(3), "the host warns", |job| job.has_logged("killed first, keep this disk"));
+                if changes_leader {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                }
+                // Its 40 s begin a few seconds after the last write of the host that stays.
+                job.expect_within(secs(45), "the host has left", |job| !job.is_running(1));
+                assert!(is_told_to_keep_its_disk(job, 1));
+                job.lose_disk(0);
+                job.settle();
+            });
+        }
+    }
+}
+
+#[test]
+fn in_a_larger_job_it_stays_until_the_paused_hosts_no_longer_count() {
+    Setup { hosts: 7, steady: true, timings: 2, ..Setup::default() }.play(|job| {
+        give_notice_during_a_pause(job, 3, 7);
+        job.expect_throughout(secs(35), "the host stays", |job| job.is_running(1));
+        job.expect_within(secs(10), "the host has left", |job| !job.is_running(1));
+    });
+}
+
+#[test]
+fn it_is_let_go_once_the_paused_host_or_a_new_one_has_copies() {
+    for wakes in [false, true] {
+        Setup { late_hosts: 1, steady: true, timings: 2, ..Setup::default() }.play(|job| {
+            give_notice_during_a_pause(job, 2, 3);
+            job.expect_throughout(secs(15), "the host stays", |job| job.is_running(1));
+            let host = if wakes { 2 } else { 3 };
+            if wakes {
+                job.end_all_faults()
+            } else {
+                job.start_host(host)
+            }
+            let losses = job.lose_copies_towards(host);
+            job.expect_throughout(secs(13), "the host waits for the copies", |job| job.is_running(1));
+            job.end(losses);
+            job.expect_within(secs(20), "the host has left", |job| !job.is_running(1));
+            assert!(!is_told_to_keep_its_disk(job, 1));
+            let other = job.disk(host);
+            assert!(job.ledger().commit.needed().all(|piece| other.pieces.contains_key(&piece.key)));
+        });
+    }
+}
+
+#[test]
+fn a_host_whose_program_leaves_during_such_a_pause_keeps_its_disk_too() {
+    Setup { steady: true, timings: 2, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        job.pause_host(2);
+        job.run_until_members(2);
+        job.run_steps(5);
+        job.make_leave(1, 0);
+        job.expect_within(secs(15), "the host has left", |job| !job.is_running(1));
+        assert!(is_told_to_keep_its_disk(job, 1));
+    });
+}

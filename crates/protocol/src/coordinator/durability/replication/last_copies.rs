@@ -8,14 +8,15 @@
 //! | a part that no staying host has, and there is a successor | hold |
 //! | the same, and there is none, or it has the newest state as a reserve | release: its disk must be kept |
 //! | a part that is being given further copies, which no member could save again | hold |
+//! | a part that would be [left on too few disks](lone_disk::is_left_on_too_few_disks), since other hosts are away | hold after a notice, else release |
 //! | anything else | free |
 //!
 //! The host limits its stay itself, and prolongs it after a notice: see `host/departure.rs`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::disk_copies::is_copying;
-use super::{copies, handover};
+use super::{copies, handover, lone_disk};
 use crate::coordinator::Context;
 use crate::coordinator::durability::Snapshots;
 use crate::coordinator::durability::piece_map::{Counting, PieceMap, lacks_a_piece};
@@ -32,6 +33,8 @@ use crate::{DiskId, HostId, Time};
 pub struct LastCopies {
     /// When each disk's host was last a successor. It may be restarting, paused or briefly cut off since.
     successors: BTreeMap<DiskId, Time>,
+    /// The departing hosts without which a part would be on too few disks, because other hosts are or were away.
+    with_scarce_copies: BTreeSet<HostId>,
     /// The last verdicts have held a host.
     is_holding: bool,
 }
@@ -40,7 +43,7 @@ impl LastCopies {
     /// Any witness may have been a successor under the last leader.
     pub fn new(cx: &Context) -> Self {
         let witnesses = cx.job.commit.quorums.all().flatten().filter(|disk| !cx.fleet.has_departed(**disk));
-        Self { successors: witnesses.map(|disk| (*disk, cx.now)).collect(), is_holding: false }
+        Self { successors: witnesses.map(|disk| (*disk, cx.now)).collect(), ..Self::default() }
     }
 
     /// What hosts are held for, if all that are heard have said goodbye.
@@ -69,6 +72,20 @@ impl LastCopies {
         }
     }
 
+    /// Such a host is still needed when another comes, until that one has its copies.
+    fn note_scarce_copies(&mut self, cx: &Context) {
+        let (is_scarce, lacks_copies) = (lone_disk::is_left_on_too_few_disks(cx), copies::lacks_staying_copies(cx));
+        let lasting = PieceMap::of(cx, Counting::Lasting);
+        let is_alone = |part| matches!(lasting.holders(part)[..], [only] if !lone_disk::is_enough(cx, only.disk));
+        let is_needed = |host: &HostId| {
+            let was_needed = self.with_scarce_copies.contains(host);
+            let mut own = needed_parts(cx).filter(|part| is_on_disk(part, host.disk));
+            own.any(|part| is_scarce(part) || (was_needed && (lacks_copies(part) || is_alone(part))))
+        };
+        let departing = cx.fleet.iter().filter(|peer| peer.goodbye.is_some()).map(|peer| peer.info().id);
+        self.with_scarce_copies = departing.filter(is_needed).collect();
+    }
+
     /// The verdict on each host that has said goodbye, unless the job has a store or runs on one machine. It must be
     /// called regularly also while none has, to remember the successors.
     ///
@@ -87,7 +104,7 @@ impl LastCopies {
         if cx.fleet.iter().all(|peer| peer.goodbye.is_none()) {
             return BTreeMap::new();
         }
-        let needed = || cx.job.commit.needed_replicas().chain(cx.committed.needed_replicas());
+        self.note_scarce_copies(cx);
         let reserve = cx
             .job
             .reserve
@@ -95,11 +112,11 @@ impl LastCopies {
             .filter(|_| lacks_a_piece(cx, Counting::HeardAndStaying))
             .flat_map(|it| &it.snapshot.replicas);
         let lasting = PieceMap::of(cx, Counting::Lasting);
-        let last = Vec::from_iter(needed().chain(reserve).filter(|part| !lasting.has_part(part)));
+        let last = Vec::from_iter(needed_parts(cx).chain(reserve).filter(|part| !lasting.has_part(part)));
         let mut spreading = Vec::from_iter(being_copied.into_iter().flat_map(|snapshot| &snapshot.replicas));
         if handover::is_possible(cx) {
             let lacks_copies = copies::lacks_staying_copies(cx);
-            spreading.extend(needed().filter(|part| lacks_copies(part)));
+            spreading.extend(needed_parts(cx).filter(|part| lacks_copies(part)));
         }
         let is_moving = cx
             .fleet
@@ -115,7 +132,14 @@ impl LastCopies {
             if !last.is_empty() && snapshots.is_being_written_by(peer.info().id) {
                 Verdict::Hold { why: KeepReason::LastCopy, is_moving: is_moving || is_copying(cx, peer) }
             } else if own.is_empty() {
-                if is_spreading { hold } else { Verdict::Free }
+                let is_needed = self.with_scarce_copies.contains(&peer.info().id);
+                if is_spreading || (is_needed && peer.has_notice()) {
+                    hold
+                } else if is_needed {
+                    Verdict::Release(KeepReason::LastCopy)
+                } else {
+                    Verdict::Free
+                }
             } else if !is_reserved && self.has_successor(cx, peer, &own, is_whole) {
                 hold
             } else {
@@ -141,6 +165,10 @@ impl LastCopies {
             (Some(seen) >= departing.goodbye && !has_nothing_to_take) || may_return
         })
     }
+}
+
+fn needed_parts(cx: &Context) -> impl Iterator<Item = &Replicas> {
+    cx.job.commit.needed_replicas().chain(cx.committed.needed_replicas())
 }
 
 /// Whether the hosts that stay have a reserve with every committed step, and with the members' hash.

@@ -16,6 +16,7 @@
 //! Silence, a closed link and failed fetches are not in that table. A lone disk that lacks a piece is given a
 //! [reserve](crate::reserve) meanwhile.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +32,7 @@ use crate::coordinator::shared::names::some_of;
 use crate::job_state::Body;
 use crate::message::ToHost;
 use crate::message::{Awaited, Holdup};
-use crate::piece::{is_on_several_disks, is_still_on_disk};
+use crate::piece::{Replicas, is_on_several_disks, is_still_on_disk};
 use crate::reserve::Reserve;
 use crate::saved::Manifest;
 use crate::{DiskId, HostId, Step, Time};
@@ -158,6 +159,20 @@ fn awaited_witnesses(cx: &Context, lone: DiskId) -> impl Iterator<Item = DiskId>
     let witnesses =
         quorums.witnesses.iter().chain(earlier).chain(quorums.silent.difference(&quorums.witnesses)).copied();
     witnesses.filter(move |disk| *disk != lone && !cx.fleet.has_departed(*disk) && !is_failing(*disk))
+}
+
+/// Returns a test of whether the departing hosts would leave a part on fewer disks than a step is committed on, while the
+/// hosts that could take a further copy are away. A copy on such a host counts, as it does once nothing is committed.
+pub fn is_left_on_too_few_disks(cx: &Context) -> impl Fn(&Replicas) -> bool {
+    let fewest = cx.lone_disk.fewest_disks().max(2);
+    let staying = replica_hosts(cx).filter(|peer| !peer.is_departing()).map(|peer| peer.info().id.disk);
+    let staying = Vec::from_iter(staying.take(fewest));
+    let first = staying.first().filter(|disk| staying.len() < fewest && !is_enough(cx, **disk));
+    let awaited = first.into_iter().flat_map(|disk| awaited_witnesses(cx, *disk));
+    let away = BTreeSet::from_iter(awaited.filter(|disk| heard_on(cx, *disk).is_none()));
+    move |part| {
+        !away.is_empty() && staying.iter().chain(&away).filter(|disk| is_still_on_disk(part, **disk)).count() < fewest
+    }
 }
 
 fn heard_on(cx: &Context, disk: DiskId) -> Option<&Peer> {
