@@ -518,6 +518,19 @@ fn a_finished_job_leaves_its_store_for_hosts_that_come_one_by_one() {
     });
 }
 
+/// See journal/bugs/unnamed-wait-for-hosts.md.
+#[test]
+fn status_says_that_its_workers_wait_for_further_hosts() {
+    Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
+        finish_and_keep_the_hosts_away(job);
+        job.begin_decision(change_to(None), false);
+        (0..2).for_each(|host| job.start_host(host));
+        job.run_for(secs(2));
+        job.expect_throughout(secs(15), "status names the wait", |job| job.waiting_for().contains("workers on 3 host"));
+        job.expect_within(secs(10), "the command succeeds", has_left_its_store);
+    });
+}
+
 #[test]
 fn a_finished_job_stays_in_its_store_if_only_one_host_comes() {
     Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
@@ -586,6 +599,21 @@ fn the_first_host_alone_does_not_replace_that_jobs_copies() {
             assert!(job.ledger().commit.needed_replicas().all(|copies| copies.len() >= 2));
         });
     }
+}
+
+/// An open bug: the command neither succeeds nor is refused, and so runs until its timeout.
+#[test]
+#[should_panic(expected = "in vain until the command ends")]
+fn the_command_ends_although_no_second_host_of_that_job_comes() {
+    Setup { last_step: Some(10), store: true, timings: 1, ..Setup::default() }.play(|job| {
+        finish_and_keep_the_hosts_away(job);
+        job.stop_store();
+        job.start_host(0);
+        job.begin_decision(change_to(None), true);
+        job.expect_within(secs(120), "the command ends", |job| {
+            matches!(job.answer(), Some(Answer::Done(_) | Answer::Incomplete(_) | Answer::Refused(_)))
+        });
+    });
 }
 
 #[test]
