@@ -486,6 +486,8 @@ impl CommitRecord {
         let mut next = Self { id, is_closing: false, ..self.clone() };
         next.lineage.push(fence);
         next.kept.truncate(self.state());
+        // Going back may have brought kept steps back that later ones had displaced.
+        next.kept.drop_oldest();
         next
     }
 

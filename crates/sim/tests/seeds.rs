@@ -163,3 +163,11 @@ fn the_open_seeds_of_the_overtaking_sweep_pass() {
     let failures = Vec::from_iter(seeds.into_iter().filter_map(failure));
     assert!(failures.is_empty(), "open seeds fail: {failures:#?}");
 }
+
+/// The seed that first showed journal/bugs/fence-keeps-a-step-too-many.md.
+#[test]
+fn the_fence_after_an_accepted_loss_keeps_no_more_steps_than_it_should() {
+    if let Err(failure) = run(1_312_006_635, &Mix::Always(vec![Rarity::Kept], Box::new(Mix::Full)), Verbosity::Silent) {
+        panic!("{failure}");
+    }
+}
