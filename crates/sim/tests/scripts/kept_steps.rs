@@ -260,21 +260,27 @@ fn a_move_fails_until_the_stopped_host_with_a_kept_step_has_put_it_in_the_store(
     });
 }
 
+/// The store loses the step's first slice after each put. The command must have ended within ten of them.
+fn drop_puts_until(job: &mut Script, store: StoreId, kept: &Manifest, has_ended: impl Fn(&Script) -> bool) {
+    let object = kept.locations().next().unwrap().object;
+    for _ in 0..10 {
+        job.run_until("the slice is put", |job| has_ended(job) || job.store().objects.contains_key(&object));
+        job.edit_other_store(store, |contents| drop(contents.objects.remove(&object)));
+    }
+    assert!(has_ended(job));
+}
+
 #[test]
 fn a_move_fails_for_as_long_as_the_store_keeps_no_put_of_a_kept_slice() {
     setup(false).play(|job| {
         let kept = first_kept(job);
-        let (object, store) = (kept.locations().next().unwrap().object, job.new_store());
+        let store = job.new_store();
         let command = DecisionKind::Store(Some(store.url()));
         job.begin_decision(command.clone(), false);
         job.run_until("the job has the store", |job| job.ledger().commit.announces_store());
         let has_failed =
             |job: &Script| matches!(job.answer(), Some(Answer::Incomplete(why)) if why.contains("mend the store"));
-        for _ in 0..10 {
-            job.run_until("the slice is put", |job| has_failed(job) || job.store().objects.contains_key(&object));
-            job.edit_other_store(store, |contents| drop(contents.objects.remove(&object)));
-        }
-        assert!(has_failed(job));
+        drop_puts_until(job, store, &kept, has_failed);
         assert!(matches!(job.decide(command, false), Answer::Done(_)));
         assert!(is_in_store(job, &kept));
     });
@@ -285,7 +291,7 @@ fn a_move_that_accepts_a_loss_leaves_a_slice_behind_that_the_store_never_keeps()
     for has_lost_store in [false, true] {
         setup(has_lost_store).play(|job| {
             let kept = first_kept(job);
-            let (object, store) = (kept.locations().next().unwrap().object, job.new_store());
+            let store = job.new_store();
             if has_lost_store {
                 job.stop_store();
             }
@@ -294,11 +300,7 @@ fn a_move_that_accepts_a_loss_leaves_a_slice_behind_that_the_store_never_keeps()
             job.run_until("the store has the fence", |job| !job.ledger().commit.is_closing);
             let has_ended =
                 |job: &Script| matches!(job.answer(), Some(Answer::Done(report)) if report.contains("left behind"));
-            for _ in 0..10 {
-                job.run_until("the slice is put", |job| has_ended(job) || job.store().objects.contains_key(&object));
-                job.edit_other_store(store, |contents| drop(contents.objects.remove(&object)));
-            }
-            assert!(has_ended(job));
+            drop_puts_until(job, store, &kept, has_ended);
         });
     }
 }
