@@ -24,7 +24,7 @@ This is the step that four simulated hosts reached in 300 s from step 19, with a
 **Cost.** Each such admission makes the waiting step run again. Without a store, or under a new leader, a snapshot still begins anew.
 Donors hold two copies of that frozen state, if `--memory` allows it.
 
-**Not a matter of kept steps.** The first attempt's script also had four hosts without a store, with disks of 1 GiB/s, at that size and rate of losses. That job stands still without `--keep-every` too, since its disks go faster than they take copies, so the case was left out. Eight hosts go on either way.
+**Not a matter of kept steps.** The first attempt's script also had four hosts without a store, with disks of 1 GiB/s, at that size and rate of losses. That job stands still without `--keep-every` too, since its disks go faster than they take copies, so the case has a script of its own, which is expected to fail. Eight hosts go on either way.
 
 **Test.** Scenario 2502 in tests/attacks, and the scripts with churn in `crates/sim/tests/scripts/owed_steps.rs`.
 

@@ -50,6 +50,9 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 ## Fixed
 - [A prepared scheduler moved in a skipped step, beside one that should](prepared-scheduler-beside-another.md)
 - [A notice before the first load was taken for a wrong program](3901-notice-before-the-state-is-loaded.md)
+- [3404: A notice during a pause leaves one copy](3404-notice-during-a-pause-leaves-one-copy.md)
+- [An ended job that leaves its store named no wait](unnamed-wait-for-hosts.md)
+- [The fence after an accepted loss kept a step too many](fence-keeps-a-step-too-many.md)
 - [Two waits in recovery that the sweep of overtaken steps found](open-seeds-of-the-overtaking-sweep.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)

@@ -13,4 +13,4 @@ Copying the farewells into the manifest was considered, and not built. A leader 
 
 **Cost.** A new field in manifests, which adds a few KB at most to a commit record. The verdict is still unknown if the ledger is lost and the host was away for more than 64 epochs.
 
-**Test.** That test, which showed it in two of three runs, is no longer expected to fail. `crates/sim/tests/scripts/late_verdicts.rs` aims the pause at the vote.
+**Test.** That test, which showed it in two of three runs, is no longer expected to fail. `crates/sim/tests/scripts/late_verdicts.rs` aims the pause at the vote, and fails if the list is kept empty. Its script with 70 epochs is expected to fail.

@@ -7,9 +7,9 @@
 | `--everyday` | 1,311,000,000 | 10,000 | 0 |
 | `--always kept` | 1,312,000,000 | 10,000 | 1 |
 
-- Seed 1310000241 hangs after 36 faults, in its third generation. It has no members, and its leader saves a record every 0.8 s without naming a wait. The cause is not known.
-- Seed 1312006635 keeps one step more than `--keep-last 1` asks for, in the fence after an accepted loss. No step is lost.
-- On an earlier commit, `--always kept` hung in seed 1302001857, after a damaged store and a lost ledger during `instep store --none`. The cause is not known.
+- Seed 1310000241 hangs after 36 faults, in its third generation. It has no members, and its leader saves a record every 0.8 s without naming a wait. Its workers [were waiting for a third host](../bugs/unnamed-wait-for-hosts.md).
+- Seed 1312006635 keeps one step more than `--keep-last 1` asks for, in [the fence after an accepted loss](../bugs/fence-keeps-a-step-too-many.md). No step is lost.
+- On an earlier commit, `--always kept` hung in seed 1302001857, after a damaged store and a lost ledger during `instep store --none`. The cause was that of the first seed.
 
 ## The tests under load
 The tests of an earlier commit ran at a load of about 80, while the hypervisor took over 40% of the time. Five failed.

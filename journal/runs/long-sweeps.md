@@ -115,7 +115,7 @@ The simulator's profile is flat, with no function above 7%. With mimalloc, one l
 | overtaking | 0 | 0 | 0 | 800 | 1,300 | 3,000 | **5,100** |
 
 Five of these 114,700 seeds failed. Four are of `ending` on `b5858eb8`, and [pass now](../bugs/open-seeds-of-the-long-sweeps.md).
-On the frozen code, 1010022040 of `huge-state` leaves its store, and has written 940 of the 1,174 MB of its next snapshot at the deadline. It was not run further, and has no test.
+On the frozen code, 1010022040 of `huge-state` leaves its store, and has written 940 of the 1,174 MB of its next snapshot at the deadline. It had spent 14 s on copying the same state to the disks, for which the oracle allows no time. It was not run further, and has no test.
 
 | check | outcome |
 | --- | --- |

@@ -29,3 +29,18 @@ fn a_job_in_which_no_gradient_is_finite_stops_with_an_error_and_gives_nobody_up(
         assert_eq!(job.count("workers given up as faulty"), 0);
     });
 }
+
+/// An open bug: only the leader's memory has the count.
+#[test]
+#[should_panic(expected = "the count has begun again")]
+fn steps_that_are_not_finite_are_counted_across_a_restart() {
+    Setup { hosts: 2, store: true, timings: 1, ..Setup::default() }.play(|job| {
+        let before = job.ledger().agreed.0;
+        (0..2).for_each(|host| job.make_send_nan(host, 0));
+        job.run_steps(100);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.expect_within(secs(300), "there is an error", |job| job.count("mismatch errors") > 0);
+        assert!(job.ledger().agreed.0 - before <= 129, "the count has begun again");
+    });
+}

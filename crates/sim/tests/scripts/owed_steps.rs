@@ -217,3 +217,22 @@ fn it_is_saved_although_hosts_live_no_longer_than_a_snapshot_takes() {
         expect_it_kept_under_churn(Setup { state_bytes: 15 << 30, ..setup(save) }, Route::Store, 200 << 20, secs(10));
     }
 }
+
+/// An open bug: journal/bugs/2502-preemptions-during-a-kept-step.md.
+#[test]
+#[should_panic(expected = "no step was committed under churn")]
+fn a_job_without_a_store_goes_on_although_its_hosts_go_faster_than_their_disks_take_copies() {
+    let large = Setup { state_bytes: 15 << 30, ..setup(SaveMode::Log) };
+    Setup { hosts: 4, late_hosts: 16, store: false, keep: None, ..large }.play(|job| {
+        job.run_steps(5);
+        job.make_line_thin(Route::Disks, 1 << 30, Duration::ZERO);
+        let mut committed = Vec::new();
+        for host in 0..16 {
+            job.kill_host(host);
+            job.start_host(host + 4);
+            job.run_for(secs(10));
+            committed.push(job.committed());
+        }
+        assert!(committed[15] > committed[7], "no step was committed under churn: {committed:?}");
+    });
+}
