@@ -57,6 +57,7 @@ class TrainerRun(Run):
         trainer._total_loss_scalar, trainer._globalstep_last_logged = 0.0, 0
         trainer._initial_global_step = trainer._initial_num_input_tokens_seen = 0
         self._trainer = trainer
+        self._first_mode: bool = trainer.model.training
         self.output_dir = args.output_dir
         """As the script gave it."""
         self._ignore_keys = ignore_keys
@@ -124,6 +125,8 @@ class TrainerRun(Run):
             on_apply=self._after_optimizer,
             local=[*hooks, self._after_optimizer, *KNOWN_LOCAL, *trainer.local],
         )
+        # The job notes the model's flags as its loop begins, and every step leaves this one set. `begin` puts it back.
+        trainer.model.training = True
         return job
 
     def _after_optimizer(self, update: Update) -> None:
@@ -151,6 +154,7 @@ class TrainerRun(Run):
                 "a job resumes by itself, so leave it out. To begin with a checkpoint's weights, use from_pretrained",
             )
         self._move_to(step)
+        trainer.model.training = self._first_mode
         self._call("on_train_begin")
         if trainer.args.eval_on_start and not step:
             trainer._evaluate(None, self._ignore_keys, skip_scheduler=True)
@@ -181,6 +185,9 @@ class TrainerRun(Run):
     def compute(self, step: Step, batches: list[MicroBatch]) -> Numbers:
         trainer, state = self._trainer, self._trainer.state
         self._call("on_step_begin")
+        # An idle worker, or an attempt that is refused, never reaches the stock `training_step`.
+        if not trainer.model.training:
+            trainer.model.train()
         self._learning_rate = trainer._get_learning_rate()
         data, labels = trainer.get_batch_samples((it.data for it in batches), len(batches), trainer.args.device)
         is_by_labels = labels is not None and getattr(trainer, "loss_is_scaled_for_ga", None) is not False
