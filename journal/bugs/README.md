@@ -51,6 +51,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 ## Fixed
 - [A prepared scheduler moved in a skipped step, beside one that should](prepared-scheduler-beside-another.md)
 - [A notice before the first load was taken for a wrong program](3901-notice-before-the-state-is-loaded.md)
+- [4009: Hosts took kept steps away during a move to a store](4009-kept-steps-leave-during-a-move.md)
 - [3404: A notice during a pause leaves one copy](3404-notice-during-a-pause-leaves-one-copy.md)
 - [The fence after an accepted loss kept a step too many](fence-keeps-a-step-too-many.md)
 - [Two waits in recovery that the sweep of overtaken steps found](open-seeds-of-the-overtaking-sweep.md)

@@ -190,7 +190,11 @@ impl Host {
         if commit.store.is_some() {
             let job = &self.cx.job;
             let has_ended = job.has_ended() || job.is_over() || self.finished_by == Some(job.last_agreed);
-            let is_unchecked = has_ended && commit.snapshot.is_some();
+            // Only a leader knows whether the store has got the kept steps from before a move.
+            let inherited = commit.kept.iter().filter(|kept| kept.owner.generation != commit.id.generation);
+            let mut holders = inherited.flat_map(|kept| kept.replicas.iter().flatten());
+            let has_inherited = holders.any(|host| host.disk == self.cx.id().disk);
+            let is_unchecked = has_inherited || (has_ended && commit.snapshot.is_some());
             return self.unsaved_end().or(is_unchecked.then_some(KeepReason::StoreUnchecked));
         }
         let has_a_piece =
