@@ -15,6 +15,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [Accelerate's `gather` gathers nothing](accelerates-gather.md)
 - [The parts of a split batch are padded otherwise than the whole](3902-split-batch-is-padded-otherwise.md)
+- [A mode that Lightning's `on_train_start` sets is refused](3905-train-mode-from-a-first-hook-is-refused.md)
 - [Some of Lightning's calls did not cover all workers](collectives-that-the-trainers-lack.md)
 - [A joiner misses a hook's update](3507-joiner-misses-a-hooks-update.md)
 - [A sum after a test counts each sample twice](3701-sum-after-a-test-counts-each-sample-twice.md)
