@@ -13,10 +13,11 @@ export INSTEP_LAST_RELEASE := $(RELEASES)/2a8d7e20
 # The tests start thousands of interpreters, and each would compile the package and its test again.
 unexport PYTHONDONTWRITEBYTECODE
 
-# The average test keeps half of a core busy, and one with PyTorch takes 3 GiB. See journal/test-time.md.
+# The average test keeps half of a core busy, and one with PyTorch takes 3 GiB. A shared machine may get under half
+# of its cores' time, so the tests ask for no more than that. See journal/test-time.md.
 CORES := $(shell nproc)
 MEMORY_GIB := $(shell awk '/^MemTotal/ { print int($$2 / 2^20) }' /proc/meminfo)
-TEST_JOBS ?= $(shell printf '%s\n' $$(( $(CORES) + 1 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
+TEST_JOBS ?= $(shell printf '%s\n' $$(( (2 * $(CORES) + 5) / 3 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
 OWN_CORES_JOBS ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 8 )))
 SCENARIO_JOBS ?= $(shell echo $$(( ($(CORES) + 2) / 3 )))
 
@@ -44,13 +45,12 @@ wheel: .venv/created
 	rm -f dist/instep-*.whl
 	$(BIN)/pip wheel --no-deps --config-settings glibc=2.28 --wheel-dir dist .
 
-# Everything is built first, since compilers would starve the tests. `test-rust` is short and keeps deadlines of 300 ms,
-# so nothing runs beside it.
+# The compilers and the simulator come first, since they would starve the tests that read a clock. `test-rust` is short
+# and keeps deadlines of 300 ms, so nothing runs beside it.
 test:
-	$(MAKE) $(SIDE_BY_SIDE) lint test-tools build-rust-tests build-sim-tests
+	$(MAKE) $(SIDE_BY_SIDE) lint test-tools build-rust-tests test-sim
 	$(MAKE) --no-print-directory test-rust
-	$(MAKE) $(SIDE_BY_SIDE) test-sim test-together
-	$(MAKE) --no-print-directory test-alone
+	$(MAKE) --no-print-directory test-python
 
 lint: .venv/run.installed .venv/lint.installed .venv/test.installed
 	cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
@@ -87,8 +87,8 @@ build-sim-tests:
 test-rust: tools
 	cargo test $(REAL_TIME_CRATES) --no-fail-fast
 
-# These read no clock, so they can make do with the processor time that the other tests leave.
-test-sim:
+# These read no clock, so they can make do with the processor time that the compilers leave.
+test-sim: build-sim-tests
 	nice -n 19 cargo test $(SIMULATED_CRATES) --no-fail-fast
 
 test-python: test-together
