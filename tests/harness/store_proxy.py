@@ -10,6 +10,8 @@ from collections.abc import Callable
 from urllib.parse import urlsplit
 
 CHUNK = 32 << 10
+CATCH_UP_S = 0.05
+"""How much lateness the line makes up for. Otherwise each thread that wakes late would lower its rate."""
 
 
 class StoreProxy(http.server.ThreadingHTTPServer):
@@ -27,6 +29,7 @@ class StoreProxy(http.server.ThreadingHTTPServer):
         self.puts: list[tuple[str, int]] = []
         self.reads: list[tuple[str, int]] = []
         self._line = threading.Lock()
+        self._free_at = 0.0
         super().__init__(("127.0.0.1", 0), _Handler)
         threading.Thread(target=self.serve_forever, daemon=True).start()
         cluster.env["AWS_ENDPOINT"] = f"http://127.0.0.1:{self.server_port}"
@@ -44,9 +47,11 @@ class StoreProxy(http.server.ThreadingHTTPServer):
         self.server_close()
 
     def carry(self, count: int) -> None:
-        if self.upload_rate:
+        if rate := self.upload_rate:
             with self._line:
-                time.sleep(count / self.upload_rate)
+                now = time.monotonic()
+                self._free_at = max(self._free_at, now - CATCH_UP_S) + count / rate
+                time.sleep(max(self._free_at - now, 0))
 
 
 class _Handler(http.server.BaseHTTPRequestHandler):
