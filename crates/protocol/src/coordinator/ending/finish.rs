@@ -88,13 +88,21 @@ pub fn is_at_an_end(cx: &Context) -> bool {
         && cx.fleet.awake(cx.now).all(|(_, roster)| roster.candidates.is_empty())
 }
 
-/// Whether `status` calls the job finished or stopped. While samples are left, another loop may follow, until a worker has closed
+/// Whether the members have ended the job, by themselves or on a stop. While samples are left, another loop may follow, until a worker has closed
 /// the job and the members have gone.
 pub fn has_finished(cx: &Context) -> bool {
-    // If all members are silent, none is removed, since nobody waits for them.
+    (cx.job.finished && cx.job.is_over()) || (cx.job.closed && is_at_an_end(cx) && are_members_gone(cx))
+}
+
+/// Whether an operator's stop has taken effect: the members have ended their loops, or there are none.
+pub fn has_stopped(cx: &Context) -> bool {
+    is_stopped_early(&cx.job) && (has_finished(cx) || (cx.has_seen_stop && are_members_gone(cx)))
+}
+
+/// If all members are silent, none is removed, since nobody waits for them.
+fn are_members_gone(cx: &Context) -> bool {
     let is_gone = |crew: &HostMembers| cx.fleet.get(crew.host.id).is_none_or(|peer| cx.since(peer.heard) >= GONE);
-    (cx.job.finished && cx.job.is_over())
-        || (cx.job.closed && is_at_an_end(cx) && cx.job.membership.hosts.iter().all(is_gone))
+    cx.job.membership.hosts.iter().all(is_gone)
 }
 
 /// Whether an operator has stopped the job before its program or its samples came to an end.

@@ -57,7 +57,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         copies: protection.copies,
         stored: protection.stored,
         finished: finish::has_finished(cx) && !finish::is_stopped_early(&cx.job),
-        stopped: finish::has_finished(cx) && finish::is_stopped_early(&cx.job),
+        stopped: finish::has_stopped(cx),
         phase: match leader.and_then(|leader| leader.negotiation) {
             None => Phase::Idle,
             Some(_) if committed < job.agreed && job.step(job.agreed).is_some_and(|it| it.finishes.commit) => {
