@@ -20,6 +20,7 @@ use crate::{Step, Time};
 /// | the same, without a store | lacks the last state, and has seen the job run or is on a host that last saw it at an earlier step |
 /// | is closed, and can take no step | has seen it run, and has the last state |
 /// | has finished without a store | lacks the last state |
+/// | was stopped before it had a state | any |
 ///
 /// Any other worker of a deserted job may be one of those that start it again, so it waits for the others.
 pub fn find(cx: &Context, sent: Option<Step>, pace: Pace, has_seen_job_run: bool) -> Option<JobEnd> {
@@ -36,7 +37,8 @@ pub fn find(cx: &Context, sent: Option<Step>, pace: Pace, has_seen_job_run: bool
     };
     let is_deserted = (job.deserted || (job.closed && !lacks_state)) && !job.can_step() && is_left_behind;
     let is_over = job.stopped || job.cursor.is_exhausted(pace);
-    let is_missed = is_deserted || (lacks_state && job.has_left_state_on_hosts());
+    let will_have_no_state = job.stopped && !job.recovering && job.commit.snapshot.is_none();
+    let is_missed = is_deserted || will_have_no_state || (lacks_state && job.has_left_state_on_hosts());
     is_missed.then_some(JobEnd { last: job.agreed, is_over, is_deserted })
 }
 
