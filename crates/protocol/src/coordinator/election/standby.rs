@@ -11,7 +11,6 @@ use crate::coordinator::{Context, Page};
 /// A standby takes over when the ledger has stood still for this long, and for this many reads.
 pub const TAKEOVER: (Duration, u32) = (ms(550), 3);
 /// A standby with another store than the job's can only say so, and leaves the office to any other.
-/// One that would lift an operator's stop does the same.
 const LAST_RESORT: Duration = ms(3_000);
 /// A healthy leader moves the ledger at least this often, as a standby sees it.
 const USUAL_PULSE_GAP: Duration = ms(250);
@@ -19,6 +18,9 @@ const USUAL_PULSE_GAP: Duration = ms(250);
 /// so a successor, which has to hear every host first, is given longer than the leader that it replaced.
 const PULSE_MARGIN: u32 = 4;
 const MOST_PULSE_DELAY: Duration = ms(1_000);
+/// A standby that would lift an operator's stop waits for longer than any other can.
+const BEFORE_LIFTING_A_STOP: Duration =
+    LAST_RESORT.saturating_mul(2).saturating_add(MOST_PULSE_DELAY.saturating_mul(PULSE_MARGIN));
 /// A pulse and an append may still be on their way when their leader dies.
 const MOVES_OF_A_DEAD_LEADER: u32 = 2;
 
@@ -76,10 +78,12 @@ impl Watch {
         // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
         let jitter = ms(config.seed.rotate_left(job.term.0 as u32 % 64) % 100);
         let is_misconfigured = job.job.is_some() && config.store.as_deref().map(store_name) != job.commit.store;
-        let would_lift_stop = job.stopped && !cx.has_seen_stop;
-        let patience =
-            TAKEOVER.0 + jitter + if is_misconfigured || would_lift_stop { LAST_RESORT } else { Duration::ZERO };
-        let patience = patience + cx.fleet.slack() + self.late_pulses.at(cx.now) * PULSE_MARGIN;
+        let deference = match (job.stopped && !cx.has_seen_stop, is_misconfigured) {
+            (true, _) => BEFORE_LIFTING_A_STOP,
+            (false, true) => LAST_RESORT,
+            (false, false) => Duration::ZERO,
+        };
+        let patience = TAKEOVER.0 + jitter + deference + cx.fleet.slack() + self.late_pulses.at(cx.now) * PULSE_MARGIN;
         // An address proves nothing: another coordinator may have the same one, and so did our own earlier run.
         let is_ours = own_claim.is_some_and(|nonce| job.claims.back() == Some(&nonce));
         let vacant = !config.shared_ledger || job.leader.is_empty() || is_ours;
