@@ -23,6 +23,11 @@ impl Durability {
         retention::holdup(cx).map(|room| room + self.deleter.explain_shortage(cx))
     }
 
+    /// What a change of the store waits for, although it may hold no step up.
+    pub fn describe_store_change(&self, cx: &Context) -> Option<String> {
+        self.store_change.as_ref().map(|change| change.describe(cx))
+    }
+
     /// What saving is waiting for, if anything.
     pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
         let named = |hosts: &mut dyn Iterator<Item = HostId>| {

@@ -224,6 +224,10 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
 /// The answer to a decision that is under way. `otherwise` is said if nothing holds the job up.
 pub fn awaited(cx: &Context, view: &View, decision: &Decision, otherwise: &str) -> Answer {
     let reason = holdup(cx, view).map(|holdup| holdup.reason).or_else(|| cx.store_calls.trouble(cx.now));
+    let reason = reason.or_else(|| match &view.role {
+        RoleView::Leading(leader) => leader.durability.describe_store_change(cx),
+        _ => None,
+    });
     let has_wrong_store =
         matches!(&view.role, RoleView::Recovering(recovery) if recovery.wrong_store_holdup(cx).is_some());
     match cx.own_store_trouble().filter(|_| !has_wrong_store) {
