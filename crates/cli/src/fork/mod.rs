@@ -95,6 +95,7 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
         if record.origin.as_ref() != Some(&origin) {
             return Err(place.refusal().into());
         }
+        check_same_history(found, place, &record, step).await?;
         check_earlier_fork(args, place, &record).await?;
         place.remove_mark().await?;
         eprintln!("{place} has this fork already, and is at step {}", record.step);
@@ -125,6 +126,20 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
     if has_error {
         eprintln!("warning: the old job's program made a mistake after step {step}, and the fork has the same error");
         eprintln!("hint: mend the program as that error says, and run the fork with `--mended {step}`");
+    }
+    Ok(())
+}
+
+/// A job that has gone back, as to a backup, has another state under the same step's number.
+async fn check_same_history(found: &Found, place: &Place, record: &CommitRecord, step: Step) -> anyhow::Result<()> {
+    let copy = record.snapshot.as_ref().filter(|it| it.step == step).or(record.kept.of_step(step));
+    if let Some(copy) = copy
+        && let Ok(source) = found.of_step(step).await
+    {
+        ensure!(
+            copy.state_hash == source.state_hash,
+            "{place} has a fork of another step {step}, which the job has since taken again\nhint: fork into an empty place"
+        );
     }
     Ok(())
 }
