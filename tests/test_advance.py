@@ -142,7 +142,7 @@ def test_steps_do_not_wait_for_a_slow_store(cluster):
 def test_the_window_stops_steps_during_an_outage_and_status_says_why(cluster, compute_s):
     start(cluster, hosts=2, workers=1, args={"gated": True, "compute_s": compute_s}, **with_store(cluster))
     with steps_pending(cluster, workers=2):
-        cluster.wait_status(lambda status: status["since_commit_ms"] > 2000, "steps to stop", timeout=30)
+        cluster.wait_status(lambda status: status["since_step_ms"] > 2000, "steps to stop", timeout=30)
         status = assert_waits_for(cluster, "the store")
         assert status["committed"] == GATE and AHEAD <= status["agreed"] <= GATE + 1024
         assert max(event.step for event in cluster.events("applied")) == status["agreed"]
@@ -186,7 +186,7 @@ def test_workers_with_notice_leave_the_steps_at_once_and_the_loop_after_their_re
         for host in hosts[: len(leaving) // 2]:
             host.terminate()
         if who == "every host":
-            cluster.wait_status(lambda status: status["since_commit_ms"] > 1000, "steps to stop")
+            cluster.wait_status(lambda status: status["since_step_ms"] > 1000, "steps to stop")
         else:
             cluster.wait_members(4 - len(leaving))
         assert not cluster.events("ended")
@@ -265,7 +265,7 @@ def test_nothing_is_given_up_if_the_paused_hosts_return_before_others_take_over(
             host.pause()
     if others:
         cluster.wait_events("joined", host=cluster.host(worker).name)
-    cluster.wait_status(lambda status: status["since_commit_ms"] > 4000, "longer than a takeover needs")
+    cluster.wait_status(lambda status: status["since_step_ms"] > 4000, "longer than a takeover needs")
     for host in old:
         host.resume()
     chronicle.step_on(cluster, AHEAD, members=4 + others)

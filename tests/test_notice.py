@@ -27,7 +27,7 @@ def test_notice_is_obeyed_while_nothing_can_be_saved(cluster, obstacle):
                 fill_disk(host, on)
 
     obstruct(True)
-    stuck = cluster.wait_status(lambda status: status["since_commit_ms"] > 1000, "the job to stall")
+    stuck = cluster.wait_status(lambda status: status["since_step_ms"] > 1000, "the job to stall")
     os.kill(hosts[0].children()[0], signal.SIGTERM)
     hosts[1].terminate()
     wait_until(lambda: [len(host.children()) for host in hosts] == [1, 0], "three workers to end", timeout=30)
@@ -48,7 +48,7 @@ def test_notice_is_obeyed_while_the_commit_record_of_an_agreed_step_cannot_be_sy
     host = cluster.host(exact_sums.train, workers=2)
     cluster.wait_committed(cluster.wait_members(2)["committed"] + 5)
     with frozen_thread(host.pid, "instep-witness"):
-        cluster.wait_status(lambda status: status["since_commit_ms"] > 500, "the job to stall")
+        cluster.wait_status(lambda status: status["since_step_ms"] > 500, "the job to stall")
         leaver, stayer = host.children()
         os.kill(leaver, signal.SIGTERM)
         wait_until(lambda: host.children() == [stayer], "the worker to end", timeout=30)

@@ -70,7 +70,7 @@ impl Figures {
         let mean = |part: fn(Parts) -> f64| sum(&|step| part(Parts::of(step))) / steps.len() as f64;
 
         // A job that is stuck commits no step to show it, so the open one counts once it is overdue.
-        let overdue = status.since_commit_ms as f64 - median(steps.iter().map(took));
+        let overdue = status.since_step_ms as f64 - median(steps.iter().map(took));
         let overdue = if status.finished || status.stopped { 0. } else { overdue.max(0.) };
         let seconds = (sum(&took) + overdue).max(1e-3) / 1e3;
         // The median, because a step whose gradients were carried into a new epoch shows no compute of its own.
@@ -161,8 +161,8 @@ mod tests {
 
     #[test]
     fn a_stuck_job_sinks_but_a_finished_one_does_not() {
-        assert_eq!(goodput(&Status { since_commit_ms: 1_100, ..calm() }), 0.45);
-        assert_eq!(goodput(&Status { since_commit_ms: 1_100, finished: true, ..calm() }), 0.9);
+        assert_eq!(goodput(&Status { since_step_ms: 1_100, ..calm() }), 0.45);
+        assert_eq!(goodput(&Status { since_step_ms: 1_100, finished: true, ..calm() }), 0.9);
     }
 
     #[test]

@@ -34,6 +34,8 @@ pub struct Status {
     pub page: Option<String>,
     /// Since the last commit, or since the leader took office.
     pub since_commit_ms: u64,
+    /// Since a step was last agreed, or since the leader took office.
+    pub since_step_ms: u64,
     /// For how long the oldest agreed step has waited to be committed.
     pub commit_lag_ms: u64,
     pub waiting_for: Option<String>,

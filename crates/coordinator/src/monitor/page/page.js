@@ -25,7 +25,7 @@ function condition(status, figures) {
   if (status.store !== null && status.snapshot !== null && !status.stored) return ["the store is incomplete", "warn"];
   if (status.failed_snapshots >= 2) return ["snapshots are failing", "warn"];
   // A job with long steps waits for compute most of the time, and that is no alarm.
-  const usual = figures && status.since_commit_ms < Math.max(2 * total(figures.mean), 1000);
+  const usual = figures && status.since_step_ms < Math.max(2 * total(figures.mean), 1000);
   return usual ? ["running", "good"] : ["waiting", "warn"];
 }
 

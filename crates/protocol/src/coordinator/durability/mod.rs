@@ -93,6 +93,8 @@ pub struct Durability {
     /// The newest that the members have reported.
     result_hash: Option<ResultHash>,
     stranded: StrandedSteps,
+    /// When a step was last committed, or the term began.
+    pub last_commit: Time,
     last_chores: Time,
     /// Something may have changed that makes a record due.
     is_stale: bool,
@@ -132,6 +134,7 @@ impl Durability {
             outcome: start.outcome.clone(),
             result_hash: None,
             stranded: StrandedSteps::default(),
+            last_commit: cx.now,
             last_chores: Time::ZERO,
             is_stale: true,
             is_held_back: false,
@@ -386,6 +389,7 @@ impl Durability {
         self.is_stale = true;
         cx.lone_disk.handle_committed();
         self.window.handle_committed(cx.committed.step);
+        if cx.committed.step != before.step { self.last_commit = cx.now; }
         self.by_snapshot.handle_committed(cx, before, self.budgets.room_for_results());
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {
