@@ -389,7 +389,9 @@ impl Durability {
         self.is_stale = true;
         cx.lone_disk.handle_committed();
         self.window.handle_committed(cx.committed.step);
-        if cx.committed.step != before.step { self.last_commit = cx.now; }
+        if cx.committed.step != before.step {
+            self.last_commit = cx.now;
+        }
         self.by_snapshot.handle_committed(cx, before, self.budgets.room_for_results());
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.job.term) {

@@ -121,6 +121,9 @@ impl PendingChange {
                 "the last steps, to be saved on the disks".into()
             }
             Stage::CopyingToDisks(copier) => copier.describe(cx),
+            Stage::NothingToCopy | Stage::Closing if cx.committed.store.is_none() => {
+                "the last hosts, to save the record that changes the store".into()
+            }
             Stage::NothingToCopy | Stage::Closing => "the closing record, to change the store".into(),
         }
     }
