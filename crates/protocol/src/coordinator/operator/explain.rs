@@ -15,6 +15,7 @@ use crate::coordinator::membership::admission;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving;
 use crate::coordinator::shared::names::some_of;
+use crate::coordinator::shared::quorum::fatal_losses;
 use crate::message::{Awaited, Holdup, Stage, ToHost};
 use crate::mismatch::spans;
 use crate::status::{HostStatus, NetworkCounts, Phase, Status, WorkerState};
@@ -346,6 +347,8 @@ pub fn tell_unreachable_hosts(cx: &mut Context, leader: &LeaderView) {
 }
 
 fn survives(cx: &Context, protection: Protection) -> String {
+    // After a blackout, a copy is of use only if enough hosts return to show that no later step was committed.
+    let fatal = fatal_losses(&cx.job.commit.quorums.witnesses, cx.config.copies).min(protection.copies as usize);
     match protection {
         _ if cx.job.commit.snapshot.is_none() => "nothing is saved yet".into(),
         Protection { stored: true, .. } => "the loss of every host: the store has every committed step".into(),
@@ -362,8 +365,8 @@ fn survives(cx: &Context, protection: Protection) -> String {
         _ if do_all_disks_fail(cx) => {
             "AT RISK: every disk is full or failing. Only one that is merely full is sure to have its copies".into()
         }
-        Protection { copies: 1, .. } => "any crash or power loss, but not the loss of a disk".into(),
-        Protection { copies, .. } => format!("any crash or power loss, and the loss of {} disk(s) on top", copies - 1),
+        _ if fatal == 1 => "any crash or power loss, but not the loss of a disk".into(),
+        _ => format!("any crash or power loss, and the loss of {} disk(s) on top", fatal - 1),
     }
 }
 
