@@ -67,9 +67,6 @@ pub fn resume(
         state.non_finite = steps.last().map_or(commit.non_finite(), |last| last.non_finite);
         state.pace = commit.snapshot.as_ref().map_or(state.pace, |snapshot| snapshot.pace);
     }
-    if let Some(origin) = commit.origin.as_ref().filter(|_| commit.snapshot.is_none()) {
-        state.cursor.skip(&origin.skipped);
-    }
     if state.configured != ledger.configured {
         (state.configured, state.limits) = (ledger.configured, ledger.limits);
     }

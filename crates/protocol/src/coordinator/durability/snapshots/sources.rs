@@ -73,7 +73,11 @@ impl Sources {
         let founders = able.filter_map(|(peer, roster)| Some((peer, roster.founder.clone()?)));
         let (peer, (serial, bytes, beginning)) =
             founders.min_by_key(|(peer, _)| (peer.shunned_until, peer.connected))?;
-        let Beginning { step, cursor } = beginning;
+        let Beginning { step, mut cursor } = beginning;
+        // A fork gets here if it has lost every snapshot.
+        if let Some(origin) = &cx.job.commit.origin {
+            cursor.skip(&origin.skipped);
+        }
         let sources = Self {
             step,
             copiers: vec![(peer.info().clone(), vec![serial])],
