@@ -135,8 +135,9 @@ def test_status_names_the_ledger(cluster):
 
 
 def test_status_says_how_many_disks_may_be_lost_as_hosts_come_and_go(cluster):
-    hosts = start(cluster, hosts=3, workers=1)
-    for members, survives in [(3, "loss of 2 disk"), (2, "loss of 1 disk"), (1, "but not the loss of a disk")]:
+    hosts = start(cluster, hosts=5, workers=1)
+    one, none = "loss of 1 disk", "but not the loss of a disk"
+    for members, survives in [(5, "loss of 2 disk"), (4, one), (3, one), (2, none), (1, none)]:
         for host in hosts[members:]:
             host.kill()
         cluster.wait_members(members)
