@@ -67,7 +67,7 @@ fn a_small_job_that_is_well() {
 #[test]
 fn trouble_among_2048_workers_comes_first_and_fits_one_screen() {
     let mut status = fleet(128, 16);
-    (status.since_commit_ms, status.max_workers) = (4_200, Some(2048));
+    (status.since_commit_ms, status.since_step_ms, status.max_workers) = (4_200, 4_200, Some(2048));
     status.waiting_for = Some("a sign of life from spot-77".into());
     status.page = Some("http://10.0.0.1:7080/?key=00112233445566778899aabbccddeeff".into());
     status.hosts[77].silent_ms = 4_100;
