@@ -26,7 +26,10 @@ class StoppedJob:
         self.coordinators[number] = self.control.start(number, "--store", store)
         need(lambda: "listening" in self.coordinators[number].log() and self._is_led(), "a leader", 120)
         time.sleep(2)  # The restarted one sees the leader at work.
-        if not self.lab.status().get("stopped"):
+        # Leaders that are stuck take turns, the first after 4 s, and the stop must hold through each handover.
+        is_stuck = self.lab.status().get("recovering")
+        is_dropped = is_stuck and until(lambda: self.lab.status().get("stopped") is False, 20)
+        if is_dropped or not self.lab.status().get("stopped"):
             last = self.lab.newest()
             self.lab.hosts(2, program=COUNTED)
             is_lifted = until(lambda: self.lab.newest() > last, 60)
@@ -34,4 +37,5 @@ class StoppedJob:
 
     def _is_led(self):
         status = self.lab.status()
-        return status.get("leading") and not status["recovering"]
+        # A leader that still has the old `--store` can only wait to be restarted.
+        return status.get("leading") and (not status["recovering"] or "--store" in (status["waiting_for"] or ""))
