@@ -5,7 +5,6 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 [docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
-- [An ended job that leaves its store named no wait](unnamed-wait-for-hosts.md)
 - [Damage that nobody has read outlasts the hosts](damage-that-the-scrub-has-not-reached.md)
 - [A store that is slow to answer](slow-first-byte.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
@@ -54,6 +53,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A notice before the first load was taken for a wrong program](3901-notice-before-the-state-is-loaded.md)
 - [4009: Hosts took kept steps away during a move to a store](4009-kept-steps-leave-during-a-move.md)
 - [3404: A notice during a pause leaves one copy](3404-notice-during-a-pause-leaves-one-copy.md)
+- [An ended job that leaves its store named no wait](unnamed-wait-for-hosts.md)
 - [The fence after an accepted loss kept a step too many](fence-keeps-a-step-too-many.md)
 - [Two waits in recovery that the sweep of overtaken steps found](open-seeds-of-the-overtaking-sweep.md)
 - [An agreed step is given up although a new host has it](agreed-step-on-an-unnamed-host.md)

@@ -7,7 +7,7 @@
 **Cause.** `instep store --none` was still running, in an ended job of two hosts with `--copies 3`. Its workers then wait up to 20 s for a third host, as docs/recovery.md says.
 `status` spoke of a change of the store only while that paused steps. The damaged store and the lost ledger of both seeds had only delayed the command.
 
-**It is open.** Naming the wait changes the timing of seed 12237, which then misses the oracle's deadline too. The oracle must first allow for those 20 s.
+**Fix.** `status` names that wait.
 
 **Cost.** None.
 

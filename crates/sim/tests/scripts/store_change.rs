@@ -520,7 +520,6 @@ fn a_finished_job_leaves_its_store_for_hosts_that_come_one_by_one() {
 
 /// See journal/bugs/unnamed-wait-for-hosts.md.
 #[test]
-#[should_panic(expected = "no longer true that status names the wait")]
 fn status_says_that_its_workers_wait_for_further_hosts() {
     Setup { last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
         finish_and_keep_the_hosts_away(job);

@@ -49,7 +49,7 @@ impl Durability {
             (Awaited::Witness, reason)
         } else if let Some(wait) = lone_disk::Wait::of(cx).filter(|_| self.has_work(cx)) {
             return Some(wait.holdup(cx));
-        } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
+        } else if let Some(change) = self.store_change.as_ref().filter(|it| it.holds_workers()) {
             (Awaited::StoreChange, cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx)))
         } else if let Some(reason) = self.snapshot_copies.holdup(cx) {
             (Awaited::SnapshotCopy, reason)

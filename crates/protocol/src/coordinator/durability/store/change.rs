@@ -106,6 +106,11 @@ impl PendingChange {
         )
     }
 
+    /// Whether workers wait for it: for their next step, or to be let go after the job's end.
+    pub fn holds_workers(&self) -> bool {
+        self.pauses_steps() || matches!(self.stage, Stage::Gathering(_))
+    }
+
     /// What it is waiting for.
     pub fn describe(&self, cx: &Context) -> String {
         match &self.stage {
