@@ -11,4 +11,5 @@
 
 **Cost.** None.
 
-**Test.** `status_says_that_its_workers_wait_for_further_hosts` in `crates/sim/tests/scripts/store_change.rs`.
+**Test.** `status_says_that_its_workers_wait_for_further_hosts` in `crates/sim/tests/scripts/store_change.rs`, and both seeds in `crates/sim/tests/seeds.rs`.
+The oracle allows for those 20 s once, if `status` names the wait and the fleet has too few hosts.

@@ -31,6 +31,8 @@ const GATHER_WITHIN: Duration = ms(100_000);
 const STAY_AFTER_NOTICE: Duration = ms(20_000);
 /// They stay up to this long while another host has been gone for less, since that may come back to take their copies.
 const STAY_FOR_ABSENT_HOST: Duration = ms(40_000);
+/// The workers of an ended job wait this long for `--copies` hosts, before it leaves its store for none.
+const WAIT_FOR_DISKS: Duration = ms(20_000);
 /// The 5 s of the promise, and the slowest compute.
 const BLAME_WITHIN: Duration = ms(5_000 + 3_500);
 /// Steps in one epoch that show the job to be steady.
@@ -56,6 +58,8 @@ pub struct Progress {
     pub interventions: u32,
     /// When the job was last seen to be short of workers.
     understaffed: Time,
+    /// When an ended job that leaves its store was first seen to wait for more hosts than there are.
+    short_of_disks: Option<Time>,
     /// When a stray pulse last came while no coordinator led.
     takeover_delayed: Time,
     /// When a leader was first seen to have finished the job after the faults. That is progress, like a step.
@@ -327,6 +331,13 @@ impl Cluster {
             || (status.finished && why.contains("to take a copy before") && self.has_host_just_gone());
         let awaits_successor = staff == 0 && status.store.is_none() && !self.world.scenario.embedded && may_stay;
         if awaits_successor || (status.awaited == Some(Awaited::Workers) && now < calm + GATHER_WITHIN) {
+            self.progress.understaffed = now;
+        }
+        let lacks_hosts = self.world.fleet().len() < self.world.scenario.copies as usize;
+        if lacks_hosts
+            && why.contains("to save a snapshot on their disks")
+            && now < *self.progress.short_of_disks.get_or_insert(now) + WAIT_FOR_DISKS
+        {
             self.progress.understaffed = now;
         }
         let deadline = self.deadline_to_resume(moved.max(self.progress.seen_finished.unwrap_or_default()));

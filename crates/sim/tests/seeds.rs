@@ -171,3 +171,11 @@ fn the_fence_after_an_accepted_loss_keeps_no_more_steps_than_it_should() {
         panic!("{failure}");
     }
 }
+
+/// The seeds that first showed journal/bugs/unnamed-wait-for-hosts.md.
+#[test]
+fn an_ended_job_of_two_hosts_leaves_its_store_after_its_wait_for_a_third() {
+    let seeds = [(1_310_000_241, Mix::Full), (1_302_001_857, Mix::Always(vec![Rarity::Kept], Box::new(Mix::Full)))];
+    let failures = Vec::from_iter(seeds.iter().filter_map(|(seed, mix)| run(*seed, mix, Verbosity::Silent).err()));
+    assert!(failures.is_empty(), "{failures:#?}");
+}
