@@ -115,6 +115,7 @@ def test_a_store_that_looks_unmounted_is_filled_again_only_by_command(cluster, l
 
 
 @pytest.mark.own_cores
+@pytest.mark.usefixtures("in_memory")
 @pytest.mark.parametrize("kind", ["directory", "s3"])
 def test_the_store_does_not_grow_with_the_number_of_steps(cluster, kind):
     url, files = (cluster.s3(), "s3/bucket/job") if kind == "s3" else (cluster.store(), "store")
