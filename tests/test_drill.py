@@ -492,6 +492,8 @@ def test_a_fault_that_cannot_be_applied_is_an_error(tmp_path):
     assert "`fault[0]` (kill host" in drill.stderr
 
 
+# The import of PyTorch counts towards the limit of the drill's start.
+@pytest.mark.own_cores
 def test_stand_ins_in_pytorch(tmp_path):
     faults = [fault("pause", "worker", 0.5, 1), fault("vanish", "host", 3)]
     drill = Drill(tmp_path, 5, faults, hosts=3, workers_per_host=1, store=True)

@@ -6,7 +6,6 @@
 mod args;
 mod cpu;
 mod folders;
-mod imports;
 mod init;
 mod layout;
 mod news;

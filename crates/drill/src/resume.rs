@@ -118,7 +118,7 @@ impl Runner<'_> {
         let leader = layout.address(control).to_string();
         self.wish.send_replace(Wish { controls: vec![(0, leader.clone())], every: 5 * GLANCE });
 
-        let (mut start, mut follower) = (self.time_start([LABEL.to_owned()]), None);
+        let (deadline, mut follower) = (Instant::now() + 4 * self.patience(), None);
         let mut waiting_for = "no leader answered".to_owned();
         let failure = loop {
             follower = follower.or_else(|| Follower::open(&layout.history(LABEL)).ok());
@@ -139,7 +139,7 @@ impl Runner<'_> {
                 }
                 _ => {}
             }
-            if start.elapsed() > 4 * self.patience() {
+            if Instant::now() > deadline {
                 break Some(waiting_for);
             }
         };

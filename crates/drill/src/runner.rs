@@ -8,9 +8,7 @@ use instep_protocol::status::Status;
 use instep_workload::events::{Applied, Event, now_us};
 use instep_workload::{Do, During, Target, Workload};
 
-use crate::args::StandIn;
 use crate::cpu::CpuTimes;
-use crate::imports::SinceImports;
 use crate::layout::Layout;
 use crate::news::News;
 use crate::plan::{Action, Agenda, Backlog, Hold, Node, Order, StoreOrder, Turn, applied, shortlist};
@@ -75,7 +73,6 @@ pub struct State {
     capped: bool,
     /// Workers in Python may take seconds to start, and some take far longer than others. So the schedule waits for all.
     awaits_fleet: bool,
-    imports_torch: bool,
     latest: Option<Box<Status>>,
     /// When a status was last recorded.
     recorded: Option<Instant>,
@@ -86,9 +83,8 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(capped: bool, stand_in: StandIn) -> Self {
-        let (awaits_fleet, imports_torch) = (stand_in != StandIn::Rust, stand_in == StandIn::Torch);
-        Self { capped, awaits_fleet, imports_torch, ..Self::default() }
+    pub fn new(capped: bool, awaits_fleet: bool) -> Self {
+        Self { capped, awaits_fleet, ..Self::default() }
     }
 
     /// When an object of the store was last damaged.
@@ -151,19 +147,11 @@ impl Runner<'_> {
         Duration::from_secs_f64((15.0 + step.compute_ms / 100.0 + bytes / 2e8).min(1e6))
     }
 
-    /// A stopwatch for these workers, which have just been launched.
-    pub fn time_start(&self, labels: impl IntoIterator<Item = String>) -> SinceImports {
-        let importing = labels.into_iter().filter(|_| self.state.imports_torch);
-        SinceImports::new(importing.map(|label| self.layout.history(&label)).collect())
-    }
-
     fn await_first_commit(&mut self) -> Result<Clock, Ending> {
         let (began, patience) = (Instant::now(), 4 * self.patience());
-        let mut start = self.time_start(self.agenda.healthy_workers().into_iter().map(|(_, label)| label));
         self.ask_every(WHILE_STARTING, true);
         let why = loop {
-            let left = patience.saturating_sub(start.elapsed());
-            match self.news.recv_timeout(left.min(SECOND)) {
+            match self.news.recv_timeout(patience.saturating_sub(began.elapsed())) {
                 Ok(News::Status(leader, status)) if status.committed.0 > 0 && self.has_gathered(&status) => {
                     self.set_leader(leader);
                     break None;
@@ -172,7 +160,6 @@ impl Runner<'_> {
                 Ok(News::Exited(what) | News::Failed(what)) => break Some(what),
                 Ok(News::Voting(_)) => {}
                 Ok(News::Interrupted) => return Err(Ending::Interrupted),
-                Err(_) if !left.is_zero() => {}
                 Err(_) if self.state.latest.as_ref().is_some_and(|status| status.committed.0 > 0) => {
                     break Some(format!("some workers had not joined after {} s", patience.as_secs()));
                 }

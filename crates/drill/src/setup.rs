@@ -94,7 +94,7 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     start_at.into_iter().for_each(|start_at| recorder.record_at((start_at * 1e6) as u64, Event::Start));
     progress.tell(None, &introduce(&workload));
 
-    let (workload, state) = (&workload, State::new(args.caps_workers(), args.stand_in));
+    let (workload, state) = (&workload, State::new(args.caps_workers(), args.stand_in != StandIn::Rust));
     let runner =
         Runner { workload, layout: layout.clone(), agenda, rig, store, recorder, news, wish, progress, clock, state };
     let ending = runner.run();

@@ -59,17 +59,9 @@ fn ending(history: &History) -> Option<(u64, Option<&String>)> {
     }
 }
 
-/// A worker can't ask to join before it has imported PyTorch.
-fn start_us(history: &History) -> u64 {
-    match history.records.first() {
-        Some((at_us, Record::Imported)) => *at_us,
-        _ => history.birth.at_us,
-    }
-}
-
 fn gaps(run: &Run, verdict: &mut Verdict) {
     let histories = || run.histories.iter();
-    let began_us = histories().map(start_us).min().unwrap_or(0);
+    let began_us = histories().map(|history| history.birth.at_us).min().unwrap_or(0);
     let last_word_us = histories().filter_map(|history| history.records.last()).map(|(at_us, _)| *at_us).max();
     let ended_us = run.circumstances.watched_us.or(run.circumstances.ended_us).or(last_word_us).unwrap_or(0);
     let commits = run.chain.all().filter_map(|agreed| match agreed.outcome {

@@ -201,21 +201,6 @@ fn a_hang_is_excused_only_while_nothing_could_run() {
 }
 
 #[test]
-fn a_slow_import_is_no_hang_but_a_slow_start_after_it_is() {
-    let imported_at = |at_us| {
-        let mut fake = Fake::new(2);
-        fake.now_us += 100_000_000;
-        for history in &mut fake.histories {
-            history.records.iter_mut().for_each(|(at_us, _)| *at_us += 100_000_000);
-            history.records.insert(0, (at_us, Record::Imported));
-        }
-        fake
-    };
-    imported_at(90_000_000).end().passes();
-    imported_at(10_000_000).end().breaks(Progress, "hung");
-}
-
-#[test]
 fn a_healthy_worker_fails() {
     let mut fake = Fake::new(4);
     fake.write(3, Record::Ended { error: Some("data lost".into()) });
