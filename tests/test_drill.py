@@ -208,12 +208,6 @@ def test_faults_held_for_their_moment(tmp_path, finish):
     Drill(tmp_path, 8, faults).passes("--set", f"step.finish={finish}", "--set", "model.bytes=2097152")
 
 
-def test_the_end_waits_for_a_fault_that_is_held(tmp_path):
-    faults = [fault("kill", "leader", 0.5, 2), fault("pause", "leader", 0.8, 0.1)]
-    drill = Drill(tmp_path, 1, faults, hosts=2, workers_per_host=1).passes()
-    assert len(drill.events("undo")) == 2
-
-
 # The hosts that make the peak have only 2 s to join.
 @pytest.mark.own_cores
 def test_a_trace_sizes_the_fleet(tmp_path):

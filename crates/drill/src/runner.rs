@@ -186,16 +186,13 @@ impl Runner<'_> {
     }
 
     fn play(&mut self, clock: Clock) -> Ending {
-        let (mut moments, mut end) = (Vec::new(), self.workload.duration_s);
+        let mut moments = Vec::new();
         loop {
             // What fell due before the end is applied, however late this thread was woken.
-            let now = clock.now().min(end);
+            let now = clock.now().min(self.workload.duration_s);
             self.advance(now, &std::mem::take(&mut moments));
-            if now == end {
-                if !self.needs_overtime(now) {
-                    break;
-                }
-                end = clock.now() + GLANCE.as_secs_f64();
+            if now == self.workload.duration_s {
+                break;
             }
             if self.layout.is_nearly_full() {
                 let data = self.layout.data.display();
@@ -206,7 +203,7 @@ impl Runner<'_> {
                 self.sample();
             }
             self.watch_as_needed(now);
-            let next = self.agenda.next_due(now).unwrap_or(f64::MAX).min(end);
+            let next = self.agenda.next_due(now).unwrap_or(f64::MAX).min(self.workload.duration_s);
             let wait = Duration::from_secs_f64((next - clock.now()).clamp(0.0, GLANCE.as_secs_f64()));
             match self.news.recv_timeout(wait) {
                 Ok(News::Status(leader, status)) => {
@@ -223,16 +220,8 @@ impl Runner<'_> {
                 Err(_) => {}
             }
         }
-        self.account_for_held_faults(end);
+        self.account_for_held_faults();
         if self.state.flawed { Ending::Flawed } else { Ending::Completed }
-    }
-
-    /// How long a fault is held depends on the machine's speed, so the end waits for it. Many machines couldn't agree on that.
-    fn needs_overtime(&self, now: f64) -> bool {
-        let planned = self.workload.duration_s;
-        self.layout.place().1 == 1
-            && now < planned + 4.0 * self.patience().as_secs_f64()
-            && self.agenda.is_behind(planned)
     }
 
     fn advance(&mut self, now: f64, moments: &[During]) {
@@ -360,8 +349,8 @@ impl Runner<'_> {
         self.state.recorded = Some(Instant::now());
     }
 
-    fn account_for_held_faults(&mut self, end: f64) {
-        for overdue in self.agenda.overdue(end, &self.state.backlog) {
+    fn account_for_held_faults(&mut self) {
+        for overdue in self.agenda.overdue(self.workload.duration_s, &self.state.backlog) {
             match overdue {
                 Ok(overtaken) => self.progress.warn(None, &overtaken),
                 Err(message) => self.fail(message),

@@ -23,8 +23,6 @@ struct Rule {
     longest_wait: f64,
     /// When each turn was drawn that then went to wait in the [`Backlog`].
     handed_over: BTreeMap<Turn, f64>,
-    /// When its first turn is undone, unless that is held.
-    first_undoing: Option<f64>,
     /// For `same`.
     first_victims: Option<Vec<Victim>>,
 }
@@ -79,9 +77,8 @@ impl Agenda {
         for seat in 0..world.seats.len() {
             world.revive(seat, &mut Action::default());
         }
-        let rule = |(fault, turns): (&Fault, VecDeque<Due>)| Rule {
+        let rule = |(fault, turns): (&Fault, _)| Rule {
             fault: fault.clone(),
-            first_undoing: turns.front().zip(fault.back_after_s).map(|(due, after)| due.at + after),
             turns,
             lag: 0.0,
             waiting_for: None,
@@ -196,16 +193,6 @@ impl Agenda {
         let held =
             self.rules.iter().filter(move |rule| !self.many_machines && rule.due().is_some_and(|due| due <= now));
         held.map(|rule| rule.fault.during).filter(|&during| during != During::Any)
-    }
-
-    /// Whether holds have delayed something past `end` that the run must not lack: a fault that would be
-    /// [overdue](Self::overdue), or the undoing of a first turn that was planned within the run.
-    pub fn is_behind(&self, end: f64) -> bool {
-        let is_late_undoing = |(_, chore): &(f64, Chore)| match *chore {
-            Chore::Undo(turn) => turn.nth == 0 && self.rules[turn.rule].first_undoing.is_some_and(|at| at <= end),
-            Chore::Remember(_) | Chore::Strike(_) => false,
-        };
-        self.chores.iter().any(is_late_undoing) || self.overdue(end, &Backlog::default()).iter().any(Result::is_err)
     }
 
     /// The faults that are still waiting when the run ends. Each is an error, unless the end merely overtook it: its

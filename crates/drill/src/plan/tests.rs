@@ -181,17 +181,6 @@ fn with_a_trace_a_global_batch_is_shared_by_the_fleet_of_second_0() {
 }
 
 #[test]
-fn a_run_is_behind_until_a_held_fault_is_undone_if_that_was_planned() {
-    for (end, awaits_undoing) in [(2.0, false), (5.0, true)] {
-        let mut agenda = agenda(&["do = 'pause', target = 'host', at_s = 1, back_after_s = 2, during = 'snapshot'"]);
-        assert!(drain(&mut agenda, end).is_empty() && agenda.is_behind(end));
-        assert!(agenda.poll(7.0, &[During::Snapshot]).is_some());
-        assert_eq!(agenda.is_behind(end), awaits_undoing);
-        assert!(drain(&mut agenda, 9.0).len() == 1 && !agenda.is_behind(end));
-    }
-}
-
-#[test]
 fn a_repeating_fault_that_is_still_held_is_an_error_unless_the_end_overtook_it() {
     let fault = ["do = 'pause', target = 'host', every_s = 5, back_after_s = 1, during = 'snapshot'"];
     for many_machines in [false, true] {
