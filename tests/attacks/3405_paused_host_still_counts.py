@@ -4,7 +4,7 @@ notice. Further pauses leave too few hosts running.
 Right: "A pause doesn't lower k", and the last host goes on alone only "if all others have left in good order"
 (docs/promises.md). So nothing is committed until the paused hosts wake (D34, D138).
 
-Cause: the leader forgot the first paused host. Scenarios 3402 to 3404 go on from here to a loss of disks.
+Cause: the leader forgot the first paused host. Scenarios 3402, 3403 and 3406 go on from here to a loss of disks.
 
 Control: the first host pauses together with the others.
 """

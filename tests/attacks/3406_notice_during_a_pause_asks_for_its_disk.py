@@ -1,6 +1,6 @@
 """Three hosts, and no store. One pauses, further steps are confirmed, and another then leaves on a notice. As a scheduler
-would, the scenario releases its machine if it exits with 0. The last host is then lost with its disk, and the paused one
-wakes.
+would, the scenario releases its machine if it exits with 0. A few seconds later the last host is lost with its disk, and
+the paused one wakes.
 
 Right: the steps since the pause are only on the leaver's disk and on the last host's. So the leaver prints `keep this disk`
 and exits with 1, and the job goes on from that disk with every confirmed step (D89, B19).
@@ -30,12 +30,13 @@ def scenario(lab):
     if not is_kept:
         lab.lose("h1")
     pause(sleeper)
+    lab.goes_on(3)
     kill(last)
     lab.lose("h0")
 
     wake(sleeper)
     lab.host("h1")
-    lab.expect_progress(f"after the loss of the only running host at step {lab.newest()}")
+    lab.expect_progress(f"after the loss of the only running host at step {lab.newest()}", 20)
 
 
 main(scenario)
