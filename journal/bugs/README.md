@@ -18,6 +18,9 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [Some of Lightning's calls did not cover all workers](collectives-that-the-trainers-lack.md)
 - [A joiner misses a hook's update](3507-joiner-misses-a-hooks-update.md)
 - [A sum after a test counts each sample twice](3701-sum-after-a-test-counts-each-sample-twice.md)
+- [Rank one in a world of one](3908-rank-one-in-a-world-of-one.md)
+- [The sanity check overwrote the best model](3911-sanity-check-overwrites-the-best-model.md)
+- [A split batch halves a logged count](3914-split-batch-halves-a-logged-count.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
@@ -66,6 +69,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A batch is split under hard negatives, or a mean over classes](3101-split-batch-with-hard-negatives-or-dice.md)
 - [A sum of equal values is not summed](3102-sum-of-equal-values.md)
 - [An idle member ends the meeting](3703-idle-member-ends-the-meeting.md)
+- [The writer deleted the row of a validation before `fit`](3909-writer-deletes-the-validation-before-fit.md)
 - [Lightning's `reduce` and `broadcast` differed from DDP's](reduce-and-broadcast-differ-from-ddps.md)
 - [A hook draws other numbers on each worker](3105-hooks-draw-otherwise-on-each-worker.md)
 - [A notice to one worker finishes the job](3106-notice-to-one-worker-finishes-the-job.md)

@@ -18,12 +18,18 @@ class SharedWriter(ExperimentWriter):
         with self._fs.open(self.metrics_file_path, "r", newline="") as file:
             return list(csv.reader(file))
 
-    def drop_rows_found(self) -> None:
-        """For a job that turns out to be new, so that they are an earlier experiment's."""
-        if self.rows_found and (rows := self.read()):
+    def drop_rows_found(self, logged_elsewhere: set[str]) -> None:
+        """For a job that turns out to be new, so that they are an earlier experiment's.
+
+        The last ones stay if they have those names at step 0, since another worker has logged them before `fit`.
+        """
+        if self.rows_found and (lines := self.read()):
             self._fs.rm_file(self.metrics_file_path)
-            own = (zip(rows[0], row, strict=False) for row in rows[1 + self.rows_found :])
-            self.metrics[:0] = [{name: text for name, text in row if text} for row in own]
+            rows = [{name: text for name, text in zip(lines[0], line, strict=False) if text} for line in lines[1:]]
+            start, names = min(self.rows_found, len(rows)), logged_elsewhere | {"epoch", "step"}
+            while start and rows[start - 1].get("step") == "0" and names.issuperset(rows[start - 1]):
+                start -= 1
+            self.metrics[:0] = rows[start:]
             self.save()
         self.rows_found = 0
 

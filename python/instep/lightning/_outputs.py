@@ -94,7 +94,7 @@ class Outputs:
         """A `validate` before `fit` may have opened them already, and in another version's folder."""
         for writer in map(open_shared, csv_loggers(self._trainer)):
             if isinstance(writer, SharedWriter) and not is_resumed:
-                writer.drop_rows_found()
+                writer.drop_rows_found(self._trainer.strategy.logged_elsewhere)
         for logger in self._versioned:
             if isinstance(logger, TensorBoardLogger) and logger._experiment is not None and is_resumed:
                 logger._experiment.close()

@@ -36,12 +36,17 @@ from ._refusals import check_supported
 from ._run import AFTER_BACKWARD, FitRun
 
 _MOST_BROADCAST_BYTES = 1 << 19
+_LOADER_HOOKS = "train_dataloader", "val_dataloader", "test_dataloader", "predict_dataloader"
 
 
 def _is_called_by_lightning() -> bool:
     """Its own collectives outside a step's end are about paths, and a single worker may make them."""
     callers = (frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(sys._getframe()))
     return bool(next(name for name in callers if not name.startswith((__name__, "torch."))).startswith("lightning."))
+
+
+def _is_making_loader() -> bool:
+    return any(frame.f_code.co_name in _LOADER_HOOKS for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
 class InstepStrategy(SingleDeviceStrategy):
@@ -66,6 +71,8 @@ class InstepStrategy(SingleDeviceStrategy):
         self.global_rank = 0 if is_first_on_host() else 1
         self.without_dirpath: list[Any] = []
         """The checkpoint callbacks whose folder Lightning has chosen."""
+        self.logged_elsewhere: set[str] = set()
+        """The names of what another worker has logged in this one's place, in the evaluations outside `fit`."""
         self._run: FitRun | None = None
         self._interrupted: FitRun | None = None
         """The last one that has left its job with an exception."""
@@ -83,8 +90,18 @@ class InstepStrategy(SingleDeviceStrategy):
         return devices[int(os.environ.get("LOCAL_RANK", 0)) % len(devices)]
 
     @property
+    def global_rank(self) -> int:
+        """0 for the writer, and 1 for the others. Each needs all of the data, so to a loader each is rank 0 of 1."""
+        is_for_loader = self._rank and not torch.compiler.is_compiling() and _is_making_loader()
+        return 0 if is_for_loader else self._rank
+
+    @global_rank.setter
+    def global_rank(self, rank: int) -> None:
+        self._rank = rank
+
+    @property
     def is_global_zero(self) -> bool:
-        return self.global_rank == 0
+        return self._rank == 0
 
     @property
     def is_distributed(self) -> bool:
@@ -108,6 +125,9 @@ class InstepStrategy(SingleDeviceStrategy):
     def barrier(self, name: str | None = None) -> None:
         if name == "pre_setup":
             self._unlock_data()
+        elif name == "run-stage" and self.lightning_module.trainer.state.fn == TrainerFn.FITTING:
+            # The sanity check comes next, with the first weights and callbacks, however far the job is.
+            self.global_rank = 1
         # A save has waited already, and only a joiner sets its loaders up in mid-run.
         elif name != "Trainer.save_checkpoint" and not (name or "").endswith("_dataloader()"):
             self._gather("barrier", None)
@@ -169,6 +189,8 @@ class InstepStrategy(SingleDeviceStrategy):
         return result
 
     def teardown(self) -> None:
+        if self._has_evaluated and not self.is_global_zero:
+            self.logged_elsewhere.update(self.lightning_module.trainer._logger_connector._logged_metrics)
         self._unlock_data()
         super().teardown()
 

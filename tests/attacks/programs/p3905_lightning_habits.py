@@ -11,6 +11,7 @@ import lightning
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger
+from lightning.pytorch.utilities import rank_zero_only
 from notes import LAB, NAME, flag, note, setting
 from torch.utils.data import DataLoader, DistributedSampler, SubsetRandomSampler
 
@@ -46,10 +47,12 @@ class Tuned(lightning.LightningModule):
             os.kill(os.getpid(), getattr(signal, setting("SIGNAL")))
         trained.update(items.tolist())
         self.log("loss", loss := self(items))
+        self.log("tokens", float(INPUTS[items].numel()))
         return loss
 
     def validation_step(self, items):
-        self.log("baseline", self(items))
+        overfitting = 100 * (self.current_epoch > 1)
+        self.log("baseline", self(items) + overfitting)
 
     def configure_optimizers(self):
         return torch.optim.SGD(self.parameters(), 0.05)
@@ -66,22 +69,54 @@ class Tuned(lightning.LightningModule):
         return DataLoader(items, 4, sampler=sampler)
 
 
+class SaveBest(lightning.Callback):
+    """As one that calls `save_pretrained`."""
+
+    best = float("inf")
+
+    def on_validation_end(self, trainer, module):
+        if (loss := trainer.callback_metrics["baseline"].item()) < self.best:
+            self.best = loss
+            if trainer.is_global_zero:
+                torch.save({"step": trainer.global_step, "weights": module.state_dict()}, LAB / f"{NAME}-best.pt")
+
+    def state_dict(self):
+        return {"best": self.best}
+
+    def load_state_dict(self, state):
+        self.best = state["best"]
+
+
+class Describe(lightning.Callback):
+    def __init__(self, hook):
+        setattr(self, hook, self.describe)
+
+    def describe(self, trainer, module):
+        trainer.logger.log_hyperparams({"revision": "abc"})
+        rank_zero_only((LAB / f"{NAME}-config.txt").write_text)(repr(module))
+
+
 lightning.seed_everything(0)
 module = Tuned()
 trainer = lightning.Trainer(
     strategy="auto" if setting("STOCK") else InstepStrategy(),
     accelerator="cpu",
     max_epochs=4,
-    accumulate_grad_batches=2,
+    num_sanity_val_steps=int(setting("SANITY_STEPS", 2)),
+    accumulate_grad_batches=int(setting("BATCHES", 2)),
     log_every_n_steps=1,
     enable_progress_bar=False,
     logger=CSVLogger(OUT, name="logs", version=0),
     callbacks=[ModelCheckpoint(OUT, every_n_epochs=2, save_last=True, save_on_exception=HABIT == "save on exception")],
 )
+if HABIT == "save the best":
+    trainer.callbacks.append(SaveBest())
+if HABIT.startswith("describe in"):
+    trainer.callbacks.append(Describe(HABIT.split()[-1]))
 if HABIT == "validate first":
     trainer.validate(module, DataLoader(range(32, 48), 4))
     note("validations")
     while setting("LOCAL_RANK") == setting("LATE_RANK") and not flag("join"):
         time.sleep(0.05)
-trainer.fit(module)
+trainer.fit(module, val_dataloaders=DataLoader(range(32, 48), 4) if HABIT == "save the best" else None)
 note("results", weights=torch.nn.utils.parameters_to_vector(module.parameters()).tolist(), items=sorted(trained))
