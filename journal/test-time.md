@@ -83,3 +83,17 @@ Python had 73% of the samples on two cores, and most of that was in processes th
 | The garbage collector, with a threshold of 50,000 in workers | A PyTorch worker's start and exit take 3.6 to 4.8 s in place of 4.9 to 5.6. | Not taken. The adapter hooks into collections, so the tests would cover less. |
 | The collector off during the import only | 4.2 to 5.4 s | Too little. |
 | A quicker simulator | Its profile is flat, with 6% in the largest function, and another allocator gained nothing. | |
+
+## On a machine that shares its cores and its disk
+CI failed three times while the hypervisor took about half of the time. In the last run, four of six failures were tests that need about ten steps a second for minutes.
+
+| try | result |
+| --- | --- |
+| Busy loops at the lowest priority beside the test of the ledger's growth | It took 28 s in place of 22 s, with `nice` and with `SCHED_IDLE`. So the guess that the simulator alone starved it was wrong. |
+| Four runs of the test of the disks' growth at once | Each took 110 to 118 s, on one core or on eight. One alone took 64 s. |
+| The same four in memory | Each took 38 to 42 s. So the disk set their pace, and the four tests of growth now run in memory, on cores of their own. |
+| The store's proxy makes up for sleeps that end late | It had carried less than its rate, so a snapshot of 12.6 s took up to 27 s. It was kept. |
+| The simulator runs beside the compilers, and 23 Python tests run at once in place of 33 | It was kept, and was not measured by itself. |
+| Every wait leaves out stolen time | A second reader found it looser, since it has no cap and excuses idle hangs. It was not taken. |
+
+The commits between 2a8d7e20 and a44a96c9 were made again from their final files, one for each area. So the hashes from that time that this journal names no longer exist.

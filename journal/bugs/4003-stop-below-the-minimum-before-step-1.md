@@ -8,6 +8,6 @@
 
 **Fix.** They are told that they have missed the end. Saving a first snapshot in spite of the minimum was rejected, since a mended program would then train from the old weights.
 
-**Test.** Scenario 4003 in tests/attacks.
+**Test.** Scenarios 4003 and 3916 in tests/attacks. A review of the trainers found it too.
 
 **Cost.** They end ten seconds after the stop.

@@ -4,11 +4,13 @@ TASK is "spans" or "tokens". Every UNLABELLED-th batch has no labels. PAD_TO pad
 is the metric by which the best checkpoint is chosen. With PREVIEW, a callback tries the model after each step.
 """
 
+import os
 import random
+import signal
 
 import torch
 import transformers
-from notes import LAB, NAME, note, setting
+from notes import LAB, NAME, flag, note, setting
 
 import instep.transformers
 
@@ -49,6 +51,25 @@ class Preview(transformers.TrainerCallback):
         model.train(was_training)
 
 
+class History(transformers.TrainerCallback):
+    """Keeps the steps' logs. The VICTIM is killed in step KILL_AT."""
+
+    def on_train_begin(self, args, state, control, **_):
+        self.steps = []
+
+    def on_log(self, args, state, control, **_):
+        self.steps.append(state.global_step)
+
+    def on_step_begin(self, args, state, control, **_):
+        is_victim = state.is_world_process_zero == (setting("VICTIM") == "writer")
+        if state.global_step + 1 == int(setting("KILL_AT")) and is_victim and not flag("killed"):
+            (LAB / "flag.killed").touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    def on_train_end(self, args, state, control, **_):
+        note("histories", steps=sorted(set(self.steps)))
+
+
 torch.manual_seed(0)
 config = transformers.BertConfig(**SIZES, hidden_dropout_prob=0.0, attention_probs_dropout_prob=0.0)
 model = (transformers.BertForQuestionAnswering if HAS_SPANS else transformers.BertForTokenClassification)(config)
@@ -74,6 +95,8 @@ trainer = (transformers if setting("STOCK") else instep.transformers).Trainer(
 )
 if setting("PREVIEW"):
     trainer.add_callback(Preview())
+if setting("KILL_AT"):
+    trainer.add_callback(History())
 trainer.train()
 note(
     "results",
