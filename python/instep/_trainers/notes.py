@@ -19,6 +19,7 @@ _CHANGES = "trainer/notes"
 """The length of the compressed changes, and then their bytes if they fit."""
 _SUMS = "trainer/sums"
 _MAXIMA = "trainer/maxima"
+_LOSSES = "trainer/losses"
 _FIRST_WORDS = 1024
 _MOST_BYTES = 1 << 20
 
@@ -32,13 +33,15 @@ class Numbers(NamedTuple):
 
     sums: Sequence[float]
     maxima: Sequence[float] = ()
+    losses: Sequence[float] = ()
+    """Each batch's loss at its place in the step. They are added up too, but kept only if one is not finite."""
 
 
 class Notes:
     def __init__(self) -> None:
         self.latest: dict[str, str] = {}
         self.sums: Array = np.zeros(0)
-        """The last step's reduced `Numbers`: the sums, and then the maxima."""
+        """The last step's reduced `Numbers`: the sums, the maxima, and any losses that are kept."""
         self.grad_norm: float | None = None
         self.is_complete = True
         """Whether the last step had room for all changes. If not, the next has."""
@@ -74,10 +77,14 @@ class Notes:
         step.submit(_SUMS, np.array(numbers.sums, np.float64), "sum")
         if numbers.maxima:
             step.submit(_MAXIMA, np.array(numbers.maxima, np.float64), "max")
+        if numbers.losses:
+            step.submit(_LOSSES, np.array(numbers.losses, np.float64), "sum")
 
     def apply(self, update: Update) -> None:
         words = update[_CHANGES]
         self.sums = np.concatenate([update[name] for name in (_SUMS, _MAXIMA) if name in update])
+        if _LOSSES in update and not np.isfinite(update[_LOSSES]).all():
+            self.sums = np.concatenate([self.sums, update[_LOSSES]])
         self.is_complete = int(words[0]) <= words[1:].nbytes
         if not self.is_complete:
             self._words = int(words[0]) // 2

@@ -166,13 +166,14 @@ class Run(abc.ABC):
                 break
             try:
                 with self._seeded_for_hooks(Hooks.IN_STEP, step.number):
-                    sums, maxima = self.compute(step, batches)
+                    numbers = self.compute(step, batches)
             except Refused:
                 continue
             except Unsplittable:
                 step.abort()
                 continue
-            self._advance(step, Numbers([self._wants_to_stop, *sums], maxima), sum(it.size for it in batches))
+            numbers = numbers._replace(sums=[self._wants_to_stop, *numbers.sums])
+            self._advance(step, numbers, sum(it.size for it in batches))
         else:
             return
         self.job.excuse(0)

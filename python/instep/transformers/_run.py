@@ -223,7 +223,7 @@ class TrainerRun(Run):
         self.job._training.holds_schedule = accelerate_sees_skips(trainer.optimizer, trainer.accelerator.scaler)
         self._logged_before_advance = len(state.log_history)
         total = float(sum(losses)) * workers * step.weight if step.weight else 0
-        return Numbers([total, step.weight, flos, seen, *self._by_place(batches, losses)])
+        return Numbers([total, step.weight, flos, seen], losses=self._by_place(batches, losses))
 
     def _by_place(self, batches: list[MicroBatch], losses: list[torch.Tensor]) -> list[float]:
         """The loss of each batch of an accumulation, and 0 for those of other workers."""
