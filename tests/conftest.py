@@ -2,7 +2,6 @@
 
 import os
 import signal
-import subprocess
 
 import pytest
 
@@ -20,15 +19,6 @@ signal.signal(signal.SIGHUP, signal.SIG_DFL)
 def cluster(tmp_path):
     with Cluster(tmp_path) as started:
         yield started
-
-
-@pytest.fixture
-def in_memory(tmp_path):
-    """Puts `tmp_path` in memory, for a test that measures files over so many steps that syncs would set its pace."""
-    if subprocess.run(["mount", "-t", "tmpfs", "none", tmp_path]).returncode:
-        pytest.skip("this user may mount no file system")
-    yield
-    subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def fail_a_skip_in_ci(report):

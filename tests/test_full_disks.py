@@ -95,8 +95,7 @@ def test_with_no_other_disk_nothing_is_committed_until_there_is_room(cluster, sm
     stop_and_check(cluster)
 
 
-@pytest.mark.own_cores
-@pytest.mark.usefixtures("in_memory")
+@pytest.mark.alone
 def test_disks_and_the_store_hold_far_less_than_the_whole_log(cluster):
     step_bytes = 8 * 8192
     start(cluster, 2, 1, {"size": step_bytes // 8, "compute_s": 0}, store=cluster.store())

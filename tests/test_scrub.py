@@ -114,8 +114,7 @@ def test_a_store_that_looks_unmounted_is_filled_again_only_by_command(cluster, l
     assert_resumes_from_the_store_alone(cluster, url, QUICK)
 
 
-@pytest.mark.own_cores
-@pytest.mark.usefixtures("in_memory")
+@pytest.mark.alone
 @pytest.mark.parametrize("kind", ["directory", "s3"])
 def test_the_store_does_not_grow_with_the_number_of_steps(cluster, kind):
     url, files = (cluster.s3(), "s3/bucket/job") if kind == "s3" else (cluster.store(), "store")

@@ -96,8 +96,7 @@ def test_the_whole_control_plane_restarts_under_running_workers(cluster):
     stop_and_check(cluster)
 
 
-@pytest.mark.own_cores
-@pytest.mark.usefixtures("in_memory")
+@pytest.mark.alone
 def test_the_ledger_does_not_grow_with_the_age_of_the_job(cluster):
     cluster.coordinator(etcd=cluster.etcd())
     cluster.host(chronicle.train, 1, {"compute_s": 0, "size": 1})
