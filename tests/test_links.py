@@ -125,6 +125,7 @@ def test_a_link_on_which_bytes_keep_arriving_is_not_broken(cluster):
         assert not removals(status)
 
 
+@pytest.mark.own_cores
 @pytest.mark.parametrize("hosts", [2, 3, 5])
 def test_a_link_that_has_become_slow_carries_no_chunk_twice(cluster, hosts):
     cluster.coordinator(patience=600, store=cluster.store(), min_workers=hosts)
