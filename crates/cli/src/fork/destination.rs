@@ -18,6 +18,8 @@ use instep_protocol::transfer::{Failure, Retries};
 use instep_storage::{Disk, Store};
 use tokio::task::spawn_blocking;
 
+use crate::saved_data::retries::{answer_with_retries, pause, read_with_retries};
+
 /// This file is in a directory from before a fork's first slice until after its commit record.
 const MARK: &str = "unfinished-fork";
 
@@ -55,7 +57,7 @@ impl Place {
             Self::Dir(dir) => Ok(Disk::open_unverified(&dir.join("pieces"))?.record()),
             Self::Store(store, name) => match ask(store, name, StoreRequest::ListRecords).await? {
                 StoreAnswer::Records(numbers) if !numbers.is_empty() => {
-                    Ok(Some(store.newest_record().await?.ok_or_else(|| self.refusal())?.record))
+                    Ok(Some(read_with_retries(|| store.newest_record()).await?.ok_or_else(|| self.refusal())?.record))
                 }
                 _ => Ok(None),
             },
@@ -177,15 +179,10 @@ fn is_used_as_dir(folder: &Path) -> bool {
 }
 
 async fn ask(store: &Store, name: &str, request: StoreRequest) -> anyhow::Result<StoreAnswer> {
-    let mut retries = Retries::default();
-    loop {
-        match store.answer(request.clone()).await {
-            StoreAnswer::Unsuitable(why) => bail!(why),
-            StoreAnswer::Failed(failure) => {
-                pause(&mut retries, failure).await.map_err(|failure| anyhow!("the store {name} fails: {failure}"))?;
-            }
-            answer => return Ok(answer),
-        }
+    match answer_with_retries(store, request).await {
+        StoreAnswer::Unsuitable(why) => bail!(why),
+        StoreAnswer::Failed(failure) => bail!("the store {name} fails: {failure}"),
+        answer => Ok(answer),
     }
 }
 
@@ -197,10 +194,4 @@ async fn with_retries<T, F: Future<Output = instep_storage::Result<T>>>(request:
             Err(error) => pause(&mut retries, error.into()).await?,
         }
     }
-}
-
-/// Waits until a request that has failed may be repeated, or gives the failure back if it may not.
-async fn pause(retries: &mut Retries, failure: Failure) -> Result<(), Failure> {
-    tokio::time::sleep(retries.pause_after(failure.kind, instep_agent::random()).ok_or(failure)?).await;
-    Ok(())
 }

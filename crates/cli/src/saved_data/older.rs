@@ -12,6 +12,7 @@ use instep_protocol::{Step, older_states};
 use instep_storage::Store;
 
 use super::Found;
+use super::retries::{answer_with_retries, read_with_retries};
 
 const LISTING_TRIES: u32 = 5;
 
@@ -39,7 +40,7 @@ async fn older_records(store: &Store) -> anyhow::Result<Vec<Arc<CommitRecord>>> 
     let StoreAnswer::Records(listed) = ask(store, StoreRequest::ListRecords).await? else { return Ok(Vec::new()) };
     let mut records = Vec::new();
     for sequence in older_states::records_to_read(&listed) {
-        match store.answer(StoreRequest::GetRecord(sequence)).await {
+        match answer_with_retries(store, StoreRequest::GetRecord(sequence)).await {
             StoreAnswer::Record(record) => records.push(record),
             StoreAnswer::Failed(why) => eprintln!("warning: commit record {sequence} can't be read: {why}"),
             _ => {}
@@ -73,7 +74,8 @@ pub async fn unrecorded(store: &Store, newest: &CommitRecord) -> anyhow::Result<
     let committed = ours.filter_map(Segment::committed_before).max().filter(is_later);
     if let Some(step) = committed {
         // A running job has gone on since `newest` was read.
-        let is_recorded = store.newest_record().await?.is_some_and(|found| found.record.step >= step);
+        let found = read_with_retries(|| store.newest_record()).await?;
+        let is_recorded = found.is_some_and(|found| found.record.step >= step);
         return Ok((!is_recorded).then_some(Unrecorded::Committed(step)));
     }
     Ok(current.map(|it| it.step).max().filter(is_later).map(Unrecorded::Written))
