@@ -21,11 +21,11 @@ def scenario(lab):
 
     if not CONTROL:
         pause(sleeper)
-        need(lambda: len(lab.status().get("members", ())) == 2, "the removal of the paused host")
-        lab.expect_progress("without the paused host")
+        need(lambda: lab.goes_on(5), "steps without the paused host", 5)
     leaver.terminate()
-    need(leaver.ended, "the host with notice to exit", 90)
+    need(leaver.ended, "the host with notice to exit")
     is_kept = leaver.poll() != 0
+    expect(not (CONTROL and is_kept), "the host has failed although two others stay")
     expect(not is_kept or "keep this disk" in leaver.log(), "the host has failed without asking for its disk")
     if not is_kept:
         lab.lose("h1")
