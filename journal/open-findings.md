@@ -89,7 +89,6 @@ Independent testers reported these. Nobody has confirmed or traced them, and non
 - If six of eight hosts go silent, the other two commit nothing for 40 s, even after a notice.
 - An `instep stop` during `instep store --none` can make that move time out.
 - A cut of three hosts from three once removed five members. A thin link once cost 11.5 s without a receipt.
-- No independent test has run the saving of a step's changes to a module's extra state. By reading, it misses a dict that is only reordered, and doesn't protect a tensor in a tuple or over four levels deep.
 - Under DiLoCo, a compiled evaluation of a layer that constrains its own weights may be refused.
 - A Lightning job with a sparse buffer in `local=` and an `on_train_batch_end` callback once did not end in 40 s.
 - A drifted member's share went into the sums of `job.evaluate`.

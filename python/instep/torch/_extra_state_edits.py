@@ -9,7 +9,7 @@ import contextlib
 import copy
 import hashlib
 import json
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -18,18 +18,31 @@ import torch
 
 from .._errors import Refused, changed_state
 from .._native import Handle
+from .._places import Places, places
 from .._replica import Update
 from .._step import Step
 from .._tensors import Layout
+from .._ties import as_paths, groups_in
 from ._amendments import Amendment, refilled
 from ._attributes import Objects
 from ._leftovers import Leftovers
 from ._plain import original_of
-from ._references import Outline, Ways, bytes_of, keeping_references, merged, outline, size_of, ways_between
+from ._references import (
+    Outline,
+    Swaps,
+    Ways,
+    bytes_of,
+    keeping_references,
+    merged,
+    outline,
+    size_of,
+    swap,
+    ways_between,
+)
 from ._trees import leaves
 from ._wire import EDITS
 
-_KEY = "extra_state_edits"
+_KEY, _TIES = "extra_state_edits", "extra_state_ties"
 _DIGESTS, _LENGTHS = 1 << 62, 1 << 40
 
 
@@ -56,6 +69,8 @@ class ExtraStateEdits:
             own.of_the_job = self
         self._saved_ways: dict[str, Ways] = {}
         """How the job's steps have changed each module. A process that has taken none of them needs that."""
+        self._saved_ties: list[list[list[str]]] = []
+        """The places of each object that had several after the last change. A snapshot yields one for each place."""
         self._ways: dict[str, Ways] = {}
         self._outlines: dict[str, Outline] = {}
         """The modules as the step has found them. It is empty between steps."""
@@ -140,22 +155,47 @@ class ExtraStateEdits:
     def _write(self, trees: Mapping[str, Any]) -> None:
         now = self._read_digests()
         if differing := {path: tree for path, tree in trees.items() if _digests(tree) != now[path]}:
-            with self._hidden(), self.loading(differing):
+            with self._hidden(), self.loading(differing, {_entry_of(path): it for path, it in trees.items()}):
                 for path, tree in _Values(differing).trees.items():
                     self.modules[path].set_extra_state(tree)
 
     @contextlib.contextmanager
-    def loading(self, changed: Container[str] = ()) -> Iterator[None]:
-        """For a block that calls `set_extra_state`. `changed` has those modules of whose change the job can't know."""
+    def loading(self, changed: Container[str], source: Mapping[str, Any]) -> Iterator[None]:
+        """For a block that calls `set_extra_state`.
+
+        Args:
+            changed: Those modules of whose change the job can't know.
+            source: What the block loads, with the keys of the model's `state_dict`.
+        """
         self._note_ways()
         saved = self.of_the_job._saved_ways
-        with contextlib.ExitStack() as stack:
-            for path in () if self._is_outer else self.modules:
-                is_edited = path in saved or path in changed
-                ways = merged(saved.get(path, {}), self._ways.get(path, {})) if is_edited else {}
+        paths = [] if self._is_outer else list(self.modules)
+        edited = [path for path in paths if path in saved or path in changed]
+        with self._tying(edited, source), contextlib.ExitStack() as stack:
+            for path in paths:
+                ways = merged(saved.get(path, {}), self._ways.get(path, {})) if path in edited else {}
                 stack.enter_context(keeping_references(original_of(self.modules[path]), ways))
             yield
         self._outlines = {path: self._outline(path) for path in self._outlines}
+
+    @contextlib.contextmanager
+    def _tying(self, edited: list[str], source: Mapping[str, Any]) -> Iterator[None]:
+        """Where the source has one object in several places, so will the modules, even if the block copies each."""
+        names = map(_entry_of, self.modules if edited else ())
+        groups = groups_in(places({name: source.get(name) for name in names}), {})
+        olds = {id(it): it for it in self._places().values()} if groups else {}
+        yield
+        found, swaps = self._places() if groups else {}, Swaps()
+        for paths in groups:
+            # The program may have its own name for an old one.
+            tied = sorted((found[path] for path in paths if path in found), key=lambda it: id(it) not in olds)
+            others = (it for it in tied if it is not tied[0] and id(it) not in olds)
+            swaps |= {id(it): (it, tied[0]) for it in others if _digests(it) == _digests(tied[0])}
+        for path in edited:
+            swap(original_of(self.modules[path]), swaps)
+
+    def _places(self) -> Places:
+        return places({_entry_of(path): tree for path, tree in self._read().items()})
 
     def unapplied(self) -> list[str]:
         """The paths of the modules that the present step has changed so far."""
@@ -166,6 +206,12 @@ class ExtraStateEdits:
         self.of_the_job._ways = self._ways
         self.of_the_job._write({path: self._kept.trees[path] for path in paths})
 
+    def unshared(self, state: dict[str, Any]) -> dict[str, Any]:
+        """A model's `state_dict` for the other model of a DiLoCo worker, with copies of what the loop changes."""
+        names = map(_entry_of, self.of_the_job._saved_ways)
+        state.update(_Values({name: state[name] for name in names if name in state}).trees)
+        return state
+
     def digest(self) -> int:
         """Of the values that the step has left."""
         text = json.dumps(self._expected, sort_keys=True)
@@ -173,23 +219,25 @@ class ExtraStateEdits:
 
     def pack(self, paths: list[str], objects: Objects) -> Any:
         saved = objects.encode({f"model.{path}": tree for path, tree in self._read().items() if path in paths})
-        return Amendment("", {}, saved.texts, {path: self._ways.get(path, {}) for path in paths}, saved.arrays).pack()
+        ties = groups_in(self._places(), {})
+        records = {"ways": {path: self._ways.get(path, {}) for path in paths}, "ties": ties}
+        return Amendment("", {}, saved.texts, records, saved.arrays).pack()
 
     def check_can_be_set(self, changed: list[str]) -> None:
         """Undoes and repeats the first change to each item, as a refused attempt and a replay will have to."""
-        for path in changed:
-            before, after = self._kept.digests[path], self._expected[path]
-            if items := {(path, keys) for keys, _ in before.items() ^ after.items()} - self._tried:
-                for values in self._kept, _Values(self._read()):
-                    self._write({path: values.trees[path]})
-                    wanted, now = values.digests[path], self._read_digests()[path]
-                    if odd := [keys for _, keys in items if now.get(keys) != wanted.get(keys)]:
-                        raise changed_state(
-                            f"the step has changed the extra state {self.name_of(path, min(odd))}, and "
-                            "set_extra_state() can't undo or repeat that\nhint: make it restore exactly what "
-                            "get_extra_state() returned. If every step sets the item before using it, leave it out"
-                        )
-                self._tried |= items
+        before, after = self._kept.digests, self._expected
+        items = {(path, keys) for path in changed for keys, _ in before[path].items() ^ after[path].items()}
+        if untried := items - self._tried:
+            for values in self._kept, _Values(self._read()):
+                self._write(values.trees)
+                wanted, now = values.digests, self._read_digests()
+                if odd := [(path, keys) for path, keys in untried if now[path].get(keys) != wanted[path].get(keys)]:
+                    raise changed_state(
+                        f"the step has changed the extra state {self.name_of(*min(odd))}, and "
+                        "set_extra_state() can't undo or repeat that\nhint: make it restore exactly what "
+                        "get_extra_state() returned. If every step sets the item before using it, leave it out"
+                    )
+            self._tried |= untried
 
     def check_pinned(self, changed: list[str]) -> None:
         kept = self._kept
@@ -205,7 +253,8 @@ class ExtraStateEdits:
         if EDITS in update:
             edits = Amendment.unpack(update[EDITS])
             sent = objects.decode(edits.extras, edits.arrays)
-            for path, ways in edits.records.items():
+            self._saved_ties = edits.records["ties"]
+            for path, ways in edits.records["ways"].items():
                 self._saved_ways[path] = merged(self._saved_ways.get(path, {}), ways)
                 trees[path] = sent[f"model.{path}"]
         for path in trees.keys() - self.modules.keys():
@@ -227,19 +276,23 @@ class ExtraStateEdits:
             return read() | self._state_entries()
 
     def _state_entries(self) -> dict[str, Any]:
-        return {_KEY: copy.deepcopy(dict(sorted(self._saved_ways.items())))} if self._saved_ways else {}
+        entries = {_KEY: dict(sorted(self._saved_ways.items())), _TIES: self._saved_ties}
+        return {key: copy.deepcopy(it) for key, it in entries.items() if it}
 
     def load_state_dict(self, state: dict[str, Any], load: Callable[[dict[str, Any]], None]) -> None:
         """The state was read into the copies. A module that no loop has changed gets its own arrays back."""
         self._saved_ways = {path: merged(ways, {}) for path, ways in state.get(_KEY, {}).items()}
+        self._saved_ties = copy.deepcopy(state.get(_TIES, []))
         changed, kept = {*self.unapplied(), *self._saved_ways}, self._kept
         arrays = {id(it): it for it in _arrays_in(state["model"])} if self.modules else {}
         unchanged = {id(it) for it in _arrays_in([it for path, it in kept.trees.items() if path not in changed])}
         for key, copied in kept.copies.items():
             if id(copied) in arrays and id(copied) in unchanged:
                 arrays[id(copied)] = refilled(kept.arrays[key], copied)
-        with self.loading(changed):
-            load(state | {"model": copy.deepcopy(state["model"], arrays)} if self.modules else state)
+        if self.modules:
+            state = state | {"model": _tied_copy(state["model"], self._saved_ties, arrays)}
+        with self.loading(changed, state["model"] if self.modules else {}):
+            load(state)
         self.remember()
 
 
@@ -299,6 +352,22 @@ def _returning(module: torch.nn.Module, tree: object) -> Iterator[None]:
             del vars(module)["get_extra_state"]
 
 
+def _entry_of(path: str) -> str:
+    """The key of a module's extra state in the model's `state_dict`."""
+    return f"{path}._extra_state".removeprefix(".")
+
+
+def _tied_copy(state: dict[str, Any], ties: list[list[list[str]]], arrays: dict[int, Any]) -> dict[str, Any]:
+    """A copy with one object for each group of places, unless `on_apply` has made them differ since."""
+    found, made = places(state) if ties else {}, dict(arrays)
+    groups = [[found[path] for path in as_paths(paths) if path in found] for paths in ties]
+    # A container is copied after those in it.
+    for first, *others in sorted(filter(None, groups), key=lambda group: len(_digests(group[0]))):
+        same = [it for it in others if _digests(it) == _digests(first) and _spans(it) == _spans(first)]
+        made |= {id(it): copy.deepcopy(first, made) for it in same}
+    return copy.deepcopy(state, made)
+
+
 def _sharing_memory(arrays: Mapping[int, Any], state: dict[str, Any]) -> set[int]:
     """The keys of those that overlap another array of the state. The state records that, so it can't hold a copy."""
     spans = Counter(map(_span, _arrays_in(state)))
@@ -319,6 +388,10 @@ def _span(array: Any) -> tuple[str, int, int]:
         return "", 0, 0
     layout = Layout.of(array)
     return str(layout.device), layout.start, layout.end
+
+
+def _spans(tree: object) -> list[tuple[str, int, int]]:
+    return sorted(map(_span, _arrays_in(tree)))
 
 
 def _is_expanded(array: Any) -> bool:
@@ -349,4 +422,6 @@ def _digests(tree: Any, keys: str = "") -> dict[str, str]:
     if not isinstance(tree, dict | list | tuple):
         return {keys: repr(tree)}
     items = tree.items() if isinstance(tree, dict) else enumerate(tree)
-    return {keys: ""} | {name: text for key, it in items for name, text in _digests(it, f"{keys}/{key}").items()}
+    # As elsewhere in the state, only this kind of dict keeps its order.
+    order = repr([str(key) for key in tree]) if isinstance(tree, OrderedDict) and not hasattr(tree, "_metadata") else ""
+    return {keys: order} | {name: text for key, it in items for name, text in _digests(it, f"{keys}/{key}").items()}

@@ -117,14 +117,14 @@ class LocalTraining(Trained):
         return self._averages.applying() if self._averages else contextlib.nullcontext()
 
     def _load(self, state: dict[str, Any]) -> None:
-        with self.leftovers.hidden(), self.edits.loading(self._edited):
+        with self.leftovers.hidden(), self.edits.loading(self._edited, state):
             self.model.load_state_dict(state)
 
     def _load_the_jobs(self) -> None:
         self._edited.update(self.edits.unapplied())
         # The two models share whatever `set_extra_state` does not copy.
         self.edits.of_the_job.reset()
-        self._load(self.outer.model.state_dict())
+        self._load(self.edits.unshared(self.outer.model.state_dict()))
 
     def begin_anew(self) -> None:
         """Forgets the local steps since the job's last step."""
@@ -167,7 +167,7 @@ class LocalTraining(Trained):
         try:
             with self._applying(), self.leftovers.hidden():
                 on_apply(update)
-                self.outer.model.load_state_dict(self.model.state_dict())
+                self.outer.model.load_state_dict(self.edits.unshared(self.model.state_dict()))
         finally:
             self.is_in_on_apply = False
         self.has_jobs_weights = True
