@@ -21,6 +21,8 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A sum after a test counts each sample twice](3701-sum-after-a-test-counts-each-sample-twice.md)
 - [Rank one in a world of one](3908-rank-one-in-a-world-of-one.md)
 - [The sanity check overwrote the best model](3911-sanity-check-overwrites-the-best-model.md)
+- [A new writer began its callbacks again](3913-new-writer-begins-its-callbacks-again.md)
+- [`all_gather` lacked the dimension of ranks](3915-all-gather-lacks-the-dimension-of-ranks.md)
 - [A split batch halves a logged count](3914-split-batch-halves-a-logged-count.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)
