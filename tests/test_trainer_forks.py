@@ -9,6 +9,7 @@ from lightning.pytorch.loggers import CSVLogger
 
 import instep.transformers
 from in_process import run_here
+from instep.transformers._checkpoints import make_subfolder
 from test_trainers_together import Line, contents, fit, fork_at, in_the_clusters_folder, out  # noqa: F401
 from test_transformers import ALONE, make_trainer
 
@@ -41,6 +42,18 @@ def test_a_forks_callback_finds_what_the_script_has_put_into_output_dir(cluster)
         "aabb",
     ]
     assert not {"checkpoint-2", "model.safetensors"} & {path.name for path in own.iterdir()}
+
+
+def test_a_forks_subfolder_keeps_a_link_only_if_it_has_the_target(tmp_path):
+    for name in "out/checkpoint-2/inner", "out/samples/2", "scratch/train":
+        (tmp_path / name).mkdir(parents=True)
+    links = {"latest": "checkpoint-2", "samples/best": "../checkpoint-2", "samples/last": "2", "logs": "../scratch"}
+    for name, target in links.items():
+        (tmp_path / "out" / name).symlink_to(target)
+    make_subfolder(str(tmp_path / "out"), "_fork-1")
+    own = tmp_path / "out/_fork-1"
+    found = {str(it.relative_to(own)): it.is_symlink() and str(it.readlink()) for it in own.rglob("*")}
+    assert found == {"samples": False, "samples/2": False, "samples/last": "2", "logs": False, "logs/train": False}
 
 
 def test_a_lightning_forks_hooks_may_write_into_its_new_log_dir(cluster):

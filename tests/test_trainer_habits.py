@@ -9,7 +9,7 @@ import instep.transformers
 from in_process import run_here
 from instep._trainers.loader import StepLoader
 from instep.data import Shards
-from test_transformers import ALONE
+from test_transformers import ALONE, llama, make_trainer
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -48,3 +48,29 @@ def test_the_trainer_filters_each_batchs_loss_that_is_not_finite(cluster):
 
     ours = run_here(cluster, lambda: train(instep.transformers.Trainer), env=ALONE)
     assert ours == pytest.approx(train(transformers.Trainer), rel=1e-3)
+
+
+@pytest.mark.parametrize("first_mode", [False, True])
+@pytest.mark.parametrize("mode_in_loss", [False, True])
+def test_a_callback_may_read_the_mode_that_a_step_has_left(cluster, first_mode, mode_in_loss):
+    class Reading(transformers.TrainerCallback):
+        def on_step_begin(self, args, state, control, model, **_):
+            modes.append(model.training)
+
+        on_step_end = on_step_begin
+
+    def train(kind):
+        class Trainer(kind):
+            def compute_loss(self, model, *args, **options):
+                return super().compute_loss(model.train(mode_in_loss), *args, **options)
+
+        settings = {"max_steps": 4, "eval_steps": 2, "save_strategy": "no"}
+        make_trainer(
+            Trainer, cluster.dir / "out", settings, model=llama().train(first_mode), callbacks=[Reading]
+        ).train()
+
+    modes = []
+    train(transformers.Trainer)
+    stock, modes = modes, []
+    run_here(cluster, lambda: train(instep.transformers.Trainer), env=ALONE)
+    assert modes == stock

@@ -49,6 +49,11 @@ def unsupported(what: str, hint: str) -> UsageError:
     return UsageError(f"{what} is not supported on instep\nhint: {hint}")
 
 
+def _is_accelerates(sampler: object) -> bool:
+    """Accelerate puts a subclass in the place of a `RandomSampler`, only to seed it."""
+    return isinstance(sampler, RandomSampler) and type(sampler).__module__.startswith("accelerate.")
+
+
 def batch_size_of(loader: Any) -> int:
     """Raises `UsageError` unless the job can deal this loader's samples."""
     if not isinstance(loader, DataLoader):
@@ -224,7 +229,7 @@ class StepLoader:
         counts = size // self.batch_size, math.ceil(size / self.batch_size)
         if not (len(sampler) == size if isinstance(sampler, Sized) else len(loader.batch_sampler) in counts):
             return False
-        if type(loader.batch_sampler) is BatchSampler and type(sampler) in _OF_ALL_ITEMS:
+        if type(loader.batch_sampler) is BatchSampler and (type(sampler) in _OF_ALL_ITEMS or _is_accelerates(sampler)):
             return True
         if (batches := copy_batch_sampler(loader)) is None:
             return False

@@ -76,22 +76,35 @@ def make_subfolder(folder: str, name: str) -> None:
     if not name or (subfolder := Path(folder, name)).is_dir():
         return
     (draft := Path(folder, f".{name}-{uuid.uuid4().hex}")).mkdir(parents=True)
+    root, links = Path(folder).resolve(), dict[Path, Path]()
     for old in Path(folder).iterdir():
         if old.name.startswith((".", "_fork-", f"{PREFIX_CHECKPOINT_DIR}-")) or old.name.endswith(OF_WEIGHTS):
             continue
         # The old job may still be running, and may be another user's.
         with contextlib.suppress(FileNotFoundError, PermissionError):
             if old.is_dir():
-                for each in filter(Path.is_dir, (old, *old.iterdir())):
-                    (draft / each.relative_to(folder)).mkdir(parents=True)
+                inner = () if _is_inner_link(old, folder) else old.iterdir()
+                for each in filter(Path.is_dir, (old, *inner)):
+                    if _is_inner_link(each, folder):
+                        links[draft / each.relative_to(folder)] = draft / each.resolve().relative_to(root)
+                    else:
+                        (draft / each.relative_to(folder)).mkdir(parents=True)
             elif old.is_file() and old.stat().st_size <= _MOST_BYTES_COPIED:
                 shutil.copyfile(old, draft / old.name)
+    # A link to one of the old job's checkpoints is left out, like its target.
+    for link, target in links.items():
+        if target.is_dir():
+            link.symlink_to(os.path.relpath(target, link.parent))
     try:
         draft.rename(subfolder)
     except OSError:
         # Another worker has been first.
         shutil.rmtree(draft)
         subfolder.mkdir(exist_ok=True)
+
+
+def _is_inner_link(path: Path, folder: str) -> bool:
+    return path.is_symlink() and path.resolve().is_relative_to(Path(folder).resolve())
 
 
 def stale_weights(new: str | Path, old: str | Path) -> list[str]:

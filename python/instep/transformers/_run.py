@@ -23,6 +23,7 @@ from .._trainers.run import KNOWN_LOCAL, Author, Run
 from .._trainers.saving import SavesAfterJob
 from ..torch import Job, Step, join
 from ..torch._optimizers import needs_arguments
+from ..torch._plain import original_of
 from ..torch._wrappers import accelerate_sees_skips, unwrapped
 from ._beginning import FirstBeginning, reopen_integrations
 from ._checkpoints import make_subfolder, recall_best, subfolder_of_fork
@@ -58,7 +59,7 @@ class TrainerRun(Run):
         trainer._total_loss_scalar, trainer._globalstep_last_logged = 0.0, 0
         trainer._initial_global_step = trainer._initial_num_input_tokens_seen = 0
         self._trainer = trainer
-        self._first_mode: bool = trainer.model.training
+        self._noted_mode: bool | None = None
         self.output_dir = args.output_dir
         """As the script gave it."""
         self._ignore_keys = ignore_keys
@@ -129,8 +130,6 @@ class TrainerRun(Run):
             on_apply=self._after_optimizer,
             local=[*hooks, self._after_optimizer, *KNOWN_LOCAL, *trainer.local],
         )
-        # The job notes the model's flags as its loop begins, and every step leaves this one set. `begin` puts it back.
-        trainer.model.training = True
         return job
 
     def _after_optimizer(self, update: Update) -> None:
@@ -158,7 +157,6 @@ class TrainerRun(Run):
                 "a job resumes by itself, so leave it out. To begin with a checkpoint's weights, use from_pretrained",
             )
         self._move_to(step)
-        trainer.model.training = self._first_mode
         self._call("on_train_begin")
         if not self.is_writer:
             self._beginning = FirstBeginning(self._reporters(), trainer.state)
@@ -190,11 +188,22 @@ class TrainerRun(Run):
         self._enter_epoch_of(step)
 
     def compute(self, step: Step, batches: list[MicroBatch]) -> Numbers:
+        try:
+            return self._compute(step, batches)
+        finally:
+            self._accept_mode()
+
+    def _accept_mode(self) -> None:
+        """The stock `training_step` sets the mode before each batch, so a callback may read what a step has left."""
+        model = original_of(self._trainer.model)
+        mode = vars(model).get("training")
+        if mode != self._noted_mode and not self._trainer._overrides("training_step"):
+            self._noted_mode = mode
+            self.job._training.leftovers._note_saved(model, {"training": mode})
+
+    def _compute(self, step: Step, batches: list[MicroBatch]) -> Numbers:
         trainer, state = self._trainer, self._trainer.state
         self._call("on_step_begin")
-        # An idle worker, or an attempt that is refused, never reaches the stock `training_step`.
-        if not trainer.model.training:
-            trainer.model.train()
         self._learning_rate = trainer._get_learning_rate()
         data, labels = trainer.get_batch_samples((it.data for it in batches), len(batches), trainer.args.device)
         is_by_labels = labels is not None and getattr(trainer, "loss_is_scaled_for_ga", None) is not False
