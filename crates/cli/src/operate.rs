@@ -72,6 +72,11 @@ impl Target {
         }
     }
 
+    /// Whether this error is only that no leader has answered, while a standby does.
+    fn expects_leader(&self, client: &Client, error: &anyhow::Error) -> bool {
+        matches!(error.downcast_ref(), Some(Error::NoLeader(_))) && self.status(client).is_ok()
+    }
+
     fn status(&self, client: &Client) -> anyhow::Result<instep_protocol::status::Status> {
         let answer = self.ask(client, Command::Status)?;
         let Answer::Status(status) = answer else { bail!("the leader's answer makes no sense") };
@@ -136,6 +141,8 @@ impl Steering {
                 }
                 Ok(answer) => break answer,
                 Err(error) if awaits_leader && matches!(error.downcast_ref(), Some(Error::NoLeader(_))) => error,
+                // A standby may wait for many seconds before it takes over, as when that would lift a stop.
+                Err(error) if self.target.expects_leader(client, &error) => error,
                 Err(error) => return Err(error),
             };
             if began.elapsed().as_secs() >= timeout {

@@ -30,6 +30,8 @@ use self::hold::{Hold, Route};
 pub use self::older::Unrecorded;
 use self::retries::read_with_retries;
 
+/// How long a leader is waited for while only standbys answer.
+const ELECTION: Duration = Duration::from_secs(60);
 /// How long a leader that is starting is waited for, and how often it is asked meanwhile.
 const TAKEOVER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -178,9 +180,21 @@ impl Found {
     }
 }
 
-async fn ask_leader(coordinators: &[String], client: &Client, store: Option<Store>) -> anyhow::Result<Found> {
+/// A standby may wait for many seconds before it takes over, as when that would lift a stop.
+async fn first_answer(coordinators: &[String], client: &Client) -> Result<Answer, instep_coordinator::Error> {
     let began = Instant::now();
-    let mut answer = client.ask(coordinators, &Command::Snapshot).await?;
+    loop {
+        let outcome = client.ask(coordinators, &Command::Snapshot).await;
+        let may_wait = matches!(outcome, Err(instep_coordinator::Error::NoLeader(_))) && began.elapsed() < ELECTION;
+        if !may_wait || client.ask(coordinators, &Command::Status).await.is_err() {
+            return outcome;
+        }
+    }
+}
+
+async fn ask_leader(coordinators: &[String], client: &Client, store: Option<Store>) -> anyhow::Result<Found> {
+    let mut answer = first_answer(coordinators, client).await?;
+    let began = Instant::now();
     while matches!(answer, Answer::Waiting(_)) && began.elapsed() < TAKEOVER {
         sleep(ASK_EVERY).await;
         answer = client.ask(coordinators, &Command::Snapshot).await?;
