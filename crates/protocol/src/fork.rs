@@ -23,7 +23,7 @@ const FIRST_SEQUENCE: u64 = 1;
 pub struct Origin {
     pub job: JobId,
     pub step: Step,
-    /// The samples that the command was told to skip.
+    /// The samples that the command was told to skip, and those that the old job skips. 0.2.0 left the latter out.
     pub skipped: Samples,
 }
 

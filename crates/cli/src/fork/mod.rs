@@ -15,7 +15,7 @@ use instep_protocol::commit::CommitRecord;
 use instep_protocol::cursor::{Cursor, Samples};
 use instep_protocol::fork::{self, Origin};
 use instep_protocol::saved::Manifest;
-use instep_protocol::{JobId, Step};
+use instep_protocol::{Generation, JobId, Step};
 
 pub use self::destination::refuse_unfinished;
 use self::destination::{Destination, Place};
@@ -90,9 +90,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> {
     let (step, skipped) = (Step(args.step), Samples::from_iter(args.skip_samples.iter().cloned()));
-    let origin = Origin { job: found.newest.job, step, skipped };
+    // A fork that loses every snapshot finds its skips in its origin, so that has the old job's too.
+    let inherited = found.newest.snapshot.as_ref().map_or(&[][..], |snapshot| snapshot.cursor.skipped.ranges());
+    let with_inherited = |samples: &Samples| Samples::from_iter(samples.ranges().iter().chain(inherited).cloned());
+    let origin = Origin { job: found.newest.job, step, skipped: with_inherited(&skipped) };
     if let Some(record) = place.record().await? {
-        if record.origin.as_ref() != Some(&origin) {
+        // The forks of 0.2.0 have only their own skips.
+        let earlier = record.origin.as_ref().map(|it| Origin { skipped: with_inherited(&it.skipped), ..it.clone() });
+        if earlier.as_ref() != Some(&origin) {
             return Err(place.refusal().into());
         }
         check_same_history(found, place, &record, step).await?;
@@ -102,7 +107,7 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
         return Ok(());
     }
     let source = found.of_step(step).await?;
-    let cursor = skip(&source, &origin.skipped)?;
+    let cursor = skip(&source, &skipped)?;
     let destination = Destination::open(place, fork::snapshot_id(&source)).await?;
     let job = destination.job.unwrap_or_else(|| JobId(instep_agent::random().max(1)));
     let copy = fork::snapshot(&source, job, cursor, &destination.home());
@@ -130,9 +135,15 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
     Ok(())
 }
 
-/// A job that has gone back, as to a backup, has another state under the same step's number.
+/// A job that has gone back, as to a backup, has another state under the same step's number. That may be either job.
 async fn check_same_history(found: &Found, place: &Place, record: &CommitRecord, step: Step) -> anyhow::Result<()> {
     let copy = record.snapshot.as_ref().filter(|it| it.step == step).or(record.kept.of_step(step));
+    let given_up = || {
+        anyhow!(
+            "{place} had this fork, but has since given up steps, and isn't known to go on from step {step}\nhint: fork into an empty place"
+        )
+    };
+    ensure!(record.step >= step, given_up());
     if let Some(copy) = copy
         && let Ok(source) = found.of_step(step).await
     {
@@ -140,7 +151,10 @@ async fn check_same_history(found: &Found, place: &Place, record: &CommitRecord,
             copy.state_hash == source.state_hash,
             "{place} has a fork of another step {step}, which the job has since taken again\nhint: fork into an empty place"
         );
+        return Ok(());
     }
+    let has_lost_steps = record.last_loss > Generation::default().next();
+    ensure!(!has_lost_steps || copy.is_some_and(|copy| fork::is_copy(copy)), given_up());
     Ok(())
 }
 
