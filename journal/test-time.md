@@ -91,7 +91,7 @@ CI failed three times while the hypervisor took about half of the time. In the l
 | --- | --- |
 | Busy loops at the lowest priority beside the test of the ledger's growth | It took 28 s in place of 22 s, with `nice` and with `SCHED_IDLE`. So the guess that the simulator alone starved it was wrong. |
 | Four runs of the test of the disks' growth at once | Each took 110 to 118 s, on one core or on eight. One alone took 64 s. |
-| The same four in memory | Each took 38 to 42 s. So the disk set their pace, and the four tests of growth now run in memory, on cores of their own. |
+| The same four in memory | Each took 38 to 42 s. So the disk set their pace. A second reader found a run in memory looser, so the four tests of growth run on the disk, one at a time. |
 | The store's proxy makes up for sleeps that end late | It had carried less than its rate, so a snapshot of 12.6 s took up to 27 s. It was kept. |
 | The simulator runs beside the compilers, and 23 Python tests run at once in place of 33 | It was kept, and was not measured by itself. |
 | Every wait leaves out stolen time | A second reader found it looser, since it has no cap and excuses idle hangs. It was not taken. |

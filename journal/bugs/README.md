@@ -5,6 +5,8 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 [docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
+- [One process of a test run died, and nobody knows why](crash-of-a-test-process.md)
+- [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
 - [Damage that nobody has read outlasts the hosts](damage-that-the-scrub-has-not-reached.md)
 - [A store that is slow to answer](slow-first-byte.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)

@@ -30,3 +30,7 @@ In turns again, 2a8d7e20 gave 0.916, 0.923 and 0.921, and 8ed8ecee, which has th
 ## With a whole hash by every member
 In turns again, 2a8d7e20 gave 0.898, 0.923 and 0.926, and d9f3b526 gave 0.888, 0.888 and 0.886. The hypervisor took 11% of the first run, and at most 3% of the others. Every run passed its checker.
 The likely cause is [the whole hash](../bugs/drift-taken-for-a-change.md), which had been measured at 7%. It was not run apart from the other changes, such as [the slower polling](../bugs/polling-starves-a-starved-machine.md).
+
+## With the later fixes
+In turns again, 2a8d7e20 gave 0.918, 0.923 and 0.921, and befb7d21 gave 0.841, 0.863 and 0.838. Every run passed its checker.
+The median step took 340 to 350 ms in place of 322 ms, a commit 30 to 38 ms in place of 10 to 11 ms, and the delivery 53 to 60 ms in place of 3 ms. The further loss was not traced.
