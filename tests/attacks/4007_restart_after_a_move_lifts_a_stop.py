@@ -1,5 +1,7 @@
 """Three coordinators on etcd. The operator stops the job, moves it to another store, and begins to restart the
-coordinators with the new `--store`, as the command says. The leader is first. That is tried on up to 15 jobs.
+coordinators with the new `--store`, as the command says. The leader is first. The stop is watched for 120 s, in which
+a leader with the old store must hand over. Then the others are restarted, one at a time, and a leader must recover.
+That is tried on 15 jobs, which are set up in turn and watched at the same time.
 
 Today: the restarted coordinator often takes the office and lifts the stop, while both that have seen it run on.
 
@@ -12,24 +14,28 @@ Control: the job is not moved.
 """
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 from lib_4007 import StoppedJob
 
 from harness import CONTROL, Lab, main
 
-
-def restart_after_a_move(lab):
-    job, store = StoppedJob(lab), lab.store
-    if not CONTROL:
-        store += "-new"
-        lab.operate("store", store)
-    job.restart(job.control.leader(), store)
+JOBS = 15
 
 
 def scenario(_):
-    for _ in range(15):
-        with contextlib.closing(Lab()) as lab:
-            restart_after_a_move(lab)
+    with contextlib.ExitStack() as labs, ThreadPoolExecutor(JOBS) as pool:
+        restarts = []
+        for _ in range(JOBS):
+            lab = labs.enter_context(contextlib.closing(Lab()))
+            job = StoppedJob(lab)
+            if CONTROL:
+                job.restart(job.control.leader(), lab.store)
+            else:
+                lab.operate("store", f"{lab.store}-new")
+                restarts.append(pool.submit(job.restart_all, f"{lab.store}-new"))
+        for restart in restarts:
+            restart.result()
 
 
 main(scenario)
