@@ -155,6 +155,12 @@ class ScaledByADict(Scaled):
         self.settings = dict(state)
 
 
+_UNWATCHED = pytest.mark.xfail(
+    strict=True, raises=instep.UsageError, reason="only a module's own attributes can be watched"
+)
+
+
+@_UNWATCHED
 def test_a_loop_may_set_extra_state_inside_a_container():
     def loss(model, number):
         model.settings["scale"] = 1 / number
@@ -189,6 +195,7 @@ def holding(kind, is_compiled):
 
 @_SETTABLE
 @pytest.mark.parametrize("kind", HOLDERS)
+@_UNWATCHED
 def test_it_may_do_so_through_a_kill(cluster, kind, is_compiled, options):
     _, read, write = HOLDERS[kind]
 
@@ -221,6 +228,7 @@ def test_a_step_may_use_what_another_has_put_there_before_a_restart(cluster, kin
 
 
 @_SETTABLE
+@_UNWATCHED
 def test_on_apply_may_change_another_item_of_that_container(is_compiled, options):
     def loss(model, number):
         model.held["a"][0] = 1 / number
@@ -256,6 +264,7 @@ def test_a_hand_written_layer_may_first_change_its_weights_in_an_evaluation():
         assert run(kind, is_evaluated=True) == run(kind, is_evaluated=False)
 
 
+@_UNWATCHED
 def test_a_loop_may_set_a_field_of_a_record_in_extra_state():
     class Configured(Scaled):
         def get_extra_state(self):
@@ -285,6 +294,7 @@ def test_a_record_that_every_step_extends_is_saved(cluster, is_compiled, options
     assert model.held == dict.fromkeys(range(1, 13), 0.5)
 
 
+@_UNWATCHED
 def test_modules_may_share_the_container_through_evaluations_and_steps_without_gradients():
     class Sharing(Holding):
         def set_extra_state(self, state):

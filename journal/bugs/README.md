@@ -15,7 +15,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [Accelerate's `gather` gathers nothing](accelerates-gather.md)
-- [A step's change to extra state was lost in tuples, at depth, and under a second name](extra-state-in-tuples-and-under-two-names.md)
+- [Saving a step's change to a module's extra state lost steps, and was undone](saving-a-steps-extra-state-is-undone.md)
 - [The parts of a split batch are padded otherwise than the whole](3902-split-batch-is-padded-otherwise.md)
 - [A mode that Lightning's `on_train_start` sets is refused](3905-train-mode-from-a-first-hook-is-refused.md)
 - [Some of Lightning's calls did not cover all workers](collectives-that-the-trainers-lack.md)

@@ -11,10 +11,10 @@
 | A loop that sets a module's extra state in each step, with compiled blocks or under DiLoCo | Since the fix of 1316, the guard reads the module that the loop changes. | The state keeps the job's values (python/instep/torch/_extra_states.py). The loop's are watched like any unsaved attribute, so a step that reads an earlier step's value is still refused. |
 
 - **Cost.** It was not measured. Models without extra state pay nothing.
-- **What is left.** Under DiLoCo, a hand-written layer is refused if it first changes its weights in an evaluation between the job's steps, unless that is in `job.evaluate`. It has an expected failure.
+- **What is left.** Extra state that the loop changes inside a container or a tensor is still refused, since nothing shows whether a later step reads it. Under DiLoCo, so is a hand-written layer that first changes its weights in an evaluation between the job's steps, unless that is in `job.evaluate`. Both have expected failures.
 - **Attempts that failed.** Both were undone, since they turned a refusal into a wrong model.
   - During a step, each item that an earlier step had left was replaced by a cover, an object that reported any use. No object can see `is`, and the containers are the program's, so covers stayed behind in them ([3301](3301-cover-stays-in-the-programs-table.md)). A cover also had to guess which calls only write. It took a read for a write ([3302](3302-running-mean-by-copy-is-not-saved.md)), and a write for a read ([3306](3306-element-of-extra-state-is-refused.md)).
   - Before a changed weight was refused, the bytecode of the forward pass was searched for a write to it. Names don't show what an in-place call acts on, nor who made this change ([3303](3303-change-to-a-weight-is-undone-in-silence.md)).
-- **What worked for containers and tensors.** Each step submits the loop's values, as it does buffers ([3301](3301-cover-stays-in-the-programs-table.md)).
+- **A third attempt.** Each step submitted the loop's values, as it does buffers. [That lost steps, and was undone](saving-a-steps-extra-state-is-undone.md).
 - **What was ruled out,** by reading. Hooks that compare the weights around each forward pass would be exact, but would be copied, pickled and compiled with the model.
 - **Test.** tests/test_torch_released_programs.py.

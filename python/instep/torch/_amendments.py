@@ -50,7 +50,7 @@ class Amendment:
 
     def arrays_in(self, own: dict[str, Any]) -> dict[str, Any]:
         """Its arrays together with a worker's own, which it refills wherever they fit."""
-        return own | {name: refilled(own.get(name), value) for name, value in self.arrays.items()}
+        return own | {name: _refilled(own.get(name), value) for name, value in self.arrays.items()}
 
 
 def submit(step: Step, amendment: Amendment, steps_since_load: int, what: str) -> bool:
@@ -88,7 +88,7 @@ def _of_kind(kind: str, array: Array) -> object:
     return array.tobytes() if kind == "bytes" else array[()] if kind == "scalar" else array
 
 
-def refilled(old: Any, new: Any) -> object:
+def _refilled(old: Any, new: Any) -> object:
     fits = all(getattr(old, name, None) == getattr(new, name, ()) for name in ("shape", "itemsize"))
     if fits and isinstance(old, torch.Tensor) and old.dtype == new.dtype and 0 not in old.stride():
         old.data.copy_(new)

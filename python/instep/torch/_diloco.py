@@ -259,7 +259,7 @@ class LocalJob:
         return [samples for _, samples in planned[:k]]
 
     def evaluation(self) -> contextlib.AbstractContextManager[None]:
-        return self._local.restored()
+        return self._local.buffers.restored()
 
     def evaluate(self, fn: Evaluator, items: int, *, name: str | None = None) -> Sums:
         """The model has the job's weights meanwhile, also between two local steps."""

@@ -30,10 +30,10 @@ from torch.amp.grad_scaler import GradScaler
 from .. import _native
 from .._errors import changed_state
 from ._attributes import Objects, Saved, first_difference
-from ._extra_state_edits import ExtraStateEdits
 from ._extras import Extra
+from ._leftovers import Leftovers
 from ._modules import ModuleTree
-from ._trees import leaves
+from ._trees import leaves, orders
 
 _SAMPLED_ELEMENTS = 16
 _WINDOW_ELEMENTS = 1 << 16
@@ -57,12 +57,15 @@ class Guard:
         scaler: GradScaler | None,
         state: Parts,
         local_names: Container[str],
-        edits: ExtraStateEdits,
+        leftovers: Leftovers,
         *,
         compares_weights: bool = True,
+        is_hashed: bool = True,
     ) -> None:
-        self._edits = edits
+        self._leftovers = leftovers
         self._compares_weights = compares_weights
+        self._is_hashed = is_hashed
+        """A DiLoCo worker's own model is not, so nothing else would see a sparse write to its extra state."""
         self._tree = tree
         self._optimizers = optimizers
         self._scaler = scaler
@@ -124,7 +127,6 @@ class Guard:
         if self._compares_weights:
             _complain_of_any(self._weights.differing(self._samples))
         self._check_objects()
-        self._edits.check_between_steps()
         values, tensors = self._read_parts()
         _compare(values, self._part_values)
         _complain_of_any(self._others.follow(tensors) or self._others.differing(self._part_samples))
@@ -204,8 +206,9 @@ class Guard:
         return settings
 
     def _read_extra_states(self) -> dict[str, Any]:
-        modules = [(name, it) for name, it in self._tree.with_extra_state.items() if name not in self._edits.modules]
-        return {(name or type(each).__name__) + _EXTRA_STATE: each.get_extra_state() for name, each in modules}
+        modules = self._tree.with_extra_state.items()
+        with self._leftovers.hidden():
+            return {(name or type(each).__name__) + _EXTRA_STATE: each.get_extra_state() for name, each in modules}
 
     def _read_parts(self) -> tuple[dict[str, object], dict[str, torch.Tensor]]:
         """The plain values and the tensors of all but the weights and the optimizers' `state`."""
@@ -220,12 +223,17 @@ class Guard:
             values["scaler"] = len(getattr(self._scaler, "_per_optimizer_states", ()))
             trees["scaler"] = self._scaler.state_dict()
         for part_name, tree in trees.items():
+            is_whole = not self._is_hashed and part_name.endswith(_EXTRA_STATE)
+            if is_whole:
+                values |= orders(part_name, tree)
             for name, leaf in leaves(part_name, tree):
                 if isinstance(leaf, torch.Tensor):
                     if leaf.layout == torch.strided:
                         tensors[name] = leaf
+                        if is_whole and leaf.numel() > _SAMPLED_ELEMENTS:
+                            values[name] = checksum(leaf)
                 elif isinstance(leaf, np.ndarray):
-                    values[name] = leaf.flat[:: leaf.size // _SAMPLED_ELEMENTS | 1].tobytes()
+                    values[name] = (leaf if is_whole else leaf.flat[:: leaf.size // _SAMPLED_ELEMENTS | 1]).tobytes()
                 else:
                     values[name] = repr(leaf)
         return values, tensors

@@ -46,9 +46,9 @@ class _Attribute(NamedTuple):
 
 
 class Leftovers:
-    def __init__(self, tree: ModuleTree, local: Local, settable: Iterable[torch.nn.Module]) -> None:
-        """`settable` has the modules whose extra state the loop may change."""
+    def __init__(self, tree: ModuleTree, local: Local, *, has_local_steps: bool) -> None:
         self._tree = tree
+        settable = [it for it in tree.with_extra_state.values() if has_local_steps or original_of(it) is not it]
         self._extra_states = ExtraStates(list(map(original_of, settable)), _PLAIN)
         self._local = local
         self._paths: list[str] = []

@@ -21,11 +21,12 @@ from ._loop import Loop
 from ._master_weights import MasterWeights
 from ._outer_copy import OuterCopy
 from ._plain import plain_model
+from ._references import keeping_references, state_for_another
 from ._results import are_finite, check_gradients_are_not_held
 from ._stepping import Stepping, can_back_off
 from ._trained import Trained
 from ._training import Training
-from ._trees import by_name, leaves
+from ._trees import by_name
 from ._wire import LOCAL_STEPS
 
 
@@ -39,8 +40,7 @@ class LocalTraining(Trained):
     def __init__(self, model: torch.nn.Module, stepping: Stepping, *, local: Sequence[object], **checks: Any) -> None:
         declared = Local(local)
         super().__init__(plain_model(model), stepping, declared, has_local_steps=True)
-        modules = [*self.model.modules(), *model.modules()]
-        self.own_objects = [self, self.edits, *modules, *model.parameters(), *model.buffers()]
+        self.own_objects = [self, *self.model.modules(), *model.modules(), *model.parameters(), *model.buffers()]
         """All the names under which `on_apply` may know the model."""
         if any(each.grad is not None for each in self.parameters.values()):
             held = Objects(by_name("optimizer", self.optimizers), self.model, [*self.parameters.values()], declared)
@@ -51,7 +51,14 @@ class LocalTraining(Trained):
         self._masters = MasterWeights(self.model, self._layers)
         # Whatever changes a weight between two of the job's steps is a part of the movement, as `max_norm` is.
         self.guard = Guard(
-            self._tree, self._innermost, self.scaler, self.schedule, declared.names, self.edits, compares_weights=False
+            self._tree,
+            self._innermost,
+            self.scaler,
+            self.schedule,
+            declared.names,
+            self.leftovers,
+            compares_weights=False,
+            is_hashed=False,
         )
         self._averages: Averages | None = None
         self.is_outdated = False
@@ -61,8 +68,6 @@ class LocalTraining(Trained):
         self._has_job_trained = False
         self._resets = 0
         self._trained: set[torch.Tensor] = set()
-        self._edited: set[str] = set()
-        """The modules whose extra state the local steps have changed since the model was the job's."""
         self._skips: list[bool] = []
         """For each local step with gradients since `begin_anew`, whether it was skipped with no loss scale to blame."""
         self._wrap(stepping)
@@ -117,14 +122,8 @@ class LocalTraining(Trained):
         return self._averages.applying() if self._averages else contextlib.nullcontext()
 
     def _load(self, state: dict[str, Any]) -> None:
-        with self.leftovers.hidden(), self.edits.loading(self._edited, state):
+        with self.leftovers.hidden(), keeping_references(self.model):
             self.model.load_state_dict(state)
-
-    def _load_the_jobs(self) -> None:
-        self._edited.update(self.edits.unapplied())
-        # The two models share whatever `set_extra_state` does not copy.
-        self.edits.of_the_job.reset()
-        self._load(self.edits.unshared(self.outer.model.state_dict()))
 
     def begin_anew(self) -> None:
         """Forgets the local steps since the job's last step."""
@@ -138,8 +137,7 @@ class LocalTraining(Trained):
         """Gives the model the job's weights and buffers."""
         self._masters.find()
         self.buffers.reset()
-        self._load_the_jobs()
-        self._edited.clear()
+        self._load(state_for_another(self.outer.model))
         self.is_outdated = self.has_jobs_weights = True
         self._resets += 1
         self._mask_weights()
@@ -149,7 +147,6 @@ class LocalTraining(Trained):
     def _accept_changes(self) -> None:
         self.buffers.adopt()
         self.buffers.reset()
-        self.edits.remember()
         self.guard.remember()
 
     def apply(self, update: Update, on_apply: Callable[[Update], object] | None) -> None:
@@ -167,7 +164,7 @@ class LocalTraining(Trained):
         try:
             with self._applying(), self.leftovers.hidden():
                 on_apply(update)
-                self.outer.model.load_state_dict(self.edits.unshared(self.model.state_dict()))
+                self.outer.model.load_state_dict(state_for_another(self.model))
         finally:
             self.is_in_on_apply = False
         self.has_jobs_weights = True
@@ -181,17 +178,13 @@ class LocalTraining(Trained):
     @contextlib.contextmanager
     def as_the_job(self) -> Iterator[None]:
         with self.leftovers.hidden():
-            own, resets = self.model.state_dict(), self._resets
-            # Extra state may hold a result of the graph, which `deepcopy` refuses.
-            results = (it for _, it in leaves("", own) if isinstance(it, torch.Tensor) and not it.is_leaf)
-            own = copy.deepcopy(own, {id(it): it.detach().clone() for it in results})
+            own, resets = copy.deepcopy(self.model.state_dict()), self._resets
         self.guard.lend()
         self.guard.suspend()
         self._masters.find()
-        self._load_the_jobs()
+        self._load(state_for_another(self.outer.model))
         try:
-            with self.edits.restored():
-                yield
+            yield
         finally:
             if self._resets == resets:
                 self._load(own)
@@ -204,7 +197,6 @@ class LocalTraining(Trained):
         self.schedule.go_to(scheduled)
         self.has_jobs_weights, self._has_job_trained = False, outer._training.has_trained()
         self.buffers.reset()
-        self.edits.begin_step()
         self.leftovers.begin_step(number)
         self._gradients.begin(outer._step, samples, may_send_early=False)
         self.guard.remember()
@@ -215,9 +207,6 @@ class LocalTraining(Trained):
         self.guard.check()
         self.outer.note_constrained(self.guard.changed_weights())
         self.buffers.check_step()
-        edited = self.edits.end_step()
-        self.edits.check_can_be_set(edited)
-        self._edited.update(edited)
         with leaving_if_wrong(outer._job):
             self._gradients.check(outer._step, samples, weight)
         for rows in self._gradients.pass_rows():
@@ -230,8 +219,6 @@ class LocalTraining(Trained):
                 with self._applying():
                     self._optimize(used)
             self._accept_changes()
-        else:
-            self.edits.remember()
         self.loop.discard_step()
 
     def _optimize(self, used: Sequence[torch.Tensor]) -> None:
@@ -257,5 +244,4 @@ class LocalTraining(Trained):
     def hand_over(self, outer: Step) -> None:
         # Such a worker has next to no movement. NaN has the job count, name and remove it as in a plain loop.
         has_failed = bool(self._skips) and 4 * sum(self._skips) >= 3 * len(self._skips)
-        self.edits.hand_over(self._edited)
         self.outer.hand_over(outer, self._trained, has_failed=has_failed)

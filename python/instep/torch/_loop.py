@@ -36,14 +36,12 @@ class Loop:
         # A loop that was left in the middle of a step has left that step's changes behind.
         if not is_in_a_step:
             self._trained.buffers.check_between_steps()
-        self._trained.edits.begin_loop()
         self._trained.leftovers.begin_loop()
 
     def handle_break(self) -> None:
         # An iterator that the program has kept may be closed only as the interpreter shuts down, when reading a tensor
         # makes PyTorch abort the process.
         if self.is_open and not sys.is_finalizing():
-            self._trained.edits.end_step()
             self._trained.leftovers.end_loop()
             self._trained.guard.lend()
 
@@ -76,5 +74,3 @@ class Loop:
     def discard_step(self) -> None:
         self._gradients.discard()
         self._trained.buffers.reset()
-        self._trained.edits.end_step()
-        self._trained.edits.reset()

@@ -30,6 +30,7 @@ from ._buffers import Buffers
 from ._devices import Devices
 from ._extras import Extra, check_same_tensors
 from ._format_4 import Format4
+from ._references import keeping_references
 from ._settings import Settings
 from ._trees import leaves, with_copied_containers
 from ._wire import AMENDMENT, DEVICES
@@ -131,7 +132,8 @@ class State:
             self._load_parts(state)
         # The state holds shadows of the buffers, which must stay apart from them.
         adopt_layouts(self._model, state[_MODEL], with_buffers=False)
-        self._model.load_state_dict(state[_MODEL])
+        with keeping_references(self._model):
+            self._model.load_state_dict(state[_MODEL])
         self._buffers.adopt()
 
     def _load_parts(self, state: dict[str, Any]) -> None:

@@ -1,6 +1,5 @@
 """A model with its optimizers, as the job trains it in `apply`, and as a worker does in its local steps."""
 
-import contextlib
 from collections.abc import Iterator
 from typing import Any
 
@@ -11,12 +10,10 @@ from torch.nn.utils.prune import BasePruningMethod
 from .._errors import UsageError
 from .._local import Local
 from ._buffers import Buffers
-from ._extra_state_edits import ExtraStateEdits
 from ._guard import Guard
 from ._leftovers import Leftovers
 from ._modules import ModuleTree
 from ._optimizers import check_can_step, inner_optimizers, layers_of, optimized, parameters_of
-from ._plain import original_of
 from ._stepping import Stepping, unscale_and_clip
 from ._trees import by_name
 from ._usage import Usage
@@ -60,17 +57,7 @@ class Trained:
         self._pruned = [module for module in model.modules() if _pruning_hooks(module)]
         self.buffers = Buffers(self._tree)
         self.usage = Usage(len(self.parameters))
-        modules = self._tree.with_extra_state
-        settable = {path: it for path, it in modules.items() if has_local_steps or original_of(it) is not it}
-        self.leftovers = Leftovers(self._tree, local, settable.values())
-        own = next((it for it in local.items if isinstance(it, ExtraStateEdits)), None)
-        self.edits = ExtraStateEdits(settable if own is None else modules, self.leftovers, own)
-
-    @contextlib.contextmanager
-    def restored(self) -> Iterator[None]:
-        """Puts back what a step may change, as it was when the block began."""
-        with self.edits.restored(), self.buffers.restored():
-            yield
+        self.leftovers = Leftovers(self._tree, local, has_local_steps=has_local_steps)
 
     def _wrap(self, stepping: Stepping) -> None:
         """This changes the optimizers until `close`, so it comes after all that may refuse the program."""

@@ -1,6 +1,7 @@
 """Nested dicts, lists and tuples, as `state_dict` returns them."""
 
 import copy
+from collections import OrderedDict
 from collections.abc import Iterator, Sequence
 from typing import TypeVar
 
@@ -16,6 +17,15 @@ def leaves(name: str, tree: object) -> Iterator[tuple[str, object]]:
             yield from leaves(f"{name}/{key}", value)
     else:
         yield name, tree
+
+
+def orders(name: str, tree: object) -> dict[str, str]:
+    """The keys of each `OrderedDict`, the only kind of dict whose order is a part of a state."""
+    found = {name: repr(list(tree))} if isinstance(tree, OrderedDict) else {}
+    if isinstance(tree, dict | list | tuple):
+        for key, value in tree.items() if isinstance(tree, dict) else enumerate(tree):
+            found |= orders(f"{name}/{key}", value)
+    return found
 
 
 def with_copied_containers(tree: T) -> T:

@@ -26,8 +26,6 @@ HOLDS_SCHEDULE = "torch/holds_schedule"
 """Only in a step that leaves schedulers as they are if it is skipped: one flag for all of them, or one for each."""
 DEVICES = "torch/devices"
 """Only if the model is on an accelerator: the step records where the tensors lie. Steps of 0.2.0 lack it."""
-EDITS = "torch/extra_state"
-"""Only in a step that changes the extra state of a module. See `_extra_state_edits.py`."""
 AMENDMENT = "torch/amendment"
 """Only in a step that changes what the job saves. See `_amendments.py`."""
 
