@@ -214,7 +214,7 @@ def test_it_may_do_so_through_a_kill(cluster, kind, is_compiled, options):
 @_SETTABLE
 @pytest.mark.parametrize("kind", HOLDERS)
 @pytest.mark.parametrize("step", [2, 4])
-def test_a_step_may_use_what_another_has_put_there_before_a_restart(cluster, kind, step, is_compiled, options):
+def test_but_no_step_may_use_what_another_has_put_there(kind, step, is_compiled, options):
     _, read, write = HOLDERS[kind]
 
     def loss(model, number):
@@ -222,9 +222,8 @@ def test_a_step_may_use_what_another_has_put_there_before_a_restart(cluster, kin
             write(model.held, 0.5)
         return square(model, number) * read(model.held)
 
-    run_here(cluster, lambda: train(holding(kind, is_compiled), loss, options, until=4))
-    result = run_here(cluster, lambda: train(holding(kind, is_compiled), loss, options))
-    assert result == train_plainly(holding(kind, False), loss)
+    with pytest.raises(instep.UsageError, match=r"the extra state Holding.* was changed outside"):
+        train(holding(kind, is_compiled), loss, options)
 
 
 @_SETTABLE
@@ -283,15 +282,13 @@ def test_a_loop_may_set_a_field_of_a_record_in_extra_state():
 
 
 @_SETTABLE
-def test_a_record_that_every_step_extends_is_saved(cluster, is_compiled, options):
+def test_a_record_that_would_not_be_saved_is_refused(is_compiled, options):
     def loss(model, number):
         model.held[number] = 0.5
         return square(model, number)
 
-    run_here(cluster, lambda: train(holding("new key", is_compiled), loss, options, until=4))
-    model = holding("new key", is_compiled)
-    run_here(cluster, lambda: train(model, loss, options))
-    assert model.held == dict.fromkeys(range(1, 13), 0.5)
+    with pytest.raises(instep.UsageError, match=r"the extra state Holding\.1 was changed outside"):
+        train(holding("new key", is_compiled), loss, options)
 
 
 @_UNWATCHED
