@@ -1,4 +1,4 @@
-"""The program has its own names for objects in a module's extra state."""
+"""A load of a module's extra state must not disturb the objects and numbers that the program uses."""
 
 from collections import OrderedDict
 
@@ -7,7 +7,7 @@ import torch
 
 import instep.torch
 from in_process import run_here
-from test_torch_released_programs import LOCAL, Copying, Holding, square, train, train_plainly
+from test_torch_released_programs import LOCAL, Copying, Holding, Scaled, square, train, train_plainly
 
 _ORPHANED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the load has given the model a copy")
 
@@ -65,3 +65,21 @@ def test_a_new_order_is_refused(is_compiled, options):
     model.held = OrderedDict(a=1.0, b=0.5, c=0.25)
     with pytest.raises(instep.UsageError, match="was changed outside"):
         train(model, loss, options)
+
+
+@pytest.mark.parametrize("is_compiled", [True, False])
+def test_an_evaluation_in_a_step_leaves_a_layer_the_number_that_the_step_has_set(is_compiled):
+    class Sloped(Scaled):
+        def set_extra_state(self, state):
+            self.scale = self.activation.negative_slope = state["scale"]
+
+    model, slopes = Sloped(is_compiled), []
+    model.activation = torch.nn.LeakyReLU(1.0)
+    with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.1), batch=1, **LOCAL) as job:
+        for step in job.steps(8):
+            model.set_extra_state({"scale": 1 / step.number})
+            job.evaluate(lambda share: {"items": len(share)}, 1)
+            slopes.append(model.activation.negative_slope)
+            square(model, step.number).backward()
+            step.advance()
+    assert slopes == [1 / number for number in range(1, 9)]

@@ -57,6 +57,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md)
 
 ## Fixed
+- [4133: An evaluation undid what a step had set in a layer](4133-evaluation-undoes-a-steps-setting.md)
 - [A prepared scheduler moved in a skipped step, beside one that should](prepared-scheduler-beside-another.md)
 - [A notice before the first load was taken for a wrong program](3901-notice-before-the-state-is-loaded.md)
 - [4009: Hosts took kept steps away during a move to a store](4009-kept-steps-leave-during-a-move.md)

@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 
 from .._errors import UsageError
@@ -20,7 +21,7 @@ from ._local_schedule import LocalSchedule
 from ._loop import Loop
 from ._master_weights import MasterWeights
 from ._outer_copy import OuterCopy
-from ._plain import plain_model
+from ._plain import original_of, plain_model
 from ._references import keeping_references, state_for_another
 from ._results import are_finite, check_gradients_are_not_held
 from ._stepping import Stepping, can_back_off
@@ -182,12 +183,18 @@ class LocalTraining(Trained):
         self.guard.lend()
         self.guard.suspend()
         self._masters.find()
+        # `own` has the job's numbers, and `set_extra_state` may pass them to layers for which the loop has set others.
+        modules = map(original_of, self.model.modules()) if self._tree.with_extra_state else ()
+        numbers = [(vars(each), *item) for each in modules for item in vars(each).items() if np.isscalar(item[1])]
         self._load(state_for_another(self.outer.model))
+        overwritten = [(table, name, it) for table, name, it in numbers if table.get(name) is not it]
         try:
             yield
         finally:
             if self._resets == resets:
                 self._load(own)
+                for table, name, value in overwritten:
+                    table[name] = value
             self._masters.follow()
             self.guard.is_suspended = False
 
