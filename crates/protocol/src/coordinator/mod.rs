@@ -85,6 +85,8 @@ pub struct Coordinator {
     /// The position that is being read from.
     reading: Option<u64>,
     last_read: Time,
+    /// When this leader last sent a pulse that every standby counts.
+    last_pulse: Time,
     last_ping: Time,
     /// What this process knew before the ledger was rolled back.
     remembered: Option<JobState>,
@@ -119,6 +121,7 @@ impl Coordinator {
             appending: None,
             reading: Some(0),
             last_read: Time::ZERO,
+            last_pulse: Time::ZERO,
             last_ping: Time::ZERO,
             remembered: None,
             trusted: None,

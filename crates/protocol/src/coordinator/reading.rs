@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Uptime;
 use super::election::leader_change::Office;
+use super::election::standby::STOPPED_PULSE_GAP;
 use super::{Action, Context, Coordinator, Page, READ_EVERY, Role, Watch};
 use crate::Time;
 use crate::job_state::{Body, Item};
@@ -72,20 +73,27 @@ impl Coordinator {
             self.step_down("the ledger has another leader, or has gone back".into());
             return;
         }
+        self.renew_office();
+    }
+
+    fn renew_office(&mut self) {
         let office = match &self.role {
-            Role::Leading(leader) if leader.detector.is_cut_off(&self.cx) => Office::CutOff,
-            Role::Leading(leader) => Office::Leading { last_agreed: leader.timing.last_agreed },
+            Role::Leading(leader) if leader.detector.is_cut_off(&self.cx) => Some(Office::CutOff),
+            Role::Leading(leader) => Some(Office::Leading { last_agreed: leader.timing.last_agreed }),
             Role::Recovering(recovery) if recovery.holdup.awaited == Awaited::OtherLeader => {
-                Office::AwaitingOtherLeader
+                Some(Office::AwaitingOtherLeader)
             }
             Role::Recovering(recovery) if !recovery.is_misconfigured => {
-                Office::Recovering { is_hindered: recovery.is_hindered() }
+                Some(Office::Recovering { is_hindered: recovery.is_hindered() })
             }
-            _ => return,
+            _ => None,
         };
-        if !self.handover.poll_turn_over(&self.cx, office) {
+        let has_turn = office.is_some_and(|office| !self.handover.poll_turn_over(&self.cx, office));
+        let guards_stop = self.cx.job.stopped && (self.cx.job.keeps_stop || !self.cx.job.recovering);
+        if has_turn || (guards_stop && self.cx.since(self.last_pulse) >= STOPPED_PULSE_GAP) {
+            self.last_pulse = self.cx.now;
             self.cx.out.push_back(Action::Pulse { lacks_hosts: false });
-        } else if office.lacks_only_hosts(&self.cx) {
+        } else if office.is_some_and(|office| office.lacks_only_hosts(&self.cx)) {
             self.cx.out.push_back(Action::Pulse { lacks_hosts: true });
         }
     }

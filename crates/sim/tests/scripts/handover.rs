@@ -58,6 +58,31 @@ fn a_standby_that_starts_just_before_the_leader_dies_does_not_lift_a_stop() {
     });
 }
 
+/// See journal/bugs/4106-standby-beside-a-waiting-leader-lifts-a-stop.md.
+#[test]
+fn a_coordinator_that_starts_beside_a_waiting_leader_does_not_lift_a_stop() {
+    for (store, delay) in [false, true].into_iter().flat_map(|store| [10, 13, 16].map(|delay| (store, delay))) {
+        Setup { coordinators: 2, store, timings: 2, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            job.command(Command::Stop);
+            job.run_until("the hosts have left", |job| (0..3).all(|host| !job.is_running(host)));
+            for host in 0..3 {
+                job.run_until("the host runs again", |job| job.is_running(host));
+                job.kill_host(host);
+            }
+            job.run_for(secs(1));
+            job.hold(|request| matches!(request, Request::Store { .. }));
+            let leader = job.leader().unwrap();
+            job.kill_coordinator(leader);
+            job.run_for(secs(delay));
+            job.start_coordinator(leader);
+            job.expect_throughout(secs(90), "the job stays stopped", |job| {
+                job.ledger().stopped && job.ledger().keeps_stop
+            });
+        });
+    }
+}
+
 #[test]
 fn a_leader_that_hears_too_few_hosts_hands_over() {
     Setup { coordinators: 2, hosts: 4, min_workers: 3, store: true, ..Setup::default() }.play(|job| {

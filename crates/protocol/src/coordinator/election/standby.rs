@@ -21,6 +21,9 @@ const MOST_PULSE_DELAY: Duration = ms(1_000);
 /// A standby that would lift an operator's stop waits for longer than any other can.
 const BEFORE_LIFTING_A_STOP: Duration =
     LAST_RESORT.saturating_mul(2).saturating_add(MOST_PULSE_DELAY.saturating_mul(PULSE_MARGIN));
+/// A stopped job's leader that would give way still moves the ledger this often. That leaves every standby that knows of
+/// the stop the time to take over, and none that would lift it.
+pub const STOPPED_PULSE_GAP: Duration = BEFORE_LIFTING_A_STOP.saturating_sub(ms(1_500));
 /// A pulse and an append may still be on their way when their leader dies.
 const MOVES_OF_A_DEAD_LEADER: u32 = 2;
 
