@@ -6,6 +6,8 @@
 
 **Cause.** The check of the kept steps leaves the newest snapshot to the store's own check, and the list is filtered only by the first.
 
-**It is open.** No fix was tried.
+**Fix.** The list and its warning also ask the store's own check about that snapshot (`all_damaged_kept_steps`).
 
-**Test.** Scenario 4012 in tests/attacks is expected to fail.
+**Cost.** None.
+
+**Test.** Scenario 4012 in tests/attacks, and `the_last_step_is_listed_only_while_the_store_has_it` in the simulator.

@@ -190,11 +190,12 @@ impl Host {
         if commit.store.is_some() {
             let job = &self.cx.job;
             let has_ended = job.has_ended() || job.is_over() || self.finished_by == Some(job.last_agreed);
-            // Only a leader knows whether the store has got the kept steps from before a move.
+            // Only a leader knows whether the store has got the state and the kept steps from before a move.
             let inherited = commit.kept.iter().filter(|kept| kept.owner.generation != commit.id.generation);
             let mut holders = inherited.flat_map(|kept| kept.replicas.iter().flatten());
             let has_inherited = holders.any(|host| host.disk == self.cx.id().disk);
-            let is_unchecked = has_inherited || (has_ended && commit.snapshot.is_some());
+            let is_state_unchecked = commit.snapshot.is_some() && (has_ended || commit.has_inherited_pieces());
+            let is_unchecked = has_inherited || is_state_unchecked;
             return self.unsaved_end().or(is_unchecked.then_some(KeepReason::StoreUnchecked));
         }
         let has_a_piece =

@@ -317,3 +317,23 @@ fn a_job_that_leaves_its_store_takes_a_slice_that_only_the_disks_have() {
         assert!((0..3).all(|host| is_on_disk(job, host, &kept)) && lists(job, &kept));
     });
 }
+
+/// See journal/bugs/4012-lost-last-step-is-listed-as-kept.md.
+#[test]
+fn the_last_step_is_listed_only_while_the_store_has_it() {
+    Setup { last_step: Some(10), ..setup(true) }.play(|job| {
+        job.run_until("the hosts have left", |job| (0..3).all(|host| !job.is_running(host)));
+        for host in 0..3 {
+            job.run_until("the host runs again", |job| job.is_running(host));
+            job.kill_host(host);
+        }
+        let last = job.ledger().commit.snapshot.clone().unwrap();
+        assert!(lists(job, &last));
+        job.damage_store(|store| store.objects.retain(|object, _| object.id != last.id));
+        job.run_until("it is no longer listed", |job| !lists(job, &last));
+        assert!(job.status().warnings.iter().any(|warning| warning.contains("the kept step 10")));
+        job.start_all();
+        job.run_until("it is listed again", |job| lists(job, &last));
+        assert!(is_in_store(job, job.ledger().commit.kept.of_step(last.step).unwrap()));
+    });
+}

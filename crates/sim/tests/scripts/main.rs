@@ -7,6 +7,7 @@ mod decisions;
 mod delegates;
 mod early_leavers;
 mod early_release;
+mod end_during_a_move;
 mod evaluation;
 mod excuses;
 mod failed_copies;

@@ -468,6 +468,11 @@ impl Durability {
         if departing.is_empty() {
             return verdicts;
         }
+        if self.store_change.as_ref().is_some_and(PendingChange::is_closing_for_no_store) {
+            // The next term knows which disks the job needs.
+            let hold = Verdict::Hold { why: KeepReason::LastCopy, is_moving: false };
+            return departing.into_iter().map(|host| (host, hold)).collect();
+        }
         let of_kept_steps = self.judge_for_kept_steps(cx);
         for host in departing {
             if let Some(verdict) = of_kept_steps.get(&host.disk)
@@ -518,9 +523,18 @@ impl Durability {
         self.scrub.kept.does_store_drop_puts()
     }
 
-    /// The kept steps of which some part can't be had.
+    /// The kept steps of which some part can't be had, apart from the job's own snapshot.
     pub fn damaged_kept_steps(&self, cx: &Context) -> Vec<Step> {
         [self.scrub.kept.damaged_steps(cx), self.kept_copies.steps_out_of_reach(cx)].concat()
+    }
+
+    /// The same, and the step of that snapshot if it is kept and the store lacks part of it.
+    pub fn all_damaged_kept_steps(&self, cx: &Context) -> Vec<Step> {
+        let newest = cx.committed.snapshot_id().and_then(|id| cx.committed.kept.with_id(id));
+        let is_faulty = |object| cx.store_health.fault_of(object).is_some();
+        let mut steps = self.damaged_kept_steps(cx);
+        steps.extend(newest.filter(|kept| kept.locations().any(|slice| is_faulty(slice.object))).map(|kept| kept.step));
+        steps
     }
 
     /// Whether a snapshot of the newest step would wait for a host that can't copy it, although the disks that are here

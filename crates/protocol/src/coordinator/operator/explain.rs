@@ -97,7 +97,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
 
 fn kept_steps(cx: &Context, leader: Option<&LeaderView>) -> Vec<Step> {
     let record = if leader.is_some() && cx.committed.snapshot.is_some() { &cx.committed } else { &cx.job.commit };
-    let damaged = leader.map(|leader| leader.durability.damaged_kept_steps(cx)).unwrap_or_default();
+    let damaged = leader.map(|leader| leader.durability.all_damaged_kept_steps(cx)).unwrap_or_default();
     // Only a leader knows whether such damage has been repaired since.
     let sound = record.kept.iter().filter(|kept| leader.is_some() || remembered_faults(cx, kept).is_empty());
     sound.map(|kept| kept.step).filter(|step| !damaged.contains(step)).collect()

@@ -7,7 +7,7 @@ use crate::coordinator::shared::names::some_of;
 pub fn warnings(cx: &Context, leader: &LeaderView) -> Vec<String> {
     let mut warnings = leader.retry_policy.failing_samples.warnings(&cx.job);
     warnings.extend(loopback_among_machines(cx));
-    let damaged = Vec::from_iter(leader.durability.damaged_kept_steps(cx).iter().map(ToString::to_string));
+    let damaged = Vec::from_iter(leader.durability.all_damaged_kept_steps(cx).iter().map(ToString::to_string));
     if let Some(steps) = some_of(damaged.iter().map(String::as_str)) {
         let place = if cx.job.commit.store.is_some() { "the store lacks" } else { "the hosts that are here lack" };
         warnings.push(format!("{place} part of the kept step {steps}, which only a host with a copy can bring back"));

@@ -8,7 +8,7 @@
 //! | --- | --- | --- |
 //! | a store | a store | the leader has copied every object that the newest record needs, and has then found no other job in the new store |
 //! | a store that lacks objects, and is not soon mended | a store | the same for those that it has, and the next row's condition too |
-//! | a store | none | the hosts have copied those objects to their disks, with as many copies as a job without a store needs |
+//! | a store | none | the hosts have copied those objects to their disks, with as many copies as a job without a store needs, on hosts that have not said goodbye |
 //! | none | a store | nothing more: the disks keep what they have |
 //!
 //! In the last three rows the new term commits no step until the members have saved a snapshot in the new place. That is
@@ -23,6 +23,7 @@ use crate::Step;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, StoreChange, store_name};
 use crate::coordinator::durability::replication::handover;
+use crate::coordinator::shared::members;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::{Context, StoreRequest};
 use crate::loss::Forecast;
@@ -111,6 +112,11 @@ impl PendingChange {
         self.pauses_steps() || matches!(self.stage, Stage::Gathering(_))
     }
 
+    /// Whether the job may have left its store for none already, so that no host may count on that store.
+    pub fn is_closing_for_no_store(&self) -> bool {
+        self.url.is_none() && matches!(self.stage, Stage::Closing)
+    }
+
     /// What it is waiting for.
     pub fn describe(&self, cx: &Context) -> String {
         match &self.stage {
@@ -122,7 +128,7 @@ impl PendingChange {
             }
             Stage::CopyingToStore { through_disks: Some(copier), .. } => copier.describe(cx),
             Stage::CopyingToStore { copier, .. } => copier.describe(cx),
-            Stage::CopyingToDisks(copier) if copier.is_complete(cx) => {
+            Stage::CopyingToDisks(copier) if copier.is_complete_on_staying_hosts(cx) => {
                 "the last steps, to be saved on the disks".into()
             }
             Stage::CopyingToDisks(copier) => copier.describe(cx),
@@ -189,6 +195,9 @@ impl PendingChange {
                 }
             },
             Stage::CopyingKeptToStore(copier) => self.stage = Stage::copying_to_store(cx, std::mem::take(copier)),
+            Stage::CopyingKeptToDisks { .. } | Stage::CopyingToDisks(_) if has_ended_without_workers(cx) => {
+                self.stage = Stage::Gathering(Gathering::default());
+            }
             Stage::CopyingKeptToDisks { up_to } if oldest_uncopied.is_some_and(|step| step <= *up_to) => {}
             Stage::CopyingKeptToDisks { .. } => self.stage = Stage::CopyingToDisks(DiskCopier::default()),
             Stage::CopyingToStore { copier, retest, through_disks } => {
@@ -225,7 +234,7 @@ impl PendingChange {
                 is_copied(cx, copier, through_disks)
                     && retest.as_ref().is_some_and(|scan| judge(cx, scan) == Some(Ok(())))
             }
-            Stage::CopyingToDisks(copier) => copier.is_complete(cx),
+            Stage::CopyingToDisks(copier) => copier.is_complete_on_staying_hosts(cx),
             Stage::NothingToCopy => true,
         };
         // The next term saves the steps that are left. It would commit one that members wait for without looking at the
@@ -278,6 +287,12 @@ pub fn how_to_give_up(cx: &Context, has_flag: bool, bound: Option<&Forecast>, st
     } else {
         (!has_flag).then_some("add --accept-data-loss")
     }
+}
+
+/// Whether the job's end has overtaken a move to no store, and has left no worker to save a snapshot on the disks.
+fn has_ended_without_workers(cx: &Context) -> bool {
+    let has_workers = !cx.job.membership.is_empty() || members::awaits_last_snapshot(cx);
+    handover::has_ended(cx) && cx.job.commit.snapshot.is_some() && !has_workers
 }
 
 fn is_copied(cx: &Context, copier: &ObjectCopier, through_disks: &Option<Box<DiskCopier>>) -> bool {

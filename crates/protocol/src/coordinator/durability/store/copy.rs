@@ -157,8 +157,20 @@ impl DiskCopier {
         self.objects == needed_by_object(cx) && self.copies.is_complete(cx)
     }
 
+    /// A host that has said goodbye may have been told already that its disk is not needed.
+    pub fn is_complete_on_staying_hosts(&self, cx: &Context) -> bool {
+        self.is_complete(cx) && self.count_lacking(cx) == 0
+    }
+
+    /// How many objects have too few copies on hosts that have not said goodbye.
+    fn count_lacking(&self, cx: &Context) -> usize {
+        let stays = |host: &HostId| cx.fleet.get(*host).is_some_and(|peer| peer.goodbye.is_none());
+        let staying = self.copies.replicas(cx).map(|(_, hosts)| Replicas::from_iter(hosts.into_iter().filter(stays)));
+        staying.filter(|hosts| !copies::has_enough(cx, hosts)).count()
+    }
+
     pub fn describe(&self, cx: &Context) -> String {
-        let lacking = self.copies.replicas(cx).filter(|(_, hosts)| !copies::has_enough(cx, hosts)).count();
+        let lacking = self.count_lacking(cx);
         let way_back = if cx.store_access_trouble().is_some() {
             ". The hosts can't use that store. If they can't read it either, interrupt this command, and first run \
              `instep store` with the URL of a store that they can use, such as the job's previous one"
