@@ -264,3 +264,46 @@ def reduce_three_ranks_batches():
 @pytest.mark.xfail(reason="a worker computes them in turn", raises=failing_with("a batch is missing"), strict=True)
 def test_reduce_after_a_backward_pass_covers_workers_with_more_batches(cluster):
     assert min(it.batches for it in run_on_two(cluster, reduce_three_ranks_batches)) == 3, "a batch is missing"
+
+
+def divide_by_world_size(is_read_first=False):
+    def mean(module):
+        trainer = module.trainer
+        if is_read_first:
+            return total(module, (trainer.global_rank + 1) / trainer.world_size)
+        return total(module, trainer.global_rank + 1) / trainer.world_size
+
+    class Module(Line):
+        def training_step(self, batch):
+            sizes.add(self.trainer.world_size)
+            return super().training_step(batch)
+
+        def validation_step(self, batch):
+            sizes.add(self.trainer.world_size)
+
+        def on_train_batch_end(self, *_):
+            sizes.add(self.trainer.world_size)
+            means.add(mean(self))
+
+        def on_train_epoch_end(self):
+            means.add(mean(self))
+
+        on_train_end = on_train_epoch_end
+
+    means, sizes = set(), set()
+    trainer = fit(module := Module(), max_epochs=1)
+    means.add(mean(module))
+    trainer.validate(module, DataLoader(ROWS, 32), verbose=False)
+    sizes.add(trainer.world_size)
+    log("end", means=sorted(means), sizes=sorted(sizes), tested=total(module, 5) / trainer.world_size)
+
+
+def test_world_size_counts_the_values_of_the_hooks_last_sum(cluster):
+    ends = run_on_two(cluster, divide_by_world_size)
+    assert [(it.means, it.sizes, it.tested) for it in ends] == [([1.5], [1], 5)] * 2
+
+
+@pytest.mark.xfail(reason="the sum's members are not yet known", raises=failing_with("it is no mean"), strict=True)
+def test_world_size_may_be_read_before_the_sum(cluster):
+    first, _ = run_on_two(cluster, divide_by_world_size, is_read_first=True)
+    assert first.means == [1.5], "it is no mean"

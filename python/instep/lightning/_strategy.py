@@ -7,7 +7,7 @@ import os
 import sys
 import traceback
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
@@ -50,6 +50,14 @@ def _is_making_loader() -> bool:
     return any(frame.f_code.co_name in _LOADER_HOOKS for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
+class _Sum(NamedTuple):
+    """A call of `reduce` that has added up several workers' values."""
+
+    hook: str | None
+    step: int
+    workers: int
+
+
 class InstepStrategy(SingleDeviceStrategy):
     """For `lightning.Trainer(strategy=...)`.
 
@@ -84,6 +92,7 @@ class InstepStrategy(SingleDeviceStrategy):
         self._data_setup: contextlib.ExitStack | None = None
         """It lasts while Lightning sets up the training data."""
         self._data_lock: int | None = None
+        self._last_sum: _Sum | None = None
 
     @property
     def root_device(self) -> torch.device:
@@ -105,12 +114,25 @@ class InstepStrategy(SingleDeviceStrategy):
         return self._rank == 0
 
     @property
+    def world_size(self) -> int:
+        """A hook divides a sum by this, so after one it counts the values. Nothing else may depend on the workers."""
+        last, module = self._last_sum, self.lightning_module
+        if last is None or last.hook != module._current_fx_name or last.step != module.global_step:
+            return 1
+        return 1 if _is_making_loader() else last.workers
+
+    @world_size.setter
+    def world_size(self, _: int) -> None:
+        """Lightning's constructor sets it to 1."""
+
+    @property
     def is_distributed(self) -> bool:
         """Unless this holds, `self.log` forgets its `sync_dist`. Elsewhere it would give loaders another sampler."""
         return self._run is not None and self.lightning_module._current_fx_name in BATCH_HOOKS | EPOCH_HOOKS
 
     def setup_environment(self) -> None:
         super().setup_environment()
+        self._last_sum = None
         trainer = self.lightning_module.trainer
         self.without_dirpath += [it for it in trainer.callbacks if isinstance(it, ModelCheckpoint) and not it.dirpath]
         # No logger may make its folder before the job has said which worker logs.
@@ -177,6 +199,8 @@ class InstepStrategy(SingleDeviceStrategy):
         trainer = self.lightning_module.trainer
         meeting = None if trainer.evaluating or trainer.predicting else self._after_fit()
         members = self._members() if trainer.training else None
+        if operation == "sum":
+            self._last_sum = None
         if (meeting or members) and operation not in REDUCTIONS:
             raise unsupported(f"reduce_op={reduce_op}", f"use one of {', '.join(REDUCTIONS)}")
         if meeting:
@@ -185,6 +209,8 @@ class InstepStrategy(SingleDeviceStrategy):
             rows = rows_in_job(functools.partial(members.gather, self._place()), self.job.worker, tensor)
         else:
             return tensor
+        if operation == "sum" and len(rows) > 1:
+            self._last_sum = _Sum(self.lightning_module._current_fx_name, trainer.global_step, len(rows))
         result = REDUCTIONS[operation](rows, 0).view(tensor.shape).to(tensor)
         write_back(tensor, result, self.lightning_module)
         return result
