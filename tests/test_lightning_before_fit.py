@@ -69,3 +69,34 @@ def test_a_new_process_is_no_writer_in_its_sanity_check(cluster):
     for _ in range(2):
         run_here(cluster, lambda: trainer_of(0).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
     assert saved == [4, 4]
+
+
+def score_on_rank_zero(cluster, local_rank, hook):
+    def score(module):
+        scores.append(module.trainer.strategy.broadcast("score" if module.trainer.is_global_zero else None))
+
+    scores, module = [], type("Module", (Line,), {hook: score})()
+    run_here(cluster, lambda: trainer_of(local_rank).fit(module, DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
+    assert scores == ["score"] * 2, "nobody has computed the score"
+
+
+@pytest.mark.parametrize("hook", ["on_validation_start", "on_validation_epoch_end"])
+def test_the_sanity_check_has_a_rank_zero(cluster, hook):
+    score_on_rank_zero(cluster, 0, hook)
+
+
+@pytest.mark.xfail(
+    reason="the rank also says who writes", raises=pytest.RaisesExc(AssertionError, match="nobody has"), strict=True
+)
+@pytest.mark.parametrize(("local_rank", "hook"), [(0, "on_validation_end"), (1, "on_validation_epoch_end")])
+def test_every_sanity_check_has_a_rank_zero_in_every_hook(cluster, local_rank, hook):
+    score_on_rank_zero(cluster, local_rank, hook)
+
+
+def test_the_sanity_check_saves_no_checkpoint(cluster):
+    class Module(Line):
+        def on_validation_epoch_end(self):
+            self.trainer.save_checkpoint(out() / f"{self.global_step}.ckpt")
+
+    run_here(cluster, lambda: trainer_of(0).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
+    assert [path.name for path in out().glob("*.ckpt")] == ["4.ckpt"]
