@@ -36,6 +36,8 @@ _ARRIVALS = 4
 """How often the members wait for a slow one, which the leader leaves out after 5 s. A hung one must be removed soon."""
 _HAS_IDLE, _GATHERS = "has idle member", "batch end gathers"
 """Of the last step, and of any step's last `on_train_batch_end`. As notes, they are known to a joiner too."""
+_HAS_HOOK = "has batch end"
+"""Whether the writer has its own `on_train_batch_end`."""
 _SUMMING_UP = "on_train_epoch_end", "on_train_end"
 _ENDING_VALIDATION = "on_validation_epoch_end", "on_validation_end"
 
@@ -265,11 +267,17 @@ class FitRun(Run):
         logged, states = self._metrics.numbers(), self._states.numbers(is_writer=self.is_writer)
         return Numbers([self._trainer.should_stop, *logged.sums, *states.sums], [*states.maxima, *logged.maxima])
 
+    def _has_job_hook(self) -> bool:
+        """The members' callbacks may differ, so all go by the writer's, unless its notes have not yet fitted."""
+        if _HAS_HOOK not in self.notes.latest and not self.notes.is_complete:
+            return self.has_hook_after_step
+        return self.notes.latest.get(_HAS_HOOK) == "true"
+
     def _make_up_for_hook(self, step: Step) -> None:
         """All members must decide alike whether one of them may have skipped the last `on_train_batch_end`."""
         epoch, members, before = step.membership.epoch, len(step.membership.members), step.number - 1
         self._first_steps = {epoch: self._first_steps.get(epoch, step.number)}
-        if not (self.has_hook_after_step and before and members > 1):
+        if not (self._has_job_hook() and before and members > 1):
             return
         if step.number <= self._first_steps[epoch] or self._most_shares(before) < members:
             pass_buffers_on(step, self._trainer.lightning_module, has_called_hook=self._hook_called_after == before)
@@ -284,7 +292,7 @@ class FitRun(Run):
     @contextlib.contextmanager
     def _ending_batch(self) -> Iterator[None]:
         """The members without a batch stay with those that call the hook, unless it is not expected to gather."""
-        is_due = self.has_hook_after_step and "true" in map(self.notes.latest.get, (_HAS_IDLE, _GATHERS))
+        is_due = self._has_job_hook() and "true" in map(self.notes.latest.get, (_HAS_IDLE, _GATHERS))
         before = self.members.gatherings
         with self.members.accompanied() if is_due else contextlib.nullcontext():
             yield
@@ -473,6 +481,7 @@ class FitRun(Run):
     def write_notes(self) -> tuple[dict[str, str], Sequence[object]]:
         own = {"metrics": self._metrics.to_text(), "drawn ahead": to_json(self.loader.is_drawn_ahead)}
         own[_HAS_IDLE] = to_json(self._has_idle_member)
+        own[_HAS_HOOK] = to_json(self.has_hook_after_step)
         if self._has_hook_gathered:
             own[_GATHERS] = "true"
         return self._outputs.to_notes() | self._note_for_export | own, ()
