@@ -94,6 +94,8 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A new job took an earlier experiment's best metric](3903-new-job-takes-an-old-best-metric.md)
 - [A batch without labels hid its whole step's loss](3904-batch-without-labels-zeroes-the-logged-loss.md)
 - [A notice left a stale last.ckpt](3906-notice-leaves-a-stale-last-checkpoint.md)
+- [A notice left a stale link to the last checkpoint](4147-notice-leaves-a-stale-link-to-the-last-checkpoint.md)
+- [A notice overwrote a checkpoint](4148-notice-overwrites-a-checkpoint.md)
 - [A callback on one worker stopped a resume](4128-callback-on-one-worker-stops-a-resume.md)
 - [A trainer ignored a sampler over `instep.data`](3907-sampler-over-shards-is-ignored.md)
 - [`save_model` replaced a PEFT model's README.md](model-card-is-replaced.md)

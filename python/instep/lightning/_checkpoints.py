@@ -26,7 +26,7 @@ from .._trainers.run import Run
 STAMP = "instep"
 """The first key of a checkpoint."""
 _ON_EXCEPTION = "on_exception"
-"""The decision in the stamp of a last.ckpt that a worker has saved as it left."""
+"""The decision in the stamp of a checkpoint that a worker has saved as it left."""
 _UNSAVED = "_last_checkpoint_saved", "_last_global_step_saved", "_defer_save_until_validation"
 """Attributes that decide what is saved, and are not in the `state_dict`."""
 Metrics = dict[str, tuple[float, str]]
@@ -112,6 +112,7 @@ class Checkpoints:
         self._deciding: Any = None
         """The callback that has made `_decision`."""
         self._is_repeated = False
+        self._named_after_exception: set[str] = set()
         self.inherited: set[str] = set()
         """Files that may be those of the job that this one was forked from."""
 
@@ -155,9 +156,39 @@ class Checkpoints:
         stamp = {STAMP: json.dumps(_Stamp(self._run.members.job_id, self._run.job.applied, *self._decision, role))}
         return stamp | checkpoint | stamp
 
+    @contextlib.contextmanager
+    def installed_after_exception(self) -> Iterator[None]:
+        """The stock `on_exception` saves under a name without asking whether it is free."""
+        with contextlib.ExitStack() as stack:
+            for callback in (each for each in self._callbacks if getattr(each, "save_on_exception", False)):
+                name = functools.partial(self._name_after_exception, callback, callback.format_checkpoint_name)
+                stack.enter_context(replaced(callback, "format_checkpoint_name", name))
+                if self._run.is_fork:
+                    stack.enter_context(replaced(callback, "_enable_version_counter", True))
+            yield
+
+    def _name_after_exception(self, callback: Any, stock: Any, metrics: Any, *args: Any, **kwargs: Any) -> str:
+        """Adds a version unless the name is free, or the file is this job's and was not chosen by a metric."""
+
+        def is_free(path: str) -> bool:
+            if any(each.monitor and path in each.best_k_models for each in self._callbacks):
+                return False
+            stamp = _read_stamp(callback._fs, path)
+            return stamp.job == self._run.members.job_id if stamp else not callback._fs.exists(path)
+
+        first: str = stock(metrics, *args, **kwargs)
+        if args or kwargs:
+            return first
+        stem, extension = first.removesuffix(callback.FILE_EXTENSION), callback.FILE_EXTENSION
+        versions = itertools.count(callback.STARTING_VERSION)
+        others = (f"{stem}{callback.CHECKPOINT_JOIN_CHAR}v{version}{extension}" for version in versions)
+        path = next(filter(is_free, itertools.chain([first], others)))
+        self._named_after_exception.add(path)
+        return path
+
     def stamped_after_exception(self, checkpoint: dict[str, Any], path: str) -> dict[str, Any]:
-        """The job is closed by then, so only the file can tell it that this last.ckpt is its own. It ends no step."""
-        if all(path != callback.last_model_path for callback in self._callbacks):
+        """The job is closed by then, so only the file can tell it that this checkpoint is its own. It ends no step."""
+        if path not in self._named_after_exception and all(path != it.last_model_path for it in self._callbacks):
             return checkpoint
         stamp = {STAMP: json.dumps(_Stamp(self._run.members.job_id, -1, _ON_EXCEPTION, {}))}
         return stamp | checkpoint | stamp

@@ -88,6 +88,8 @@ class InstepStrategy(SingleDeviceStrategy):
         self._run: FitRun | None = None
         self._interrupted: FitRun | None = None
         """The last one that has left its job with an exception."""
+        self._after_exception = contextlib.ExitStack()
+        """It lasts while Lightning calls `on_exception`."""
         self._saves: SavesAfterJob | None = None
         self._meeting: Meeting | None = None
         self._has_evaluated = False
@@ -220,6 +222,7 @@ class InstepStrategy(SingleDeviceStrategy):
         return result
 
     def teardown(self) -> None:
+        self._after_exception.close()
         self._is_first_in_check = False
         if self._has_evaluated and not self.is_global_zero:
             self.logged_elsewhere.update(self.lightning_module.trainer._logger_connector._logged_metrics)
@@ -266,6 +269,8 @@ class InstepStrategy(SingleDeviceStrategy):
             self._saves = run.train()
         except BaseException:
             self._interrupted = run if hasattr(run, "members") else None
+            if self._interrupted and self.is_global_zero:
+                self._after_exception.enter_context(run.checkpoints.installed_after_exception())
             raise
         finally:
             self._run = None
