@@ -23,6 +23,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A sum after a test counts each sample twice](3701-sum-after-a-test-counts-each-sample-twice.md)
 - [Rank one in a world of one](3908-rank-one-in-a-world-of-one.md)
 - [The sanity check overwrote the best model](3911-sanity-check-overwrites-the-best-model.md)
+- [A validation before `fit` overwrites the best model](4149-validation-before-fit-overwrites-the-best-model.md)
 - [The sanity check had no rank zero](4144-sanity-check-has-no-rank-zero.md)
 - [A sum divided by `world_size` was no mean](4150-sum-by-world-size-is-no-mean.md)
 - [A new writer began its callbacks again](3913-new-writer-begins-its-callbacks-again.md)
