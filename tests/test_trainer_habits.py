@@ -1,5 +1,7 @@
 """Samplers, collators and losses that the stock trainers treat batch by batch."""
 
+from unittest import mock
+
 import pytest
 import torch
 import transformers
@@ -30,6 +32,56 @@ def test_shards_keep_their_order_under_a_sampler_of_all_items(sampler):
 @pytest.mark.parametrize("sampler", [SubsetRandomSampler(range(1, 22)), WeightedRandomSampler([0] + [1] * 21, 22)])
 def test_a_sampler_may_leave_items_of_shards_out(sampler, most_batches):
     assert set(second_epoch(sampler, most_batches=most_batches)) <= set(range(1, 22))
+
+
+def train_on_shards(cluster, steps, sampler):
+    """Returns the items of each step's last attempt in this run."""
+
+    class Model(torch.nn.Linear):
+        def forward(self, inputs):
+            items[max(items)] += inputs.flatten().tolist()
+            return {"loss": super().forward(inputs).mean()}
+
+    class Attempts(transformers.TrainerCallback):
+        def on_step_begin(self, args, state, control, **_):
+            items[state.global_step] = []
+
+    class Trainer(instep.transformers.Trainer):
+        def _get_train_sampler(self, *_):
+            return sampler
+
+    def train():
+        options = {"per_device_train_batch_size": 4, "gradient_accumulation_steps": 2, "save_strategy": "no"}
+        options |= {"lr_scheduler_type": "constant", "max_steps": steps, "use_cpu": True}
+        args = transformers.TrainingArguments(str(cluster.dir), **options)
+        Trainer(Model(1, 1), args, collate, SHARDS, callbacks=[Attempts]).train()
+
+    def collate(rows):
+        return {"inputs": torch.tensor(rows)[:, None] * 1.0}
+
+    items = {}
+    run_here(cluster, train, env=ALONE)
+    return [item for step in items.values() for item in step]
+
+
+def test_a_job_that_0_2_0_has_begun_keeps_its_order_through_restarts(cluster):
+    def open_as_released(loader, job, stock=StepLoader._open):
+        loader._ignores_sampler = True
+        stock(loader, job)
+
+    sampler = SubsetRandomSampler(range(12, 22))
+    with mock.patch.multiple(StepLoader, _draws_all_items=lambda _: True, _open=open_as_released):
+        items = train_on_shards(cluster, 1, sampler)
+    for steps in 3, 4:
+        with pytest.warns(UserWarning, match="goes on without its loader's sampler"):
+            items += train_on_shards(cluster, steps, sampler)
+    assert items == list(range(12)) * 2
+
+
+def test_a_new_job_does_not_ignore_a_sampler_that_it_gains(cluster):
+    train_on_shards(cluster, 1, None)
+    with pytest.raises(instep.StateMismatch, match="trained twice"):
+        train_on_shards(cluster, 2, WeightedRandomSampler([0] + [1] * 21, 22))
 
 
 def test_the_trainer_filters_each_batchs_loss_that_is_not_finite(cluster):

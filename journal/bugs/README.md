@@ -92,6 +92,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [The Trainer read and set the model's mode itself](4141-trainer-set-the-mode-itself.md)
 - [The Trainer shuffled every index of `Shards`](4143-trainer-shuffled-every-index.md)
 - [A fork's subfolder turned a link into a folder](4145-fork-turned-a-link-into-a-folder.md)
+- [An upgrade changed a trainer's order of `Shards`](4146-upgrade-changed-the-order-of-shards.md)
 - [A new job took an earlier experiment's best metric](3903-new-job-takes-an-old-best-metric.md)
 - [A batch without labels hid its whole step's loss](3904-batch-without-labels-zeroes-the-logged-loss.md)
 - [A notice left a stale last.ckpt](3906-notice-leaves-a-stale-last-checkpoint.md)

@@ -10,6 +10,7 @@ import hashlib
 import itertools
 import math
 import random
+import warnings
 from collections.abc import Iterator, Sized
 from typing import Any, NamedTuple
 
@@ -29,6 +30,7 @@ from .._errors import UsageError, whole_number
 from ..data import Shards
 from ..data._sampler import KeyedSampler
 from ..torch import Job, Step
+from ..torch._turns import SamplerArguments
 from .previews import copy_batch_sampler, keeping_generators
 
 _CACHED_INDICES = 1 << 20
@@ -109,6 +111,7 @@ class StepLoader:
         self.is_drawn_ahead = False
         self._has_order_of_shards = isinstance(loader.dataset, Shards) and self._draws_all_items()
         """Shards are read in their own order, which is sequential, unless the sampler chooses among their items."""
+        self._ignores_sampler = False
         first = self._preview_order()
         self._fingerprint = _fingerprint(first)
         self.samples = len(first)
@@ -154,9 +157,27 @@ class StepLoader:
         self._fingerprint = _fingerprint(self._preview_order())
         self._open(self._sampler._job)
 
+    def _keep_released_order(self, job: Job) -> None:
+        """0.2.0 ignored a sampler over `Shards`, but for its length. A job that it has begun goes on in that order.
+
+        Only such a job has no digest of its `Shards`. It gets none later either, so that every process finds it so.
+        """
+        if self._has_order_of_shards or not isinstance(shards := self._loader.dataset, Shards):
+            return
+        order, theirs = range(len(shards))[: self._most_samples], job._training.sampling._of_job
+        has_same_steps = math.ceil(len(order) / self.batch_size) == self.batches_in_epoch
+        if not has_same_steps or any(each.content for each in theirs):
+            return
+        if SamplerArguments(len(order), _fingerprint(order), True) in theirs:
+            warnings.warn("this job began under instep 0.2.0, so it goes on without its loader's sampler", stacklevel=1)
+            self._has_order_of_shards = self._ignores_sampler = True
+            self.samples, self._fingerprint = len(order), _fingerprint(order)
+            self._order.cache_clear()
+            self._open(job)
+
     def _open(self, job: Job) -> None:
         stock, content = self._loader, 0
-        if isinstance(shards := stock.dataset, Shards):
+        if isinstance(shards := stock.dataset, Shards) and not self._ignores_sampler:
             content = int.from_bytes(_digest([shards.content, shards.fingerprint])[:4], "little") or 1
         self._sampler = _EpochSampler(job, self.samples, self._fingerprint, self._keys, content)
         self._dealt = self._make_loader(self._sampler)
@@ -177,7 +198,9 @@ class StepLoader:
     def steps(self, job: Job, until: int | None) -> Iterator[Step]:
         self._open(job)
         try:
-            yield from job.steps(until)
+            for step in job.steps(until):
+                self._keep_released_order(job)
+                yield step
         finally:
             # This ends the loader's processes.
             self._batches = self._dealt._iterator = None

@@ -1,0 +1,42 @@
+"""A Lightning job of 0.2.0 has a sampler over 44 of the items of an `instep.data` set, so an epoch has 11 batches, and
+a step has two. It is killed and upgraded. INSTEP_LAST_RELEASE names a built checkout of 2a8d7e20.
+
+Today: it gets `StateMismatch`, also after the changelog's step, which is to leave the sampler out and keep the epochs'
+length by `limit_train_batches`. That counts one rank's batches, so it gives 40 or 48 items. The Trainer has no such
+argument at all.
+
+Right: the job goes on, as it is or after that step (D125, D127).
+
+Cause: since the fix of 3907, `StepLoader` in _trainers/loader.py has no way to keep the order of a job of 0.2.0.
+
+Control: the sampler has 40 items, which are whole steps.
+"""
+
+import os
+from pathlib import Path
+
+from lib_1401 import errors_of
+from lib_4146 import PROGRAM
+
+from harness import CONTROL, PROGRAMS, NotSetUp, Wrong, main, need
+
+
+def run(lab):
+    released, held_out = Path(os.environ.get("INSTEP_LAST_RELEASE", "?"), ".venv/bin"), 24 if CONTROL else 20
+    if not (released / "instep").exists():
+        raise NotSetUp("INSTEP_LAST_RELEASE must name a built checkout of 0.2.0")
+    flags = "--workers", 1, "--restarts", 0, "--dir", lab.folder / "job"
+    command = released / "instep", "run", *flags, "--", released / "python", PROGRAMS / PROGRAM
+    old = lab.spawn("job", command, HELD_OUT=held_out, AT=13, SIGNAL="SIGKILL")
+    need(lambda: old.ended() and (lab.folder / "flag.signalled").exists(), "the old job to be killed", 280)
+    errors = []
+    for settings in {"HELD_OUT": held_out}, {"LIMIT": 5}, {"LIMIT": 6}, {"LIMIT": 11}:
+        job = lab.alone("job", "--restarts", 0, program=PROGRAM, **settings)
+        need(job.ended, "the upgraded job to end", 280)
+        if job.poll() == 0:
+            return
+        errors += errors_of(job)
+    raise Wrong(f"the job goes on neither with its sampler nor with any limit_train_batches {errors[:1] or ''}")
+
+
+main(run)
