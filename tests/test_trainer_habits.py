@@ -126,3 +126,9 @@ def test_a_callback_may_read_the_mode_that_a_step_has_left(cluster, first_mode, 
     stock, modes = modes, []
     run_here(cluster, lambda: train(instep.transformers.Trainer), env=ALONE)
     assert modes == stock
+
+
+def test_a_long_random_sampler_over_shards_is_not_drawn():
+    with mock.patch.object(RandomSampler, "__iter__", side_effect=AssertionError("it is drawn")):
+        loader = StepLoader(DataLoader(SHARDS, 4, sampler=RandomSampler(SHARDS, True, 10**10)), 8, 0)
+        assert (loader.samples, loader._keys(0), loader._keys(10**10)) == (10**10, [(0, 0)], [(10**10, 10**10)])

@@ -28,6 +28,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A sum divided by `world_size` was no mean](4150-sum-by-world-size-is-no-mean.md)
 - [A new writer began its callbacks again](3913-new-writer-begins-its-callbacks-again.md)
 - [`all_gather` lacked the dimension of ranks](3915-all-gather-lacks-the-dimension-of-ranks.md)
+- [An endless sampler is drawn to its end](4151-endless-sampler-is-drawn-to-its-end.md)
 - [A split batch halves a logged count](3914-split-batch-halves-a-logged-count.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A finished job saved no snapshot in its new store](finished-job-moves-without-its-snapshot.md)

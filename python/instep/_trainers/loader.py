@@ -56,6 +56,17 @@ def _is_accelerates(sampler: object) -> bool:
     return isinstance(sampler, RandomSampler) and type(sampler).__module__.startswith("accelerate.")
 
 
+def _length_of_long_epoch(loader: Any) -> int | None:
+    """Of a `RandomSampler` that draws more than all items of `Shards`, whose own order then takes more passes."""
+    sampler = getattr(loader.batch_sampler, "sampler", None)
+    is_uniform = type(loader.batch_sampler) is BatchSampler and (
+        type(sampler) is RandomSampler or _is_accelerates(sampler)
+    )
+    if not (is_uniform and isinstance(loader.dataset, Shards) and isinstance(sampler, RandomSampler)):
+        return None
+    return len(sampler) if len(sampler) > len(sampler.data_source) == len(loader.dataset) else None
+
+
 def batch_size_of(loader: Any) -> int:
     """Raises `UsageError` unless the job can deal this loader's samples."""
     if not isinstance(loader, DataLoader):
@@ -109,7 +120,10 @@ class StepLoader:
         """Of each epoch's order that this process has drawn from the program's own sampler."""
         self._order = functools.lru_cache(2 + _CACHED_INDICES // max(1, self._most_samples))(self._draw_order)
         self.is_drawn_ahead = False
-        self._has_order_of_shards = isinstance(loader.dataset, Shards) and self._draws_all_items()
+        self._long_epoch = _length_of_long_epoch(loader)
+        self._has_order_of_shards = isinstance(loader.dataset, Shards) and (
+            self._long_epoch is not None or self._draws_all_items()
+        )
         """Shards are read in their own order, which is sequential, unless the sampler chooses among their items."""
         self._ignores_sampler = False
         first = self._preview_order()
@@ -265,7 +279,8 @@ class StepLoader:
         loader, batches = self._loader, self._loader.batch_sampler
         sampler, size = getattr(batches, "sampler", None), len(loader.dataset)
         if self._has_order_of_shards:
-            return range(epoch * size, (epoch + 1) * size)[: self._most_samples]
+            length = self._long_epoch or size
+            return range(epoch * length, (epoch + 1) * length)[: self._most_samples]
         if type(batches) is BatchSampler and type(sampler) is SequentialSampler:
             return range(size)[: self._most_samples]
         is_shuffle = type(sampler) is RandomSampler and not sampler.replacement and len(sampler) == size
