@@ -16,6 +16,14 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [Accelerate's `gather` gathers nothing](accelerates-gather.md)
 - [Saving a step's change to a module's extra state lost steps, and was undone](saving-a-steps-extra-state-is-undone.md)
+- [4123: A tuple in place of an equal list broke the log](4123-tuple-for-a-list-breaks-the-log.md)
+- [4124: A skipped step left NaN in extra state](4124-skipped-step-leaves-nan-in-extra-state.md)
+- [4125: One lost worker had a counter in extra state refused](4125-one-loss-refuses-a-counter-in-extra-state.md)
+- [4126: A job of 0.2.0 resumes with a stale dict in its model](4126-old-job-parts-a-shared-dict.md)
+- [4127: A load parted one tensor in two items of extra state](4127-load-parts-one-tensor-in-two-items.md)
+- [4130: A layer's number in its parent's extra state is refused](4130-a-layers-number-in-extra-state-is-refused.md)
+- [4131: An iterator in a module with extra state crashed a step](4131-iterator-in-a-module-with-extra-state-crashes.md)
+- [4132: A permuted tensor in extra state broke the log](4132-permuted-extra-state-breaks-the-log.md)
 - [The parts of a split batch are padded otherwise than the whole](3902-split-batch-is-padded-otherwise.md)
 - [A mode that Lightning's `on_train_start` sets is refused](3905-train-mode-from-a-first-hook-is-refused.md)
 - [Some of Lightning's calls did not cover all workers](collectives-that-the-trainers-lack.md)
@@ -61,6 +69,9 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A coordinator with a stale `--store` gave up the job's working store](stale-store-flag-gives-up-the-store.md)
 
 ## Fixed
+- [4121: A snapshot with a transposed tensor in extra state could not be loaded](4121-transposed-extra-state-cannot-be-loaded.md)
+- [4122: A slice in extra state locked a job of 0.2.0 out](4122-slice-in-extra-state-locks-an-old-job-out.md)
+- [4129: `on_apply` was refused for reading the model's options](4129-reading-the-models-options-is-refused.md)
 - [4133: An evaluation undid what a step had set in a layer](4133-evaluation-undoes-a-steps-setting.md)
 - [A prepared scheduler moved in a skipped step, beside one that should](prepared-scheduler-beside-another.md)
 - [A notice before the first load was taken for a wrong program](3901-notice-before-the-state-is-loaded.md)

@@ -16,7 +16,7 @@ from lib_4121 import run, weights
 
 from harness import CONTROL, expect, main
 
-SETTINGS = {"HABIT": "svd_copy" if CONTROL else "svd", "LOCAL_STEPS": 4}
+SETTINGS = {"HABIT": "svd_copy" if CONTROL else "svd", "LOCAL_STEPS": 4, "ASSIGNS": 1}
 
 
 def resume(lab, *, is_released):

@@ -15,7 +15,7 @@ from lib_4121 import run, weights
 
 from harness import CONTROL, expect, main
 
-SETTINGS = {"HABIT": "slice_copy" if CONTROL else "slice", "LOCAL_STEPS": 4}
+SETTINGS = {"HABIT": "slice_copy" if CONTROL else "slice", "LOCAL_STEPS": 4, "ASSIGNS": 1}
 
 
 def resume(lab):

@@ -14,7 +14,6 @@ def errors_of(machine):
 
 def run(lab, name, *flags, workers=1, is_released=False, **settings):
     """Runs the job in the folder `name` to its end, with this version or with 0.2.0."""
-    is_released = is_released or bool(os.environ.get("ALL_OLD"))
     instep, python = INSTEP, sys.executable
     if is_released:
         programs = Path(os.environ.get("INSTEP_LAST_RELEASE", "")) / ".venv/bin"

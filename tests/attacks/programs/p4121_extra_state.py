@@ -7,13 +7,19 @@
 - `count`: the forward pass counts its calls, for a warm-up.
 - `options`: `on_apply` lowers a scale in a dict that is also in `extra_state=`.
 - `report`: `on_apply` prints that scale, by the program's own name for the dict. `report_by_model`: by the model's.
+- `permuted`: each step sets a table with three axes, two of them swapped. `permuted_copy`: a contiguous copy of that.
+- `slope`: each step sets a number of a layer, which the model's extra state includes.
+- `loader`: each step sets the window, and gives the model an iterator that is not saved. `loader_list`: a list.
 - `best`: step 3 gives two items one tensor, to which later steps write. `best_write`: they write to two tensors.
+
+With ASSIGNS=1, `set_extra_state` makes no copy.
 
 With LOCAL_STEPS=0 the loop is a plain one, and the model has a compiled block. The run ends after step LAST. One worker
 kills itself in the first step from KILL on that has MEMBERS members and is the third of four.
 """
 
 import contextlib
+import copy
 import os
 import signal
 
@@ -30,17 +36,19 @@ class Model(torch.nn.Module):
         super().__init__()
         layer = torch.nn.Linear(4, 4)
         self.block = layer if LOCAL_STEPS else torch.compile(layer, backend="eager")
+        self.activation = torch.nn.LeakyReLU(1.0)
         self.register_buffer("mean", torch.zeros(4))
         rates = torch.linspace(1, 0.3, 8)[::2]
         self.kept = {"basis": torch.eye(4), "rates": rates if HABIT == "slice" else rates.clone(), "window": [0, 4]}
-        self.kept |= {"mean": torch.zeros(4), "best": torch.zeros(4), "calls": 0}
+        self.kept |= {"mean": torch.zeros(4), "best": torch.zeros(4), "calls": 0, "table": torch.zeros(2, 2, 2)}
         self.options = {"scale": 1.0}
 
     def get_extra_state(self):
-        return {"kept": self.kept, "options": self.options}
+        return {"kept": self.kept, "options": self.options, "slope": self.activation.negative_slope}
 
     def set_extra_state(self, state):
-        self.kept, self.options = state["kept"], state["options"]
+        self.kept = state["kept"] if setting("ASSIGNS") == "1" else copy.deepcopy(state["kept"])
+        self.options, self.activation.negative_slope = state["options"], state["slope"]
 
     def forward(self, x):
         kept = self.kept
@@ -48,7 +56,7 @@ class Model(torch.nn.Module):
             (kept["mean"] if HABIT == "mean" else self.mean).lerp_(x.mean(0), 0.1)
         kept["calls"] += HABIT == "count"
         x = (x - kept["mean"] - self.mean - kept["best"]) * kept["rates"] @ kept["basis"]
-        y = self.block(x)[:, slice(*kept["window"])] * self.options["scale"]
+        y = self.activation(self.block(x + kept["table"].mean()))[:, slice(*kept["window"])] * self.options["scale"]
         return y * min(1, kept["calls"] / 20) if HABIT == "count" else y
 
 
@@ -73,6 +81,15 @@ def set_up(number):
     if HABIT in ("tuple", "list"):
         window = 0, 4 if number <= 12 else 3
         model.kept["window"] = window if HABIT == "tuple" else list(window)
+    elif HABIT in ("permuted", "permuted_copy"):
+        table = torch.linspace(0, 1 / number, 8).view(2, 2, 2).transpose(0, 1)
+        model.kept["table"] = table if HABIT == "permuted" else table.contiguous()
+    elif HABIT == "slope":
+        model.activation.negative_slope = 1 / number
+    elif HABIT in ("loader", "loader_list"):
+        prompts = torch.utils.data.DataLoader(range(4))
+        model.prompts = iter(prompts) if HABIT == "loader" else list(prompts)
+        model.kept["window"] = [0, 2 + number % 3]
     elif HABIT in ("best", "best_write"):
         if number == 3:
             model.kept["best"] = model.kept["mean"] if HABIT == "best" else model.kept["mean"].clone()

@@ -1,0 +1,7 @@
+# A tuple in place of an equal list broke the log
+
+- **Found by** an independent review of the PyTorch adapter's newest fixes.
+- **How it showed.** After one kill, no replay gave the saved hash.
+- **Cause.** The digest that decided what a step logs did not cover a container's class. The hash does.
+- **It is open** as a refusal, like [3301](3301-cover-stays-in-the-programs-table.md). The saving of a step's changes [is undone](saving-a-steps-extra-state-is-undone.md), so the loop gets `UsageError` before its first change is committed.
+- **Test.** Scenario 4123 in tests/attacks.
