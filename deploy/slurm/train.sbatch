@@ -69,7 +69,23 @@ stop_coordinator() {
     wait $coordinator_pid || true
 }
 trap 'stop_timer; stop_coordinator' EXIT
-instep init --if-missing --join "$coordinator" --token-file "$run/token"
+
+# A first start fails soon if the store is wrong. A requeued job waits for its store, as it would while training.
+init_timeout=$((${SLURM_RESTART_COUNT:-0} > 0 ? 365 * 86400 : 60))
+# It runs in the background, since a command in the foreground delays the traps.
+instep init --if-missing --timeout $init_timeout --join "$coordinator" --token-file "$run/token" &
+init_pid=$!
+while kill -0 $init_pid 2>/dev/null; do
+    if [[ -n ${is_out_of_time:-}${is_ended_by_slurm:-} ]] || ! kill -0 $coordinator_pid 2>/dev/null; then
+        kill $init_pid 2>/dev/null || true
+    fi
+    sleep 0.1 || true
+done
+if ! wait $init_pid; then
+    [[ -n ${is_out_of_time:-}${is_ended_by_slurm:-} ]] || exit 1
+    [[ -n ${is_ended_by_slurm:-} ]] || scontrol requeue "$SLURM_JOB_ID"
+    exit $preempted
+fi
 
 # Slurm may requeue the job at any moment, and ends the coordinator then. So a stop is noted beforehand.
 {
@@ -87,7 +103,7 @@ $dies_with_task true 2>/dev/null || dies_with_task=
 $dies_with_task instep run --name "$SLURMD_NODENAME" --dir "$1/$SLURMD_NODENAME" --exit-code-on-notice "$2" "${@:4}" &
 host=$!
 trap "kill -TERM $host" HUP TERM USR1 USR2
-while kill -0 $host 2>/dev/null; do wait $host; done
+while kill -0 $host 2>/dev/null; do sleep 0.2; done
 wait $host
 code=$?
 ((code != $2)) || touch "$3"
@@ -96,8 +112,8 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 \
     bash -c "$task" instep-host "$scratch" $preempted "$notice_mark" \
     --join "$coordinator" --token-file "$run/token" --workers "$workers" -- "$@" &
 srun_pid=$!
-# A signal ends a `wait` early.
-while kill -0 $srun_pid 2>/dev/null; do wait $srun_pid || true; done
+# Bash's `wait` loses a child's status if a trapped signal comes with it, so a child is waited for only once it is gone.
+while kill -0 $srun_pid 2>/dev/null; do sleep 0.2 || true; done
 wait $srun_pid && code=0 || code=$?
 
 if [[ -e $notice_mark ]] || ((${is_out_of_time:-0} && code > preempted)); then
@@ -111,7 +127,10 @@ if ((code == preempted)) && job_is stopped; then
 fi
 
 ((code == preempted)) || stop_timer
-kill $watcher_pid 2>/dev/null || true
+# The watcher may have ended long ago, and another process may have its id.
+if grep -qx "$watcher_pid" <<<"$(jobs -pr)"; then
+    kill $watcher_pid 2>/dev/null || true
+fi
 wait $watcher_pid || true
 [[ -n ${is_ended_by_slurm:-} ]] || rm -f "$stop_mark"
 

@@ -6,6 +6,8 @@
 
 **Cause.** It gives `instep init --if-missing` once, with the default timeout.
 
-**It is open.** No fix was finished.
+**Fix.** After a requeue, `init` waits for as long as the store is down. It runs in the background, so the warning of the time limit still requeues the job, and SIGTERM or the coordinator's death still ends the script. A first start keeps the 60 s, so that a wrong store is reported.
 
-**Test.** Scenario 4013 in tests/attacks is expected to fail.
+**Test.** Scenario 4013 in tests/attacks.
+
+**Cost.** A requeued job holds its nodes during the outage, as one that trains does.
