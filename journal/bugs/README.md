@@ -5,6 +5,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 [docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
+- [A stopped job needs disks that it has let go](4107-stopped-job-needs-disks-that-were-let-go.md)
 - [One process of a test run died, and nobody knows why](crash-of-a-test-process.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
 - [Damage that nobody has read outlasts the hosts](damage-that-the-scrub-has-not-reached.md)
