@@ -29,7 +29,6 @@ from ..torch import Job
 from ._collectives import SUM
 from ._counts import RankCounts
 from ._csv import open_shared
-from ._gathering import expects_dimension_of_ranks
 from ._metrics import BATCH_HOOKS, EPOCH_HOOKS
 from ._outputs import csv_loggers
 from ._reducing import REDUCTIONS, rows_after_fit, rows_in_job, write_back
@@ -287,10 +286,10 @@ class InstepStrategy(SingleDeviceStrategy):
         return super().validation_step(*args, **kwargs)
 
     def all_gather(self, tensor: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
-        """In a validation each worker has all of the data, so it stands for the only rank."""
+        """In a validation each worker has all of the data, and so there is nothing to gather."""
         if self._run and self.lightning_module.trainer.training:
             raise unsupported("all_gather in training", "use self.log in training_step, or a metric of torchmetrics")
-        return torch.stack([tensor]) if expects_dimension_of_ranks() else tensor
+        return super().all_gather(tensor, *args, **kwargs)
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
         """What is too large for the leader, or can't be loaded, stays each worker's own."""

@@ -25,7 +25,6 @@ from ..torch import Job, Step, join
 from ..torch._optimizers import needs_arguments
 from ..torch._plain import original_of
 from ..torch._wrappers import accelerate_sees_skips, unwrapped
-from ._beginning import FirstBeginning, reopen_integrations
 from ._checkpoints import make_subfolder, recall_best, subfolder_of_fork
 
 _OF_STATE = "best_metric", "best_global_step", "best_model_checkpoint", "total_flos", "num_input_tokens_seen"
@@ -71,7 +70,6 @@ class TrainerRun(Run):
         """The job's part of `log_history`."""
         self._logged_before_advance = 0
         """The entries from here on are from the optimizer's hooks, and go to the job with the next step."""
-        self._beginning = FirstBeginning([], trainer.state)
         self.callback_states = CallbackStates(self._read_callbacks, self._load_callbacks)
 
     def train(self) -> SavesAfterJob:
@@ -91,12 +89,10 @@ class TrainerRun(Run):
         with replaced(handler, "call_event", call_event):
             return super().train()
 
-    def _reporters(self) -> list[Any]:
-        return [it for it in self._trainer.callback_handler.callbacks if not isinstance(it, ExportableState)]
-
     def _only_reporters(self) -> contextlib.AbstractContextManager[None]:
         """The callbacks with a state have had the event already."""
-        return replaced(self._trainer.callback_handler, "callbacks", self._reporters())
+        handler = self._trainer.callback_handler
+        return replaced(handler, "callbacks", [it for it in handler.callbacks if not isinstance(it, ExportableState)])
 
     def _log_again(self, logs: dict[str, Any], step: int) -> None:
         trainer = self._trainer
@@ -158,15 +154,12 @@ class TrainerRun(Run):
             )
         self._move_to(step)
         self._call("on_train_begin")
-        if not self.is_writer:
-            self._beginning = FirstBeginning(self._reporters(), trainer.state)
         if trainer.args.eval_on_start and not step:
             trainer._evaluate(None, self._ignore_keys, skip_scheduler=True)
 
     def begin_writing(self) -> None:
         """Progress bars and reporters open their outputs in `on_train_begin`, and only on the main process."""
-        with self._only_reporters(), self._beginning.repeated(self._trainer.state):
-            reopen_integrations(self._reporters())
+        with self._only_reporters():
             self._call("on_train_begin")
 
     def _move_to(self, step: int) -> None:
