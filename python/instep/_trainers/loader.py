@@ -279,7 +279,8 @@ class StepLoader:
         loader, batches = self._loader, self._loader.batch_sampler
         sampler, size = getattr(batches, "sampler", None), len(loader.dataset)
         if self._has_order_of_shards:
-            length = self._long_epoch or size
+            # An epoch that is cut to one pass or less begins with a pass, as in the jobs of 0.2.0.
+            length = max(size, min(self._long_epoch or size, self._most_samples))
             return range(epoch * length, (epoch + 1) * length)[: self._most_samples]
         if type(batches) is BatchSampler and type(sampler) is SequentialSampler:
             return range(size)[: self._most_samples]
