@@ -104,6 +104,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A callback that restores the model's mode was refused](3910-callback-that-restores-the-mode-is-refused.md)
 - [The Trainer read and set the model's mode itself](4141-trainer-set-the-mode-itself.md)
 - [An upgrade changed the items of a long sampler](4228-upgrade-changes-the-items-of-a-long-sampler.md)
+- [A fork's subfolder turned a link into a file](4227-forks-subfolder-turns-a-link-into-a-file.md)
 - [The Trainer shuffled every index of `Shards`](4143-trainer-shuffled-every-index.md)
 - [A fork's subfolder turned a link into a folder](4145-fork-turned-a-link-into-a-folder.md)
 - [An upgrade changed a trainer's order of `Shards`](4146-upgrade-changed-the-order-of-shards.md)

@@ -89,11 +89,13 @@ def make_subfolder(folder: str, name: str) -> None:
                         links[draft / each.relative_to(folder)] = draft / each.resolve().relative_to(root)
                     else:
                         (draft / each.relative_to(folder)).mkdir(parents=True)
+            elif _is_inner_link(old, folder):
+                links[draft / old.name] = draft / old.resolve().relative_to(root)
             elif old.is_file() and old.stat().st_size <= _MOST_BYTES_COPIED:
                 shutil.copyfile(old, draft / old.name)
     # A link to one of the old job's checkpoints is left out, like its target.
     for link, target in links.items():
-        if target.is_dir():
+        if target.exists():
             link.symlink_to(os.path.relpath(target, link.parent))
     try:
         draft.rename(subfolder)
