@@ -89,6 +89,7 @@ Independent testers reported these. Nobody has confirmed or traced them, and non
 - If six of eight hosts go silent, the other two commit nothing for 40 s, even after a notice.
 - `instep store OLD --dry-run` once said that nothing would be given up, although no data could be reached. A move between two stores that goes through the disks may have the fault of [4101](../tests/attacks/4101_hosts_take_the_state_away_in_a_move.py).
 - `Trainer.evaluate()` before `train()` probably has the fault of 4149. A script that seeds only at its top may meet the refusal that came with the fix of 3701.
+- `instep timeline` once failed after 5 s while only standbys answered. A requeued Slurm job whose store is broken for good seems to requeue itself for ever.
 - An `instep stop` during `instep store --none` can make that move time out.
 - A cut of three hosts from three once removed five members. A thin link once cost 11.5 s without a receipt.
 - Under DiLoCo, a compiled evaluation of a layer that constrains its own weights may be refused.

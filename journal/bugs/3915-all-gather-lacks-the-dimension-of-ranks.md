@@ -8,4 +8,4 @@
 
 **It is open.** A fix (7c84c5c7) added the dimension unless the script's source compared `world_size` with 1, and was undone. An independent review showed that this guess silently changed a metric of a script that is right under 0.2.0 (4230). Lightning promises no dimension in a world of one, so either shape breaks some script.
 
-**Test.** Scenario 3915 in tests/attacks is expected to fail.
+**Test.** Scenario 3915 in tests/attacks is expected to fail. Scenario 4230 guards against that fix.

@@ -5,6 +5,12 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 [docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
+- [A sum turns on code for several ranks](4223-sum-turns-on-code-for-several-ranks.md)
+- [A sum of shares is no mean](4224-sum-of-shares-is-no-mean.md)
+- [A wrapped training step refuses a callback](4225-wrapped-training-step-refuses-a-callback.md)
+- [A finished move is never reported](4201-finished-move-is-never-reported.md)
+- [A sound fork is refused after a lost store](4202-sound-fork-is-refused-after-a-lost-store.md)
+- [A stall of etcd beside a waiting leader lifts a stop](4203-etcd-stall-beside-a-waiting-leader-lifts-a-stop.md)
 - [A stopped job needs disks that it has let go](4107-stopped-job-needs-disks-that-were-let-go.md)
 - [One process of a test run died, and nobody knows why](crash-of-a-test-process.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
