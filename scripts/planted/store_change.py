@@ -18,7 +18,11 @@ STORE_CHANGE = [
     ),
     scripted(
         "closed-before-the-disks-are-filled",
-        [Edit(CHANGE, "CopyingToDisks(copier) => copier.is_complete(cx)", "CopyingToDisks(_) => true")],
+        [
+            Edit(
+                CHANGE, "CopyingToDisks(copier) => copier.is_complete_on_staying_hosts(cx)", "CopyingToDisks(_) => true"
+            )
+        ],
         "disks_that_lack_the_cache_are_filled_before_the_store_is_left",
     ),
     scripted(
