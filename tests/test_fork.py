@@ -201,6 +201,11 @@ def test_export_warns_of_a_later_snapshot_whose_records_are_lost(cluster):
     cluster.finish(cluster.host(train, 1, {"until": 70}, **options))
     assert "warning" not in succeed(cluster, *export)
     shutil.rmtree(store / "records")
+    # The job may exit before it has deleted the log of its last steps, which would make the warning an error.
+    # The id of a segment, unlike a snapshot's, has its highest bit set.
+    for path in list((store / "data").iterdir()):
+        if int(path.name.split("-")[-2], 16) >> 63:
+            path.unlink()
     shutil.copytree(backup, store, dirs_exist_ok=True)
     assert "warning: the store has data of step 70" in succeed(cluster, *export)
 
