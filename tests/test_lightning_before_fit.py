@@ -105,3 +105,14 @@ def test_the_sanity_check_saves_no_checkpoint(cluster):
 
     run_here(cluster, lambda: trainer_of(0).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
     assert [path.name for path in out().glob("*.ckpt")] == ["4.ckpt"]
+
+
+@pytest.mark.xfail(reason="only an error brings rank 0", raises=pytest.RaisesExc(AssertionError, match="nobody has"))
+def test_a_sanity_check_that_does_not_fail_gets_rank_zeros_result_too(cluster):
+    class Module(Line):
+        def on_validation_epoch_end(self):
+            scores.append(self.trainer.strategy.broadcast("score" if self.trainer.is_global_zero else None))
+
+    scores = []
+    run_here(cluster, lambda: trainer_of(0).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
+    assert scores == ["score"] * 2, "nobody has computed the score"

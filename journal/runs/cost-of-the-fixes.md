@@ -34,3 +34,5 @@ The likely cause is [the whole hash](../bugs/drift-taken-for-a-change.md), which
 ## With the later fixes
 In turns again, 2a8d7e20 gave 0.918, 0.923 and 0.921, and befb7d21 gave 0.841, 0.863 and 0.838. Every run passed its checker.
 The median step took 340 to 350 ms in place of 322 ms, a commit 30 to 38 ms in place of 10 to 11 ms, and the delivery 53 to 60 ms in place of 3 ms. The further loss was not traced.
+
+In turns once more, 2a8d7e20 gave 0.915, 0.918 and 0.921, and 4b36ed2e gave 0.838, 0.836 and 0.851, with the same times. The hypervisor took at most 2.2%, and every run passed its checker.
