@@ -71,31 +71,26 @@ def test_a_new_process_is_no_writer_in_its_sanity_check(cluster):
     assert saved == [4, 4]
 
 
-def test_a_sanity_check_that_needs_rank_zero_trains_as_usual_and_saves_nothing(cluster):
-    class Module(Line):
-        def training_step(self, batch):
-            modes.add((self.line.training, self.trainer.training))
-            return super().training_step(batch)
+def score_on_rank_zero(cluster, local_rank, hook):
+    def score(module):
+        scores.append(module.trainer.strategy.broadcast("score" if module.trainer.is_global_zero else None))
 
-        def on_validation_epoch_end(self):
-            self.log("score", self.trainer.strategy.broadcast(1.0 if self.trainer.is_global_zero else None))
-
-        def on_validation_end(self):
-            if self.trainer.is_global_zero:
-                saved.append(self.global_step)
-
-    saved, modes = [], set()
-    run_here(cluster, lambda: trainer_of(1).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
-    assert (saved, modes) == ([4], {(True, True)})
+    scores, module = [], type("Module", (Line,), {hook: score})()
+    run_here(cluster, lambda: trainer_of(local_rank).fit(module, DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
+    assert scores == ["score"] * 2, "nobody has computed the score"
 
 
-def test_a_sanity_check_that_fails_on_any_rank_ends_the_program():
-    class Module(Line):
-        def on_validation_end(self):
-            raise ZeroDivisionError
+@pytest.mark.parametrize("hook", ["on_validation_start", "on_validation_epoch_end"])
+def test_the_sanity_check_has_a_rank_zero(cluster, hook):
+    score_on_rank_zero(cluster, 0, hook)
 
-    with pytest.raises(ZeroDivisionError):
-        trainer_of(0).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32))
+
+@pytest.mark.xfail(
+    reason="the rank also says who writes", raises=pytest.RaisesExc(AssertionError, match="nobody has"), strict=True
+)
+@pytest.mark.parametrize(("local_rank", "hook"), [(0, "on_validation_end"), (1, "on_validation_epoch_end")])
+def test_every_sanity_check_has_a_rank_zero_in_every_hook(cluster, local_rank, hook):
+    score_on_rank_zero(cluster, local_rank, hook)
 
 
 def test_the_sanity_check_saves_no_checkpoint(cluster):
@@ -105,14 +100,3 @@ def test_the_sanity_check_saves_no_checkpoint(cluster):
 
     run_here(cluster, lambda: trainer_of(0).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
     assert [path.name for path in out().glob("*.ckpt")] == ["4.ckpt"]
-
-
-@pytest.mark.xfail(reason="only an error brings rank 0", raises=pytest.RaisesExc(AssertionError, match="nobody has"))
-def test_a_sanity_check_that_does_not_fail_gets_rank_zeros_result_too(cluster):
-    class Module(Line):
-        def on_validation_epoch_end(self):
-            scores.append(self.trainer.strategy.broadcast("score" if self.trainer.is_global_zero else None))
-
-    scores = []
-    run_here(cluster, lambda: trainer_of(0).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
-    assert scores == ["score"] * 2, "nobody has computed the score"

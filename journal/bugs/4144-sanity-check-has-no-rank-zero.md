@@ -1,9 +1,11 @@
 # The sanity check had no rank zero
 
 - **Found by** an independent review of the newest fixes to the trainers.
-- **How it showed.** A Lightning validation that broadcasts a score from rank 0, or writes into a folder that rank 0 makes, failed in the sanity check at every start. 0.2.0 ran both.
-- **Cause.** The fix of 3911 gives every worker the rank 1 there.
-- **Fix.** A check that fails so is run again as rank 0, except in `on_validation_end`, where callbacks save. If that fails too, it has rank 0 throughout. Undoing 3911 would have let every restart overwrite a best model, and leaving a failed check out would have left its outputs to the first real validation.
-- **A failed attempt.** 65dce3f2 gave rank 0 to every hook but `on_validation_end`. An independent review showed that this lost best models again (4221), still failed in that hook (4222), and left rank 0 without its checkpoint (4229).
-- **Cost.** Such a check runs two or three times, with a warning, and a save in a hook that then has rank 0 overwrites a better model, as in 0.2.0. The modes of the layers are put back between the tries, and the program's other state is not.
-- **Test.** Scenarios 4144, 4221, 4222 and 4229 in tests/attacks, and tests/test_lightning_before_fit.py.
+- **How it showed.** A Lightning validation computes a score on rank 0 and broadcasts it, or makes a folder there. Every start failed in the sanity check, even with one worker. 0.2.0 finished.
+- **Cause.** The fix of [3911](3911-sanity-check-overwrites-the-best-model.md) took rank 0 from every worker for all of the check.
+- **Fix.** Each host's first worker has rank 0 in the check again, except in `on_validation_end` and `on_exception`, where models are saved. `save_checkpoint` writes nothing in any of its hooks.
+- **Other options.** Leaving out `on_validation_end` would skip its cleaning up.
+- **A failed attempt.** d52ba974 ran the check without rank 0, and again with it after an error. That kept every best model. But an independent review showed that a job then silently trained with a placeholder that nobody had replaced (4243), or with a layer that the first try had frozen (4241), and that work for the first validation was skipped (4242). It was undone.
+- **Cost.** A hook other than `on_validation_end` that saves the best model by itself may overwrite it after a restart, as under 0.2.0, unless it asks for `trainer.sanity_checking`.
+- **What is left.** Each worker does the check alone. So a broadcast of rank 0's result gives nothing in `on_validation_end`, or on a host's other workers. The review also showed the lost best model (4221), the failure in `on_validation_end` (4222), and a checkpoint that rank 0 lacks (4229). All have expected failures.
+- **Test.** Scenarios 4144 and 4241 to 4243 in tests/attacks, and tests/test_lightning_before_fit.py.

@@ -11,6 +11,9 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 - [A finished move is never reported](4201-finished-move-is-never-reported.md)
 - [A sound fork is refused after a lost store](4202-sound-fork-is-refused-after-a-lost-store.md)
 - [A stall of etcd beside a waiting leader lifts a stop](4203-etcd-stall-beside-a-waiting-leader-lifts-a-stop.md)
+- [An evaluation undoes a setting in a layer's config](4244-evaluation-undoes-a-setting-in-a-config.md)
+- [An upgrade refuses a padded sampler](4246-upgrade-refuses-a-padded-sampler.md)
+- [Options under another name stop a resume](4247-options-by-another-name-stop-a-resume.md)
 - [A stopped job needs disks that it has let go](4107-stopped-job-needs-disks-that-were-let-go.md)
 - [One process of a test run died, and nobody knows why](crash-of-a-test-process.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)

@@ -34,10 +34,10 @@ from ._outputs import csv_loggers
 from ._reducing import REDUCTIONS, rows_after_fit, rows_in_job, write_back
 from ._refusals import check_supported
 from ._run import AFTER_BACKWARD, FitRun
-from ._sanity import run_sanity_check
 
 _MOST_BROADCAST_BYTES = 1 << 19
 _LOADER_HOOKS = "train_dataloader", "val_dataloader", "test_dataloader", "predict_dataloader"
+_SAVING_HOOKS = "on_validation_end", "on_exception"
 
 
 def _is_called_by_lightning() -> bool:
@@ -78,6 +78,8 @@ class InstepStrategy(SingleDeviceStrategy):
         self.parallel_devices: list[torch.device] = []
         """Lightning fills this in from `accelerator=` and `devices=`."""
         self.global_rank = 0 if is_first_on_host() else 1
+        self._is_first_in_check = False
+        """Whether this worker had rank 0 before the sanity check, and has not yet gone on to the job."""
         self.without_dirpath: list[Any] = []
         """The checkpoint callbacks whose folder Lightning has chosen."""
         self.logged_elsewhere: set[str] = set()
@@ -104,8 +106,7 @@ class InstepStrategy(SingleDeviceStrategy):
     @property
     def global_rank(self) -> int:
         """0 for the writer, and 1 for the others. Each needs all of the data, so to a loader each is rank 0 of 1."""
-        is_for_loader = self._rank and not torch.compiler.is_compiling() and _is_making_loader()
-        return 0 if is_for_loader else self._rank
+        return 0 if self.is_global_zero or (not torch.compiler.is_compiling() and _is_making_loader()) else self._rank
 
     @global_rank.setter
     def global_rank(self, rank: int) -> None:
@@ -113,7 +114,9 @@ class InstepStrategy(SingleDeviceStrategy):
 
     @property
     def is_global_zero(self) -> bool:
-        return self._rank == 0
+        """The sanity check may leave work to rank 0. It may not save, since it has the first weights at any step."""
+        is_checking = self._is_first_in_check and self.lightning_module._current_fx_name not in _SAVING_HOOKS
+        return is_checking or self._rank == 0
 
     @property
     def world_size(self) -> int:
@@ -151,8 +154,8 @@ class InstepStrategy(SingleDeviceStrategy):
         if name == "pre_setup":
             self._unlock_data()
         elif name == "run-stage" and self.lightning_module.trainer.state.fn == TrainerFn.FITTING:
-            trainer = self.lightning_module.trainer
-            trainer._run_sanity_check = functools.partial(run_sanity_check, trainer)
+            # The sanity check comes next, with the first weights and callbacks, however far the job is.
+            self._is_first_in_check, self.global_rank = self._rank == 0, 1
         # A save has waited already, and only a joiner sets its loaders up in mid-run.
         elif name != "Trainer.save_checkpoint" and not (name or "").endswith("_dataloader()"):
             self._gather("barrier", None)
@@ -219,6 +222,7 @@ class InstepStrategy(SingleDeviceStrategy):
 
     def teardown(self) -> None:
         self._after_exception.close()
+        self._is_first_in_check = False
         if self._has_evaluated and not self.is_global_zero:
             self.logged_elsewhere.update(self.lightning_module.trainer._logger_connector._logged_metrics)
         self._unlock_data()
@@ -259,6 +263,7 @@ class InstepStrategy(SingleDeviceStrategy):
 
     def _fit(self, run: FitRun) -> None:
         self._run, self._saves, self._meeting = run, None, None
+        self._is_first_in_check = False
         try:
             self._saves = run.train()
         except BaseException:
@@ -331,7 +336,7 @@ class InstepStrategy(SingleDeviceStrategy):
             run.save(folder, write)
         elif self._saves:
             self._saves.save(folder, name, write)
-        elif self.is_global_zero:
+        elif self._rank == 0:
             if self._interrupted and not run:
                 checkpoint = self._interrupted.checkpoints.stamped_after_exception(checkpoint, str(filepath))
             io.save_checkpoint(checkpoint, filepath, storage_options=storage_options)
@@ -341,5 +346,5 @@ class InstepStrategy(SingleDeviceStrategy):
         if run and run.can_save():
             is_stock = type(io).remove_checkpoint is TorchCheckpointIO.remove_checkpoint
             run.save(folder, lambda _: [name] if is_stock else io.remove_checkpoint(filepath))
-        elif self.is_global_zero:
+        elif self._rank == 0:
             io.remove_checkpoint(filepath)
