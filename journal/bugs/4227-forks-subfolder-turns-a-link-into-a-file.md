@@ -3,6 +3,6 @@
 - **Found by** an independent review of the newest fixes to the trainers.
 - **How it showed.** A Trainer's callback keeps a link to a file of the newest checkpoint. In a fork in the old folder, it failed at every first save with `FileExistsError`.
 - **Cause.** The fix of 4145 covered only links to folders, so `make_subfolder` copied this link's target.
-- **Fix.** A link to a file inside `output_dir` stays a link if the subfolder has its target, and is otherwise left out.
+- **Fix.** A link to a file in one of the old job's checkpoints is left out, like its target. A first fix left out every link whose target the subfolder lacked, and so broke a callback that read one (4245).
 - **Cost.** None.
-- **Test.** Scenario 4227 in tests/attacks.
+- **Test.** Scenarios 4227 and 4245 in tests/attacks.

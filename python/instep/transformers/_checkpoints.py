@@ -89,13 +89,11 @@ def make_subfolder(folder: str, name: str) -> None:
                         links[draft / each.relative_to(folder)] = draft / each.resolve().relative_to(root)
                     else:
                         (draft / each.relative_to(folder)).mkdir(parents=True)
-            elif _is_inner_link(old, folder):
-                links[draft / old.name] = draft / old.resolve().relative_to(root)
-            elif old.is_file() and old.stat().st_size <= _MOST_BYTES_COPIED:
+            elif old.is_file() and old.stat().st_size <= _MOST_BYTES_COPIED and not _is_in_checkpoint(old, root):
                 shutil.copyfile(old, draft / old.name)
     # A link to one of the old job's checkpoints is left out, like its target.
     for link, target in links.items():
-        if target.exists():
+        if target.is_dir():
             link.symlink_to(os.path.relpath(target, link.parent))
     try:
         draft.rename(subfolder)
@@ -103,6 +101,10 @@ def make_subfolder(folder: str, name: str) -> None:
         # Another worker has been first.
         shutil.rmtree(draft)
         subfolder.mkdir(exist_ok=True)
+
+
+def _is_in_checkpoint(path: Path, root: Path) -> bool:
+    return any(it.parent == root and it.name.startswith(f"{PREFIX_CHECKPOINT_DIR}-") for it in path.resolve().parents)
 
 
 def _is_inner_link(path: Path, folder: str) -> bool:
