@@ -174,8 +174,8 @@ def test_power_losses_and_a_full_disk(tmp_path):
     assert Drill(tmp_path, 12, faults).passes().members()[-1] == EVERYONE
 
 
-# A standby that is starved rightly waits for longer than these faults last.
-@pytest.mark.alone
+# A fault that still waits for a leader at the end is an error.
+@pytest.mark.own_cores
 @needs_volumes
 @needs_firewall
 @finishing_both_ways
@@ -189,7 +189,30 @@ def test_faults_on_control_machines(tmp_path, finish):
         fault("power_loss", "all", 17, 0.5),
     ]
     drill = Drill(tmp_path, 23, faults, coordinators=3, store=True).passes("--set", f"step.finish={finish}")
-    assert len({status["leader"] for status in drill.events("status")}) > 1
+    # On a slow machine a standby waits for longer than these faults last, so one machine may lead every term.
+    # The kill and the power loss each need a term of their own.
+    assert len({status["term"] for status in drill.events("status")}) >= 3
+
+
+@pytest.mark.own_cores
+@needs_firewall
+@finishing_both_ways
+@pytest.mark.parametrize("kind", ["kill", "pause", "cut"])
+def test_a_standby_takes_over_from_a_leader_that_stays_away(tmp_path, kind, finish):
+    # See `wants_office` in crates/protocol/src/coordinator/election/standby.rs.
+    longest_wait_s = 5
+    drill = Drill(tmp_path, 0.5 + longest_wait_s, [fault(kind, "leader", 0.5)], coordinators=3, store=True)
+    drill.passes("--set", f"step.finish={finish}")
+    (struck,) = drill.events("fault")
+    statuses = [status for status in drill.events("status") if status["t_us"] > struck["t_us"]]
+
+    def is_from_successor(status):
+        # The address of c0 ends in 1.
+        leader = f"c{int(re.split('[.:]', status['leader'])[3]) - 1}"
+        return leader in {"c0", "c1", "c2"} - set(struck["names"])
+
+    assert statuses and is_from_successor(statuses[-1])
+    assert next(filter(is_from_successor, statuses))["t_us"] - struck["t_us"] <= longest_wait_s * 1e6
 
 
 def test_two_control_machines_that_are_to_vanish_in_quick_succession_do_not_end_etcd(tmp_path):
