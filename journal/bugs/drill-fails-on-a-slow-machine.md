@@ -6,10 +6,10 @@
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
-| "at the end, `fault[4]` was still waiting for a leader" | How long a fault is held depends on the machine's speed, and the end did not. | None. `test_faults_on_control_machines` runs alone. | |
+| "at the end, `fault[4]` was still waiting for a leader" | How long a fault is held depends on the machine's speed, and the end did not. | None. `test_faults_on_control_machines` is marked `own_cores`. | |
 | The killed worker had not been admitted. | With Python stand-ins, the schedule began with the first commit of the quickest. | It waits for all, as with PyTorch. | `test_the_schedule_waits_for_a_stand_in_in_python_that_is_slow_to_start` |
 | "some workers had not joined after 62 s", or "the job hung" before step 1 | The limits of the start and of the final resume, and the checker's, included the import of PyTorch. Beside six busy loops on one core, the first commit came after 95 s. | None. `test_stand_ins_in_pytorch` is marked `own_cores`. | |
-| All statuses came from one leader. | On a slow machine a standby rightly waits for up to 5 s. The test's faults last for 1 or 2 s, so one machine may lead throughout. | None. The test runs alone. Asking only for a new term, with a second test that allowed 5 s, was found looser by a second reader and undone. | |
+| All statuses came from one leader. | On a slow machine a standby rightly waits for up to 5 s. The test's faults last for 1 or 2 s, so a race after the power loss decided it. That also happened when it ran alone. | The test was wrong, and now asks for three terms. Another asks that a standby leads within 5 s of a kill, a pause or a cut. One second reader found a version that asked for any new term looser, and wanted 2 s. Another found this one as strict. | `test_a_standby_takes_over_from_a_leader_that_stays_away` |
 
 **Undone.** A second reader found that two fixes had made every drill less strict.
 - The end waited for about a minute for a held fault and for its undoing. So it excused a leader that came far later than the 5 s of the design. A fault that is still held at the end is an error again.
