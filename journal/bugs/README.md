@@ -5,6 +5,7 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 [docs/limitations.md](../../docs/limitations.md) ranks what is still open.
 
 ## Open, or partly fixed
+- [A Trainer's worker aborted as it exited](abort-at-a-trainers-exit.md)
 - [A sum turns on code for several ranks](4223-sum-turns-on-code-for-several-ranks.md)
 - [A sum of shares is no mean](4224-sum-of-shares-is-no-mean.md)
 - [A wrapped training step refuses a callback](4225-wrapped-training-step-refuses-a-callback.md)
