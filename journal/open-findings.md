@@ -102,14 +102,14 @@ Independent testers reported these. Nobody has confirmed or traced them, and non
 - In two runs on one machine, SIGTERM left no last snapshot of a program that uses `aside`. The log had every step.
 - `instep stop` warns that no worker is left while workers are still starting.
 - In `workloads/grey.toml` on a starved machine, the leader changed 18 times, although no fault was aimed at a coordinator.
-- The script `nor_does_it_if_its_loop_ends_just_as_the_survivor_is_removed` [panics in its set-up](second-readings-testers-core.md) at timing 19, which `make test` doesn't play.
+- The script `nor_does_it_if_its_loop_ends_just_as_the_survivor_is_removed` [panics in its set-up](readings/testers-core.md) at timing 19, which `make test` doesn't play.
 
 They did not attack a hanging write of the file of hashes, `instep evict` under `--attach`, NFS, `torch.compile`, or a real power loss under a `file://` store.
 
 ## Gaps in the oracle and the tests
 
 ### Where a bug could pass
-- The oracle excuses a fork if any takeover on one side could not know of the other, even if that one committed nothing and a later one had evidence ([second readings](second-readings-takeovers.md#two-later-changes)).
+- The oracle excuses a fork if any takeover on one side could not know of the other, even if that one committed nothing and a later one had evidence ([second readings](readings/takeovers.md#two-later-changes)).
 - After an excused fork, deletions are judged only for the history that was last in use, and a second job's takeovers are not judged.
 - When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
   It doesn't demand that the limit is the furthest that any replay reached.
@@ -125,7 +125,7 @@ They did not attack a hanging write of the file of hashes, `instep evict` under 
 - The planted bug `joiner-behind-bare` fails every seed as a hang, and no longer shows a wrong state. Its missing hashes probably keep every snapshot from being proved. †
 - `old-chunk`, `too-few-witnesses` and `receipt-by-step-number` fail only a few of 1,000 seeds, so a change that gives the seeds other runs may let `make planted` miss them. †
 - `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
-- No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](second-readings.md#the-changes-after-d5c2965)). †
+- No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](readings/first-round.md#the-changes-after-d5c2965)). †
 
 ### Tests that depend on their timing
 `make test` plays a script with four timings as a rule, always the same ones. These fail at later timings of `INSTEP_SIM_TIMINGS`, so a change to the simulator's delays may make them fail there too.

@@ -105,7 +105,7 @@ In a job that never calls `advance`, every `apply` still binds, so those jobs ar
 campaign's menu gained store outages, and a ledger that goes back without a store is no longer alone in its burst. Its
 seeds therefore draw other faults than they did.
 
-Three checks were changed after they had failed. An independent review has since [read all three](second-readings.md#older-changes).
+Three checks were changed after they had failed. An independent review has since [read all three](readings/first-round.md#older-changes).
 
 | the draft | why it was wrong | now |
 | --- | --- | --- |
@@ -154,7 +154,7 @@ results of its first run of 16 jobs. The second finding was read from that run's
 
 With the third fix, seeds 4168 to 4175 showed one more error of the check. A worker hung within the 10 ms to which times are rounded, was taken for one of before the
 attack, and was awaited in vain. The time is no longer looked at. No demand on the job changed, and the change has had
-[a second reading](second-readings.md).
+[a second reading](readings/first-round.md).
 
 A learner that hangs in its first step after a load is called stalled only after 30 s, not 5. That is meant, and `docs/fleet.md` now says so.
 

@@ -19,4 +19,4 @@ float becomes that float. Partials in float64 would have doubled the traffic bet
 by at most the least subnormal for each member, 7e-43 in all. Partials between hosts have a new scale.
 
 **Review.** An independent review read the scaling and found no fault. It [tightened the
-reference](../second-readings.md#sums-and-the-last-step), which had come to repeat that scaling.
+reference](../readings/first-round.md#sums-and-the-last-step), which had come to repeat that scaling.

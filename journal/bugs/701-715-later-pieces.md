@@ -21,4 +21,4 @@ appends the sign to the ledger (`Record::later_pieces`), where it stays until a 
 both copies of the commit record on k disks, or on the only one, now waits as if those disks were empty. `instep recover --accept-data-loss`
 ends either wait, and gives up no step if the ledger was sound.
 
-**Review.** An independent review read the fix and found no fault in it. It [tightened the simulator's oracle](../second-readings-storage.md), which believed any sign in the ledger.
+**Review.** An independent review read the fix and found no fault in it. It [tightened the simulator's oracle](../readings/storage.md), which believed any sign in the ledger.

@@ -10,4 +10,4 @@ The check of the promises found it.
 A restart of it can't be told from that of a program which would lose its change in silence, so the job's demand and that fix exclude each other. The wait is the recorded cost of the fix.
 
 **Test.** The job was replaced. If a worker was refused, the plain restart must end with 3 and commit nothing, and status must name the flag with the right step. With the flag, the old demands and limits hold.
-The new form was run once, and once with `--control`, and broke nothing. It was written by the review that made the failed run, and [another has read and accepted it](../second-readings-sweeps.md#the-job-for-a-changed-state).
+The new form was run once, and once with `--control`, and broke nothing. It was written by the review that made the failed run, and [another has read and accepted it](../readings/sweeps.md#the-job-for-a-changed-state).

@@ -59,12 +59,12 @@ It also did not help if the notice came while the survivor's host was still read
 
 **Review.** An independent review found three faults in the fix. If the survivor or its host was lost during the read, a snapshot waited for ever and kept any other from being taken, so the job never finished. The read now
 outlasts the worker, and the snapshot is given up with the host. The workers' `timeout` ran during the read, and no longer does while bytes arrive. Both have scripts. The third is [a log that is lost during the replay](log-lost-during-a-replay.md).
-It also [read the three replaced tests](../second-readings-unconfirmed.md).
+It also [read the three replaced tests](../readings/unconfirmed.md).
 A second review compared 400 simulated jobs without drift, with and without the wait for returning members. It found the two needless waits above, of 10 to 20 s, and no lost step.
-It also [read two changed tests](../second-readings-believed.md). Six jobs on real processes, run by hand, ended with the right state: a paused host returned, with a drift on either side or none, at the last step or before it.
+It also [read two changed tests](../readings/believed.md). Six jobs on real processes, run by hand, ended with the right state: a paused host returned, with a drift on either side or none, at the last step or before it.
 A third review found [three ways in which a new leader missed a contest](contest-missed-by-a-new-leader.md).
 
 **Review of the fix for a host that leaves.** An independent tester of the core ran 110 random jobs of two to six hosts on real processes, on `7f509a9f`. One host applied a step, with or without a drift, and the others were killed or paused.
 Before or while they returned, the survivor got a notice, or was killed, paused or evicted, or the leader was killed. No job lost a step or stood still. Five jobs had a wrong state somewhere.
 One or two met [a gap in a later fix](survivor-believed-although-the-hosts-return.md), and in one the second host came more than 5 s after the first. In two, [an evicted survivor](evicted-host-stays.md) ended with its own wrong state.
-The tester also [read the changed tests](../second-readings-testers-core.md).
+The tester also [read the changed tests](../readings/testers-core.md).

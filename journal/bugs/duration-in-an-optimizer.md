@@ -52,7 +52,7 @@ or left the time out of their `state_dict`. Now only clocks that are called thro
 `AskingOthersForTheTime` and the two classes after it fail without that. Values are still told apart by name alone, so a key that only another module writes can be mistaken for a time of the same name.
 That let three wrong programs pass again: one with `import datetime as dt`, one whose entry began as `{"start": None}`, and one that also used the key as a keyword in an unrelated call.
 The first two are refused once more, with tests. The third, `KeepingAStartWhoseNameIsAKeyword`, is an expected failure, since `entry.update(start=1)` may bind the key.
-It also [read the replaced test](../second-readings-times.md).
+It also [read the replaced test](../readings/times.md).
 
 Another independent review found that a time passed if its name had first been given `None`, by an assignment or as a keyword. Such a job's log could not be replayed. `None` no longer counts as another use of the name,
 and `KeepingAStartThatWasAssignedNone` and `KeepingAStartWhoseKeywordWasNone` fail without that. A time that is stored by `setdefault` still passes, so `KeepingAStartAsADefault` is expected to fail. There was no time to try a fix for that.

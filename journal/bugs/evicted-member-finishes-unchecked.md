@@ -13,4 +13,4 @@ with the wrong state, in 7 of 7 runs. The job's own state stayed right. An indep
 
 **Cost.** A sound member that gets a notice or is evicted in the last step of its loop may end as `"preempted"`, as it would have a step earlier. If it was to publish the model, the job must be run again or exported.
 
-**Review.** An independent tester reran the scenario on real processes with the other members killed and paused, and it held. Sound members that got a notice in their last step still ended as `"finished"` in 3 of 3 runs ([details](../second-readings-testers-handover.md)).
+**Review.** An independent tester reran the scenario on real processes with the other members killed and paused, and it held. Sound members that got a notice in their last step still ended as `"finished"` in 3 of 3 runs ([details](../readings/testers-handover.md)).

@@ -17,4 +17,4 @@ Now an eviction that would leave a job without a store with no member is also re
 **What is not covered.** An eviction still takes effect if no commit comes for 2 s and three typical steps, since it must free the job from a worker that hangs. A snapshot that takes longer may be abandoned.
 The steps are then in the log, which is handed over. A job with a store saves no snapshot for an eviction, since the store has its log.
 
-**Review.** An independent tester evicted the last one or two members on real processes, with and without a spare that stays, and with one member paused. No step was lost, and no running host was kept for more than 3 s ([details](../second-readings-testers-handover.md)).
+**Review.** An independent tester evicted the last one or two members on real processes, with and without a spare that stays, and with one member paused. No step was lost, and no running host was kept for more than 3 s ([details](../readings/testers-handover.md)).

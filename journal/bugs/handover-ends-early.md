@@ -22,4 +22,4 @@ The testers' three scenarios were run again on real processes, once each, and lo
 
 **What is not covered.** The hosts wait for 40 s after the last byte or the last word of a leader, and no longer.
 
-**Review.** An independent tester reran the takeover with a late successor and the loss of the coordinator on real processes, and both held ([details](../second-readings-testers-handover.md)). The other two fixes were only read.
+**Review.** An independent tester reran the takeover with a late successor and the loss of the coordinator on real processes, and both held ([details](../readings/testers-handover.md)). The other two fixes were only read.

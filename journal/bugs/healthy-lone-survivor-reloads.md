@@ -32,6 +32,6 @@ Every spare hashes the state once when a job shrinks to one member. The roster h
 
 **Review.** An independent review found that `instep stop` did not shorten the wait for a slow replacement. The survivor left after 30 s with no last snapshot, and without a store it was then believed, so a drifted state
 became the job's. That is why the wait is short once the loop has ended (`a_stop_does_not_wait_for_a_slow_replacement_until_the_survivor_has_gone`). [A notice](drift-that-nobody-else-has-hashed.md) had that effect too, and now has the survivor save a reserve.
-It also [read the replaced tests](../second-readings-survivor.md).
+It also [read the replaced tests](../readings/survivor.md).
 
 An independent review traced two further reloads to [another bug](returning-members-drop-their-state.md).

@@ -58,5 +58,5 @@ So the second attempt kept no promise that could be stated, and was undone too. 
 **Review.** An independent review found nothing to fix in the part that was kept. In the simulator it also holds among four, six and eight members with a store, of which one comes back alone
 (`a_lone_replay_is_checked_by_the_hash_that_several_members_had_before_the_commit`).
 
-**Review.** An independent tester found that `e627213d` covered only a state too large to be hashed at every step. `636d8caa` covers the rest if the last step had several members. **On that commit, a drifted spare beside a single member still ended as `"finished"` after a notice,** in 3 of 3 runs on real processes ([details](../second-readings-testers-handover.md)).
+**Review.** An independent tester found that `e627213d` covered only a state too large to be hashed at every step. `636d8caa` covers the rest if the last step had several members. **On that commit, a drifted spare beside a single member still ended as `"finished"` after a notice,** in 3 of 3 runs on real processes ([details](../readings/testers-handover.md)).
 That is now fixed as the tester proposed: a worker that has replayed steps counts as unchecked in the last step, however many members that had. `nor_does_a_spare_with_a_small_state_beside_a_single_member` fails without the fix.

@@ -30,7 +30,7 @@ The leader forgot a silent host's orders, and then dismissed the sources. A succ
 The leader now keeps the sources while a handover is due, and for 40 s if it loses a source or its successor. The scripts cover the pauses and the restart. [Four further faults](handover-ends-early.md) were fixed later.
 That did not cover a successor that had been silent since before the hosts said goodbye. Waiting for such a successor made `the_lone_hosts_own_notice_releases_nothing` fail, which allows 25 s.
 
-**Review.** Another independent tester tried the log's handover on `31042c7f` and `636d8caa`, on real processes, and found no regression ([details](../second-readings-testers-handover.md)). **The steps were still lost if the only successors restarted just as the notice came,** even for 1 s.
+**Review.** Another independent tester tried the log's handover on `31042c7f` and `636d8caa`, on real processes, and found no regression ([details](../readings/testers-handover.md)). **The steps were still lost if the only successors restarted just as the notice came,** even for 1 s.
 
 **The last fix.** A later review lost every step on `759261fb` with a successor that was restarting, paused or 3 s late. The cause of all three was that a host was kept only for a handover that had begun.
 It is now [kept for what it has](../last-copies.md): for 20 s after its notice, and for 40 s after a successor was last seen. An absent host is not waited for if it has those parts itself, so `the_lone_hosts_own_notice_releases_nothing` still passes.

@@ -21,7 +21,7 @@ The log of steps that were never committed names no such step, however long it i
 while a host is there that knows of no later one, unless it has listed the log before that host came. That would take a listing in every takeover.
 
 **Found by an independent review.** A leader that was already waiting forgot what the log had shown as soon as a host with an old disk arrived, and committed the steps again. A listing now counts for as long as the leader has it.
-`a_host_with_an_old_disk_does_not_end_the_wait_for_records_that_the_log_has_shown` fails without that. The review also [read the replaced tests](../second-readings-lost-records.md).
+`a_host_with_an_old_disk_does_not_end_the_wait_for_records_that_the_log_has_shown` fails without that. The review also [read the replaced tests](../readings/lost-records.md).
 
 **The operator was asked twice** if the lost records included that of an earlier `instep recover`. The next one used the same generation again, so the log of the lost one still counted.
 A new generation is now above those of the listed objects. `they_are_given_up_once_although_the_store_has_also_lost_the_record_of_an_earlier_recover` fails without that.

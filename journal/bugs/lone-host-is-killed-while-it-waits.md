@@ -25,4 +25,4 @@ are nowhere. Only a copy made before the wave can help, and nobody knows which h
 **Review.** An independent review varied the wave in the simulator, and found [four cases](no-reserve-in-four-cases.md) in which no reserve was saved. It also tried a dry run before
 `instep recover`, a new leader or a standby during the wait, two workers on a host, `--min-workers`, a loop that borrows the state, and a second host that dies at once. Those lost no step.
 
-An independent review [read the replaced test](../second-readings-flakes.md).
+An independent review [read the replaced test](../readings/flakes.md).

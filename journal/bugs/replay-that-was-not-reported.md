@@ -22,5 +22,5 @@ The simulator's oracle counted those two causes as one, and was changed to excus
 
 **An attempt that failed.** Making those workers replay after any dispute reloaded sound ones for nothing, when a survivor's host ended its trial read after the survivor was lost. They now replay only if two hashes have differed.
 
-**Review.** An independent tester of the core read the fix and [the change to the oracle](../second-readings-testers-core.md), and found no fault in the fix. On real processes, workers that restarted after a drifted survivor's host was killed
+**Review.** An independent tester of the core read the fix and [the change to the oracle](../readings/testers-core.md), and found no fault in the fix. On real processes, workers that restarted after a drifted survivor's host was killed
 ended with the right state. A spare whose replay goes wrong was run only in the simulator, with 60 timings.

@@ -23,7 +23,7 @@ One run of failed fetches ended the copying for the whole term, although the net
 **A starting leader orders those copies too,** while it waits for the lost hosts (`coordinator/recovery/reserve.rs`). A host takes the order only from a leader that has its promise, and only if its directory is empty or that job's.
 The copy's files name the job, so a new host counts as one that has lost its commit record. A leaving host with a reserve stays for 13 s, in case an order comes. `a_reserve_is_copied_although_a_starting_leader_waits_for_the_lost_hosts` fails without this,
 and `tests/test_lone_host.py` has the case on real processes. In a first attempt the copies named no job, so a new host that restarted refused its own directory.
-An independent review [read the change to the oracle](../second-readings-reserve-copies.md).
+An independent review [read the change to the oracle](../readings/reserve-copies.md).
 
 **Two later faults.** A leaving host at first stayed for only 10 to 13 s of a copy, and a starting leader had every host fetch the reserve. [Both are fixed](last-host-leaves-during-a-copy.md).
 A machine that is taken with its disk before any copy is complete still takes the reserve along. No fix for that is possible without a store.

@@ -20,6 +20,6 @@ Each such snapshot adds up to 128 hashes, and one at most if a step takes more t
 **Review.** An independent tester tried the third case on `d8fc1151`, on real processes. It held if the member was lost at once, or 0.45 s or more after the cut. But with 0.2 or 0.3 s, `instep recover` **gave up every step** in five runs of five.
 The spare was then more than two steps behind. The member's removal had kept two hashes, and `keep_hashes` added none that was older than those.
 
-**Review.** An independent tester reran the last case of the table on real processes, on `636d8caa`, and it held in 4 of 4 runs ([details](../second-readings-testers-handover.md)).
+**Review.** An independent tester reran the last case of the table on real processes, on `636d8caa`, and it held in 4 of 4 runs ([details](../readings/testers-handover.md)).
 
 The script for the last row found [another way to lose every step](spare-left-as-the-only-member.md).

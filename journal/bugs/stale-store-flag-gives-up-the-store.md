@@ -23,4 +23,4 @@ No fix is possible: the ledger, the hosts and the store look exactly as they do 
 If the coordinator is started with the new store instead, it finds every step (`a_coordinator_with_the_new_store_then_finds_every_step`).
 
 **Review.** An independent tester tried this on `31042c7f`, on real processes. Both original cases were refused, and named the right `--store`. A store that was moved by hand was still accepted, also with new hosts, an empty ledger or both, and on one machine.
-A coordinator with the job's own lost store still gave it up with every step kept. [The replaced tests](../second-readings-testers-store.md) were accepted.
+A coordinator with the job's own lost store still gave it up with every step kept. [The replaced tests](../readings/testers-store.md) were accepted.

@@ -31,4 +31,4 @@ was taken for a new host, and ended the wait at once. If it returned first, the 
 ended with a wrong model in 4 of 4 runs of eight hosts. `nor_is_it_if_the_first_host_that_restarts_has_no_piece` fails without the second fix.
 A draft of that knew spares only from the ledger's listeners, and the script failed when a spare returned first. A spare that is no witness still counts as a new host, and one that was never away may cost 5 s once.
 
-**Review.** Another independent tester reran that scenario on `636d8caa`, also with a takeover, and 12 generated ones. All 15 held ([details](../second-readings-testers-handover.md)).
+**Review.** Another independent tester reran that scenario on `636d8caa`, also with a takeover, and 12 generated ones. All 15 held ([details](../readings/testers-handover.md)).

@@ -50,7 +50,7 @@ The three seeds were fixed beforehand, and each ran once. The machine had 32 cor
 | 20270302 | `0921ad58` | 106 | 53,513 | 402,198 | 1,043 | 95 held, **1 broken** | 1 |
 | 20270303 | `64042069` | 108 | 54,714 | 374,648 | 1,109 | all 97 held | 0 |
 
-- **In the first,** R6 broke B8, B10 and D29, in `small` and `host_loses_large_packets`. D7 broke in `hashers_are_lost_after_a_drift`, by a tie that is [by design](../second-readings-new-paths.md#changes-to-the-check-of-the-promises).
+- **In the first,** R6 broke B8, B10 and D29, in `small` and `host_loses_large_packets`. D7 broke in `hashers_are_lost_after_a_drift`, by a tie that is [by design](../readings/new-paths.md#changes-to-the-check-of-the-promises).
   The status did not yet show zones and delegates, so two campaigns could not show that they had them.
 - **In the second,** R8 broke D7, in `joiner_is_left_alone`.
 - **In both of those,** `joins_from_memory` did not take its path. It read its store as files, past the thin line that was to make the log slow. `joins_without_a_log` did take it.
