@@ -125,7 +125,7 @@ They did not attack a hanging write of the file of hashes, `instep evict` under 
 - The planted bug `joiner-behind-bare` fails every seed as a hang, and no longer shows a wrong state. Its missing hashes probably keep every snapshot from being proved. †
 - `old-chunk`, `too-few-witnesses` and `receipt-by-step-number` fail only a few of 1,000 seeds, so a change that gives the seeds other runs may let `make planted` miss them. †
 - `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
-- No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](readings/first-round.md#the-changes-after-d5c2965)). †
+- No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([first-round.md](readings/first-round.md#the-changes-after-d5c2965)). †
 
 ### Tests that depend on their timing
 `make test` plays a script with four timings as a rule, always the same ones. These fail at later timings of `INSTEP_SIM_TIMINGS`, so a change to the simulator's delays may make them fail there too.

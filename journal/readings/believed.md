@@ -1,7 +1,7 @@
 # Second readings: members that return to a believed survivor
 
 An independent review, which wrote none of the code, judged two changes to the tests of [this fix](../bugs/drift-that-nobody-else-has-hashed.md). The rule is that of
-[second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+[first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 | commit | change | verdict |
 | --- | --- | --- |

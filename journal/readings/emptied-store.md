@@ -1,6 +1,6 @@
 # Second readings: a store that is emptied of its data too
 
-An independent review, which wrote none of these changes, read them. The rule is that of [second-readings.md](first-round.md). **It accepts both.** It read every script that they touch, and ran the new forms.
+An independent review, which wrote none of these changes, read them. The rule is that of [first-round.md](first-round.md). **It accepts both.** It read every script that they touch, and ran the new forms.
 
 | commit | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |

@@ -292,18 +292,18 @@ An independent review read two replaced tests that it had not written. **Both ol
 | Replace test: a worker for which no sample is left takes no part in the step | Three receipts in place of four | The old one demanded an empty list of samples under `batch=`, which docs/api.md allowed only with `global_batch`. The new one is as strict: it keeps the check of the history, names the exact receipts, and adds that all four workers finish at that step |
 
 ## Where the later readings are
-Each commit since `17b4704` whose subject begins with "Replace test:" is judged in one of the files `second-readings*.md`, where a search for its hash finds it.
+Each commit since `17b4704` whose subject begins with "Replace test:" is judged in one of the files in this folder, where a search for its hash finds it.
 These are named there only by their subjects or their tests.
 
 | file | commits |
 | --- | --- |
 | this one | `87b532b` |
-| [second-readings-copies.md](copies.md) | `47cf064`, `81c9350` |
-| [second-readings-hashes.md](hashes.md) | `bbc0489`, `f8ab928`, `0582761`, `7e8ad9f`, `ced4c0b` |
-| [second-readings-limits.md](limits.md) | `2a281e0`, `b432532`, `f9b6b95`, `74c98cc` |
-| [second-readings-reviews.md](reviews.md) | `cc5b8e2`, `7e25240`, `ba4405b`, `98d9a5a`, `f32c8f8`, `41edc62`, `e23e716` |
-| [second-readings-shells.md](shells.md) | `6ba0059`, `7c22cab`, `11d9561`, `f60cd76`, `ed7637b` |
-| [second-readings-storage.md](storage.md) | `7bf0a83`, `de2cbc4`, `2baa898`, `5c4295e`, `28e5f2c`, `264e811` |
+| [copies.md](copies.md) | `47cf064`, `81c9350` |
+| [hashes.md](hashes.md) | `bbc0489`, `f8ab928`, `0582761`, `7e8ad9f`, `ced4c0b` |
+| [limits.md](limits.md) | `2a281e0`, `b432532`, `f9b6b95`, `74c98cc` |
+| [reviews.md](reviews.md) | `cc5b8e2`, `7e25240`, `ba4405b`, `98d9a5a`, `f32c8f8`, `41edc62`, `e23e716` |
+| [shells.md](shells.md) | `6ba0059`, `7c22cab`, `11d9561`, `f60cd76`, `ed7637b` |
+| [storage.md](storage.md) | `7bf0a83`, `de2cbc4`, `2baa898`, `5c4295e`, `28e5f2c`, `264e811` |
 
 ## A planted bug whose line had changed
 An independent review, which wrote none of the code, judged `924dddb` from its diff. The old edit named a line that no longer exists. The new one puts `true ||` before the whole condition of the

@@ -1,6 +1,6 @@
 # Second readings: tests that failed now and then, and two smaller changes
 
-An independent review, which wrote none of the code, judged these changes by reading them. The rule is that of [second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+An independent review, which wrote none of the code, judged these changes by reading them. The rule is that of [first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 | commit | change | verdict |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Second reading: a notice during a takeover, and the end of a job in its store
 
-An independent review, which wrote neither change, read both and accepts them. The rule is that of [second-readings.md](first-round.md).
+An independent review, which wrote neither change, read both and accepts them. The rule is that of [first-round.md](first-round.md).
 
 | commit | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |

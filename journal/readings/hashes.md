@@ -1,6 +1,6 @@
 # Second readings: the hash after `apply`
 
-An independent review, which wrote none of the code, judged these changes to tests from their diffs. The rule is that of [second-readings.md](first-round.md): the old
+An independent review, which wrote none of the code, judged these changes to tests from their diffs. The rule is that of [first-round.md](first-round.md): the old
 test must have been wrong, and the new one must be as strict.
 
 | change | verdict |

@@ -1,6 +1,6 @@
 # Second readings: a shorter timeout, three more replaced tests, and three tightenings
 
-An independent review, which wrote none of these changes, read them. The rule is that of [second-readings.md](first-round.md). **It rejects one, and has restored the old test.**
+An independent review, which wrote none of these changes, read them. The rule is that of [first-round.md](first-round.md). **It rejects one, and has restored the old test.**
 It ran the old and the new form of that one, and judged the others from their diffs.
 
 | commit ("Replace test: ...") | was the old one wrong? | is the new one as strict? |

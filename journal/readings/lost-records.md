@@ -1,7 +1,7 @@
 # Second readings: a wait for records whose loss the store's log shows
 
 An independent review, which wrote none of the code, judged the tests that [this fix](../bugs/log-of-lost-records.md) replaced. The rule is that of
-[second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+[first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 | commit | change | verdict |
 | --- | --- | --- |

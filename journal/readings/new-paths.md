@@ -1,6 +1,6 @@
 # Second readings: the tests that the new paths have replaced
 
-An independent review, which wrote none of these changes, read them. The rule is that of [second-readings.md](first-round.md). It judged them from their diffs and the code around them.
+An independent review, which wrote none of these changes, read them. The rule is that of [first-round.md](first-round.md). It judged them from their diffs and the code around them.
 `f3a9f993` and `519eb3e8` had been read before.
 
 | commit ("Replace test: ...") | was the old one wrong? | is the new one as strict? |

@@ -1,6 +1,6 @@
 # Second readings: tests that were rearranged inside two fixes, and hosts that fall silent one by one
 
-An independent review, which wrote none of these changes, read them from their diffs. The rule is that of [second-readings.md](first-round.md). **No test has become less strict. One case had lost its test, and has one again.**
+An independent review, which wrote none of these changes, read them from their diffs. The rule is that of [first-round.md](first-round.md). **No test has become less strict. One case had lost its test, and has one again.**
 
 | commit | change | verdict |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Second readings: copies of the reserve under a starting leader
 
 An independent review, which wrote none of the code, judged the change to the simulator's oracle that came with [this fix](../bugs/reserve-ends-the-stay.md). The rule is that of
-[second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+[first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 | commit | change | verdict |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Second readings: what the reviews themselves changed
 
 The reviews of the fixes changed some tests and some of the simulator's oracle. A further independent review, which wrote none of those changes, judged them from
-their diffs. The rule is that of [second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+their diffs. The rule is that of [first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 | commit ("Replace test: ...") | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |

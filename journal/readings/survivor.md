@@ -1,7 +1,7 @@
 # Second readings: a second worker's hash in place of a survivor's replay
 
 An independent review, which wrote none of the code, judged the tests that [this fix](../bugs/healthy-lone-survivor-reloads.md) replaced, and two changes to the check of the promises. The rule is that of
-[second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+[first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 | commit | change | verdict |
 | --- | --- | --- |

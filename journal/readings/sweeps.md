@@ -1,7 +1,7 @@
 # Second readings: the changes since 05eda2c
 
 An independent review, which wrote none of these changes, read every commit from `05eda2c` to `a3908e1` that replaces a test, or removes a line from a test, the simulator or `verification/`. It left out `ff5dc91`.
-The rule is that of [second-readings.md](first-round.md). **Three changes had lost a check, and those are back.** A planted bug was run only where a row says so.
+The rule is that of [first-round.md](first-round.md). **Three changes had lost a check, and those are back.** A planted bug was run only where a row says so.
 
 | commit | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |

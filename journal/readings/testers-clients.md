@@ -1,7 +1,7 @@
 # Second readings: the fixes to the Python package
 
 An independent tester of the clients, who wrote none of these changes, read two replaced tests and tried to break the fixes from `a5b0a7f4` to `e972eb37`.
-The rule is that of [second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+The rule is that of [first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 ## The tests
 

@@ -1,6 +1,6 @@
 # Second readings: the scripts of a sole survivor, the oracle's rule for spares, and a drill
 
-An independent tester of the core, who wrote none of these changes, judged them by the rule of [second-readings.md](first-round.md): the old test must have been wrong,
+An independent tester of the core, who wrote none of these changes, judged them by the rule of [first-round.md](first-round.md): the old test must have been wrong,
 and the new one must be as strict. The old forms of the first three were also put back and run.
 
 | commit | change | verdict |

@@ -1,7 +1,7 @@
 # Second readings: hosts that leave with the only copy
 
 An independent tester, who wrote none of the code, judged the test that was replaced with [this fix](../bugs/last-host-leaves-during-a-copy.md). The rule is that of
-[second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+[first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 | commit | change | verdict |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Second readings: giving a store up, and a finished job's snapshot
 
-An independent tester, who wrote none of the code, judged these replaced tests. The rule is that of [second-readings.md](first-round.md): the old test must have been wrong,
+An independent tester, who wrote none of the code, judged these replaced tests. The rule is that of [first-round.md](first-round.md): the old test must have been wrong,
 and the new one must be as strict. The simulator's scripts were read, and not run. The changed test in `tests/test_operations.py` and the two that lose a last snapshot in `tests/test_store_change.py` passed on `31042c7f`.
 
 | commit | change | verdict |

@@ -1,7 +1,7 @@
 # Second readings: a time that steers an optimizer
 
 An independent review, which wrote none of the code, judged the test that [this fix](../bugs/duration-in-an-optimizer.md) replaced. The rule is that of
-[second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+[first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 | commit | change | verdict |
 | --- | --- | --- |

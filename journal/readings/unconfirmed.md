@@ -1,7 +1,7 @@
 # Second readings: a result that only one member has hashed
 
 An independent review, which wrote none of the code, judged the four tests that [this fix](../bugs/drift-that-nobody-else-has-hashed.md) replaced. The rule is that of
-[second-readings.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
+[first-round.md](first-round.md): the old test must have been wrong, and the new one must be as strict.
 
 | commit | change | verdict |
 | --- | --- | --- |
