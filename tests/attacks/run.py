@@ -9,6 +9,7 @@ Those in open_bugs.txt are expected to fail, with the words that it gives. One o
 """
 
 import argparse
+import os
 import subprocess
 import sys
 import time
@@ -16,6 +17,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parent
+sys.path.append(str(FOLDER.parent))
+import warm  # noqa: E402
+
 SCENARIOS = dict(sorted((int(path.name.split("_")[0]), path) for path in FOLDER.glob("[0-9]*_*.py")))
 LIMIT_S = 600
 OPEN_BUGS = dict(line.split(" ", 1) for line in (FOLDER / "open_bugs.txt").read_text().splitlines() if line[:1].isdigit())
@@ -25,7 +29,8 @@ def run(path, flags):
     """Returns whether the scenario ended as expected, and what to print."""
     began = time.monotonic()
     command = [sys.executable, "-B", path, *flags]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    environment = os.environ | ({warm.VARIABLE: ""} if warm.is_about_signals(path.read_text()) else {})
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=environment) as process:
         try:
             output = process.communicate(timeout=LIMIT_S)[0]
         except subprocess.TimeoutExpired:
@@ -49,6 +54,9 @@ def main():
     # Keeps the evidence. It is off because it fills the disk. Turn it on to examine a failure. The gain was not
     # measured. No journal entry is about it.
     parser.add_argument("--keep", action="store_true", help="keep the logs and disks, and say where they are")
+    # Shows whether a failure comes from the fork servers. It is off because PyTorch's scenarios then take longer. See
+    # journal/test-time.md.
+    parser.add_argument("--cold", action="store_true", help="start every worker as a new interpreter")
     parser.add_argument("--jobs", type=int, default=5, metavar="N", help="how many to run at once (default: 5)")
     parser.add_argument("--listed-in", type=Path, nargs="+", default=[], metavar="FILE", help="also run those whose numbers begin their lines")
     arguments = parser.parse_args()
@@ -62,7 +70,7 @@ def main():
     paths = [SCENARIOS[number] for number in arguments.numbers or SCENARIOS]
     flags = ["--control"] * arguments.control + ["--keep"] * arguments.keep
     passed = known = 0
-    with ThreadPoolExecutor(arguments.jobs) as pool:
+    with warm.servers(arguments.cold), ThreadPoolExecutor(arguments.jobs) as pool:
         for good, line in pool.map(lambda path: run(path, flags), paths):
             passed += good
             known += line.split()[1] == "open"
