@@ -4,6 +4,8 @@ import os
 import signal
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -11,7 +13,7 @@ from torch import nn
 
 import instep.torch
 from harness import log
-from instep.torch import _device_state
+from instep.torch import _device_state, _transfers
 
 STEPS = 22
 
@@ -101,3 +103,37 @@ def make_mistakes():
 def test_hidden_writes_to_a_gradient_a_weight_and_one_element_of_a_moment_are_refused():
     program = "import test_torch_accelerator as tests; tests.make_mistakes()"
     subprocess.run([sys.executable, "-c", program], cwd=os.path.dirname(__file__), check=True)
+
+
+def train_on_two_threads():
+    """Each half of the model has a backward pass on a thread of its own, as it would have on two accelerators."""
+
+    def entry_after_a_pause(*fields, make=_transfers._Copy):
+        time.sleep(0.002)
+        return make(*fields)
+
+    def backward_of(half, number):
+        with torch.autograd.set_multithreading_enabled(False):
+            half(torch.arange(1024.0).add(number).sin().view(4, 256).to("fake")).sin().mean().backward()
+
+    def backward_of_both(model, number):
+        with ThreadPoolExecutor(2) as threads:
+            list(threads.map(backward_of, (model[:6], model[6:]), [number] * 2))
+
+    _transfers._Copy, _transfers._BUCKET_BYTES = entry_after_a_pause, 2048
+    model, optimizer, _ = build(6)
+    with instep.torch.join(model, optimizer, batch=1) as job:
+        for step in job.steps(4):
+            backward_of_both(model, step.number)
+            step.advance()
+    plain, optimizer, _ = build(6)
+    for number in range(1, 5):
+        backward_of_both(plain, number)
+        optimizer.step()
+        optimizer.zero_grad()
+    log("result", is_exact=values(model) == values(plain))
+
+
+def test_hooks_on_two_threads_send_every_gradient_as_it_is(cluster):
+    assert cluster.host(train_on_two_threads, 1, patience=120, restarts=0).wait(280) == 0
+    assert [each.is_exact for each in cluster.events("result")] == [True]
