@@ -11,6 +11,7 @@ from . import _native
 from ._callbacks import Callbacks
 from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
+from ._rank import check_are_read
 from ._records import Membership, Receipt, receipt_from
 from ._tensors import Array, numpy_dtype, to_numpy
 
@@ -163,6 +164,7 @@ class Step(_native.Submitter):
             `True` once the step is applied. That is no report that it is saved: its receipt goes to `on_commit`.
             `False` if the step is refused, and `refusal` then says why.
         """
+        check_are_read(self.samples)
         is_applied = self._job.advance(self._ticket)
         self._callbacks.report_resizes()
         return is_applied
@@ -173,6 +175,7 @@ class Step(_native.Submitter):
         Returns:
             The receipt, which `on_commit` gets too. `None` if the step is refused, and `refusal` then says why.
         """
+        check_are_read(self.samples)
         fields = self._job.commit(self._ticket)
         self._callbacks.report_resizes()
         return None if fields is None else receipt_from(fields)

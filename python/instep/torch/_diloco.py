@@ -18,6 +18,7 @@ from .._errors import StateMismatch, UsageError, whole_number
 from .._evaluation import Evaluator, Sums
 from .._job import Steps
 from .._native import note_wrong_arguments
+from .._rank import DealtSamples, check_are_read
 from .._records import Receipt
 from .._replica import Update
 from .._step import Op
@@ -44,7 +45,7 @@ class LocalStep:
 
     def __init__(self, job: "LocalJob", outer: Step, number: int, samples: list[int], *, is_last: bool) -> None:
         self.number = number
-        self.samples = list(samples)
+        self.samples = job._samples.watched(list(samples))
         self.weight: Any = len(samples)
         self.outer_number = outer.number
         """The job's step that this one is a part of."""
@@ -100,6 +101,7 @@ class LocalStep:
             self._is_void = True
             job._local.loop.discard_step()
             return
+        check_are_read(self.samples)
         self._is_taken, weight = True, float(self.weight)
         if not 0 <= weight < math.inf:
             raise UsageError(f"step.weight must be finite and not negative, and it is {weight}")
@@ -131,6 +133,7 @@ class LocalJob:
         self._ahead: list[_Planned] = []
         """The local steps that are left of the present attempt."""
         self._offered: LocalStep | None = None
+        self._samples = DealtSamples()
         self._left_step = 0
         """The last of the job's steps in whose middle this worker has stepped aside."""
         self._begin_anew(0)
@@ -254,12 +257,13 @@ class LocalJob:
         return [_Planned((outer_number - 1) * steps + index, part) for index, part in parts if part or index == steps]
 
     def upcoming(self, k: int) -> list[list[int]]:
+        self._samples.are_read = True
         later = self._outer.upcoming(-(-max(0, k - len(self._ahead)) // self.local_steps))
         planned = self._ahead + [each for samples in later for each in self._split(samples, 0)]
         return [samples for _, samples in planned[:k]]
 
     def evaluation(self) -> contextlib.AbstractContextManager[None]:
-        return self._local.buffers.restored()
+        return self._local.evaluation()
 
     def evaluate(self, fn: Evaluator, items: int, *, name: str | None = None) -> Sums:
         """The model has the job's weights meanwhile, also between two local steps."""
@@ -272,7 +276,7 @@ class LocalJob:
         if self._ahead and self._number == self._left_step:
             self.excuse(_LONGEST_ASIDE_S)
             try:
-                with self._local.as_the_job():
+                with self._local.as_the_job(), self._local.collectives.allowed():
                     yield
             finally:
                 self.excuse(_PATIENCE[1])
@@ -317,6 +321,9 @@ def join_with_local_steps(
     if callable(options["on_commit"]):
         options["on_commit"] = guarded(options["on_commit"], local)
     job = join(local.outer.model, _on_outer_weights(outer_optimizer, local), local_edits=True, **options)
+    job._training.collectives.close()
+    job._training.collectives = local.collectives
+    local.collectives.watch()
     return LocalJob(job, local, local_steps, options)
 
 

@@ -47,7 +47,7 @@ class SentGradients(Gradients):
     def finish(self, step: Step) -> None:
         """Submits what the hooks have not, or aborts the attempt if they were too hasty."""
         self._sender.flush()
-        self._redoing = self.check(step, len(step.samples), step.weight)
+        self._redoing = self.check(len(step.samples), step.weight)
         if self._redoing:
             step.abort()
         used = self.used()
