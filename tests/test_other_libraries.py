@@ -240,14 +240,10 @@ def gather_with_accelerate():
 
 
 @pytest.mark.timeout(900)
-@pytest.mark.xfail(
-    reason="to Accelerate, each worker is a job of one process",
-    raises=pytest.RaisesExc(AssertionError, match="only its own"),
-    strict=True,
-)
-def test_accelerates_gather_has_every_workers_tensor(cluster):
-    cluster.finish(cluster.host(gather_with_accelerate, 2, min_workers=2), timeout=600)
-    assert cluster.events("gathered")[-1].samples == [0, 1], "a worker has only its own"
+def test_accelerates_gather_is_refused_in_a_step(cluster):
+    host = cluster.host(gather_with_accelerate, 2, min_workers=2)
+    assert host.wait(600) != 0
+    assert "UsageError" in host.output() and "step.all_gather" in host.output() and not cluster.events("gathered")
 
 
 def train_with_unlike_schedulers(on_instep):
