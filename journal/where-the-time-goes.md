@@ -40,7 +40,7 @@ Bare TCP among the same 32 machines took 29 ms for 16 KiB, 37 ms for the last ro
 | the processor time that those hosts lost to other tenants | 45 to 55%, and 30 to 46% | 51%, 52% | 45%, 46% |
 | healthy workers removed | 0, 0, 16 | 32 | 44 |
 
-Saving runs behind the next step, so no step waited for it. The ledger took 1 ms a step at most, and the leader 0.2 cores.
+Saving runs behind the next step, so no step waited for it. The ledger took under 2 ms a step on average, and the leader 0.2 cores.
 
 ## What it shows
 - **The main job waits for its slowest machines.** The same one or two were last in every run, and they were those that lost the most processor time. All had equal work. From 90% to the last takes 22 to 26 ms for the gradients, and 10 to 14 ms for the votes.
