@@ -1,5 +1,7 @@
 # The PyTorch adapter
 
+Status: current.
+
 All numbers: PyTorch 2.16 on one shared 32-core Xeon with AVX-512, CPU only.
 
 What the adapter saves, and what it refuses, is in [torch-closed-state.md](torch-closed-state.md). See also [changed settings](changed-settings.md) and [jobs of format 4](torch-format-4.md).
@@ -19,7 +21,7 @@ elements and one thread. Equal letters in a column are equal bits.
 | the last two together | d | a | a |
 
 So the guess was wrong: that variable changes nothing here. The difference is MKL's (we suppose its square root), and
-`MKL_CBWR=COMPATIBLE` removes it. Our first plan, to compare `get_cpu_capability()`, would have passed a joiner that
+`MKL_CBWR=COMPATIBLE` removes it among Intel's processors, though [not between those and AMD's](rounding.md). Our first plan, to compare `get_cpu_capability()`, would have passed a joiner that
 differs and turned away one that doesn't. Instead the state carries a digest of three real AdamW steps by the first
 worker, and a joiner compares its own when it loads. Leaving it to the runtime's hashes alone would let in a worker that
 had nothing to replay, only to remove it for drifting, again and again.

@@ -199,6 +199,7 @@ class Job(NamedTuple):
     has_store: bool = False
     """Such a job is a fleet."""
     save: str | None = None
+    uses_torch: bool = False
 
 
 JOBS = {
@@ -210,15 +211,15 @@ JOBS = {
     "by-snapshot": Job(has_store=True, save="snapshots"),
     "fork": Job(),
     "fork-not-begun": Job(),
-    "sampler": Job(sampler),
-    "diloco": Job(diloco),
-    "diloco-frozen": Job(diloco_frozen),
+    "sampler": Job(sampler, uses_torch=True),
+    "diloco": Job(diloco, uses_torch=True),
+    "diloco-frozen": Job(diloco_frozen, uses_torch=True),
     "shards": Job(shards),
     "numpy-positions": Job(numpy_positions),
     "packed": Job(packed),
-    "tokens": Job(tokens),
-    "trainer": Job(trainer),
-    "lightning": Job(fit),
+    "tokens": Job(tokens, uses_torch=True),
+    "trainer": Job(trainer, uses_torch=True),
+    "lightning": Job(fit, uses_torch=True),
 }
 
 

@@ -6,6 +6,7 @@ only as the changelog tells users to change theirs.
 
 import copy
 import hashlib
+import os
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -20,8 +21,8 @@ FINISHED, COMMITTED = 8, 13
 WORKERS, BATCH = 2, 4
 STORE = "s3://bucket/job"
 """A job remembers the URL of its store, and that of a directory would differ from test to test."""
-ENVIRONMENT = {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE"}
-"""With these, PyTorch rounds alike on every CPU."""
+ENVIRONMENT = {"ATEN_CPU_CAPABILITY": os.environ.get("ATEN_CPU_CAPABILITY", "default"), "MKL_CBWR": "COMPATIBLE"}
+"""With these, PyTorch rounds alike on one maker's processors. Other kernels stand in for another maker's."""
 
 
 def train(job, compute: Callable, until: int, hang: bool) -> None:
@@ -177,6 +178,7 @@ class Job(NamedTuple):
     has_store: bool = False
     has_etcd: bool = False
     needs_unchanged_run: bool = False
+    uses_torch: bool = False
 
 
 JOBS = {
@@ -186,9 +188,9 @@ JOBS = {
     "etcd": Job(arrays, is_fleet=True, has_etcd=True),
     "constants": Job(constants),
     "changed-constants": Job(changed_constants, needs_unchanged_run=True),
-    "torch": Job(adamw),
-    "torch-inferred": Job(inferred),
-    "torch-timed": Job(timed),
+    "torch": Job(adamw, uses_torch=True),
+    "torch-inferred": Job(inferred, uses_torch=True),
+    "torch-timed": Job(timed, uses_torch=True),
 }
 JOBS_OF_FORMAT_5 = JOBS | {"spoilt": Job(spoilt)}
 

@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from harness import stranger, wait_until
+from released_archives import V0_1, V0_2
 from released_jobs import COMMITTED, JOBS, STORE, WORKERS, kill, start
 from test_released_jobs import assert_exact, unpack
 
@@ -101,9 +102,9 @@ def test_the_earlier_release_goes_on_after_a_failed_replay(earlier_release, clus
 @pytest.mark.parametrize(
     "name, lost", [*((name, "") for name in WITHOUT_TORCH), ("store", "coordinator-0 host-0 host-1")]
 )
-@pytest.mark.parametrize("release, saved_format", [("INSTEP_RELEASED", 4), ("INSTEP_LAST_RELEASE", 5)])
-def test_the_earlier_release_refuses_a_migrated_job_and_does_it_no_harm(cluster, name, lost, release, saved_format):
-    earlier_release, etcd = release_in(release), unpack(cluster, name, saved_format)
+@pytest.mark.parametrize("variable, release", [("INSTEP_RELEASED", V0_1), ("INSTEP_LAST_RELEASE", V0_2)])
+def test_the_earlier_release_refuses_a_migrated_job_and_does_it_no_harm(cluster, name, lost, variable, release):
+    earlier_release, etcd = release_in(variable), unpack(cluster, name, release)
     start(cluster, JOBS[name], etcd, until=COMMITTED + 1, hang=True)
     cluster.wait_events("saved")
     kill(cluster)

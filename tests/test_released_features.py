@@ -1,11 +1,9 @@
 """Jobs that 2a8d7e20 saved with each of its features export and go on as they did under that version."""
 
-import tarfile
-from pathlib import Path
-
 import pytest
 from safetensors import safe_open
 
+from released_archives import V0_2, extract
 from released_features import JOBS, LAST, Job, export, shards, start
 from released_jobs import kill
 
@@ -23,8 +21,7 @@ def unpack(cluster, name):
     job = JOBS[name]
     if job.has_store:
         cluster.s3()
-    with tarfile.open(Path(__file__).parent / f"data/format-5/features/{name}.tar.xz") as archive:
-        archive.extractall(cluster.dir, filter="data")
+    extract(V0_2, name, cluster.dir, uses_torch=job.uses_torch, is_feature=True)
     return job
 
 

@@ -1,15 +1,14 @@
 """Jobs that a released version saved go on, to the bit, from a snapshot and a log."""
 
 import json
-import tarfile
 import urllib.error
 import urllib.request
-from pathlib import Path
 
 import pytest
 
 from harness import wait_until
-from released_jobs import COMMITTED, JOBS, JOBS_OF_FORMAT_5, WORKERS, start
+from released_archives import V0_1, V0_2, Release, extract, probe
+from released_jobs import COMMITTED, ENVIRONMENT, JOBS, JOBS_OF_FORMAT_5, WORKERS, start
 
 
 def put(etcd: str, row: dict) -> bool:
@@ -21,12 +20,11 @@ def put(etcd: str, row: dict) -> bool:
     return True
 
 
-def unpack(cluster, name: str, saved_format: int = 4) -> str | None:
+def unpack(cluster, name: str, release: Release = V0_1) -> str | None:
     """Puts the job's directories, store and etcd in place. Returns the address of etcd, if the job uses it."""
     if JOBS_OF_FORMAT_5[name].has_store:
         cluster.s3()
-    with tarfile.open(Path(__file__).parent / f"data/format-{saved_format}/{name}.tar.xz") as archive:
-        archive.extractall(cluster.dir, filter="data")
+    extract(release, name, cluster.dir, uses_torch=JOBS_OF_FORMAT_5[name].uses_torch)
     if not JOBS_OF_FORMAT_5[name].has_etcd:
         return None
     etcd = cluster.etcd(1)
@@ -74,9 +72,19 @@ def test_it_goes_on_from_the_disks_alone_and_from_the_store_alone(cluster, name,
 
 @pytest.mark.parametrize("name", JOBS_OF_FORMAT_5)
 def test_a_job_of_format_5_goes_on_and_survives_another_kill(cluster, name):
-    etcd = unpack(cluster, name, saved_format=5)
+    etcd = unpack(cluster, name, V0_2)
     start(cluster, JOBS_OF_FORMAT_5[name], etcd, until=COMMITTED + 2, hang=True)
     wait_until(lambda: cluster.events("saved"), "two steps", 120)
     start(cluster, JOBS_OF_FORMAT_5[name], etcd, until=COMMITTED + 6)
     cluster.finish()
     assert_exact(cluster, COMMITTED + 6)
+
+
+def test_a_release_makes_the_archive_for_a_processor_that_rounds_otherwise(cluster, monkeypatch):
+    usual = probe(**ENVIRONMENT)
+    monkeypatch.setitem(ENVIRONMENT, "ATEN_CPU_CAPABILITY", "avx2" if "default" in ENVIRONMENT.values() else "default")
+    assert probe(**ENVIRONMENT) != usual
+    unpack(cluster, "torch", V0_2)
+    start(cluster, JOBS["torch"], until=COMMITTED + 2)
+    cluster.finish()
+    assert_exact(cluster, COMMITTED + 2)

@@ -90,10 +90,10 @@ def test_what_on_apply_thawed_stays_so_for_a_worker_that_loads_a_later_snapshot(
     assert [(event.step, event.moved) for event in cluster.events("bias")] == [(step, step > 2) for step in range(1, 6)]
 
 
-def train_until_told():
+def train_until_told(fused=None):
     model = torch.nn.Linear(3, 1)
     try:
-        with instep.torch.join(model, torch.optim.AdamW(model.parameters()), batch=1) as job:
+        with instep.torch.join(model, torch.optim.AdamW(model.parameters(), fused=fused), batch=1) as job:
             for step in job.steps():
                 if flagged("done"):
                     break
@@ -118,6 +118,30 @@ def test_a_joiner_with_other_kernels_is_told_what_to_set_and_that_works(cluster)
     cluster.finish()
     assert error.host == "host-1"
     assert all(f"{name}={value}" in error.message for name, value in advised.items())
+
+
+def train_with_another_makers_root(fused):
+    torch.Tensor.sqrt = lambda it: torch.nextafter(torch.sqrt(it), it + 1)
+    train_until_told(fused)
+
+
+def test_a_joiner_with_another_square_root_is_told_to_use_a_fused_optimizer(cluster):
+    cluster.coordinator()
+    cluster.host(train_until_told)
+    cluster.wait_events("trained")
+    cluster.host(train_with_another_makers_root, args={"fused": None})
+    assert "fused=True" in cluster.wait_events("turned away")[0].message
+
+
+def test_with_a_fused_optimizer_it_trains_with_the_others(cluster):
+    cluster.coordinator(patience=60)
+    cluster.host(train_until_told, args={"fused": True})
+    cluster.wait_events("trained")
+    cluster.host(train_with_another_makers_root, args={"fused": True})
+    cluster.wait_events("trained", count=2, host="host-1")
+    cluster.flag("done")
+    cluster.finish()
+    assert not cluster.events("turned away")
 
 
 @pytest.mark.parametrize("leftover", ["optimizer", "scheduler"])

@@ -3,7 +3,7 @@
     CHECKOUT/.venv/bin/python tests/data/make_released_features.py tests/data/format-5/features
 
 CHECKOUT is that version's source, after `make build .venv/test.installed`.
-Give names after the folder to make only those jobs. An archive of a released format is never made again.
+Give names after the folder to make only those jobs. An archive in the repository is never made again.
 """
 
 import shutil

@@ -4,7 +4,7 @@
 
 CHECKOUT is that version's source, after `make build tools s3-server .venv/test.installed`.
 Format 4 is of 759261fb, and format 5 of 2a8d7e20.
-Give names after the folder to make only those jobs. An archive of a released format is never made again.
+Give names after the folder to make only those jobs. An archive in the repository is never made again.
 """
 
 import json

@@ -18,13 +18,15 @@ from .._errors import StateMismatch
 
 ADVICE = (
     "Give every worker the same PyTorch build and the same kernels. On a fleet of mixed CPUs, start the job with "
-    "ATEN_CPU_CAPABILITY=avx2 and MKL_CBWR=COMPATIBLE on every host"
+    "ATEN_CPU_CAPABILITY=avx2 and MKL_CBWR=COMPATIBLE on every host. If it has both Intel and AMD, the job must also "
+    "begin with a stock optimizer that has fused=True, and without hooks or on_apply"
 )
 _SWITCHES = ("ATEN_CPU_CAPABILITY", "MKL_CBWR", "MKL_ENABLE_INSTRUCTIONS")
 # Setting this to 1 lets a job move to machines whose kernels round differently. It is off because workers that differ
 # get different hashes, and can't replay each other's steps. Turn it on to move a cleanly stopped job to machines that
 # are all alike. The gain was not measured. See journal/torch-adapter.md.
 _OVERRIDE = "INSTEP_TORCH_ANY_KERNELS"
+_FUSED_PROBE = "fused probe"
 
 
 class _Setting(NamedTuple):
@@ -56,18 +58,22 @@ def _settings() -> dict[str, _Setting]:
 class Arithmetic:
     """How the job's first worker rounds. It is part of the state, so every joiner receives it."""
 
-    def __init__(self, device: torch.device) -> None:
+    def __init__(self, device: torch.device, *, is_only_fused: bool = False) -> None:
+        """A step that `is_only_fused` calls nothing of MKL, whose square root differs between Intel and AMD."""
         self._device = device
         self._settings = _settings()
         self._ours = {name: setting.read() for name, setting in self._settings.items()}
         self._ours |= {"seed": str(torch.initial_seed()), "probe": _probe(device), "setup": _setup(device)}
+        if is_only_fused and device.type == "cpu":
+            self._ours[_FUSED_PROBE] = _probe(device, fused=True)
         self._jobs: dict[str, Any] = self._ours
 
     def state_dict(self) -> dict[str, Any]:
         return dict(self._jobs)
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        if state["probe"] != self._ours["probe"] and os.environ.get(_OVERRIDE) != "1":
+        probe = _FUSED_PROBE if _FUSED_PROBE in state and _FUSED_PROBE in self._ours else "probe"
+        if state[probe] != self._ours[probe] and os.environ.get(_OVERRIDE) != "1":
             raise StateMismatch(
                 f"this worker's optimizer would round differently from the job's: it runs {self._ours['setup']}, "
                 f"and the job began on {state['setup']}. {ADVICE}. To move a job that was stopped cleanly "
@@ -99,12 +105,12 @@ def generators_of(device: torch.device) -> list[torch.Generator]:
     return [torch.default_generator, *(each for each in on_devices if each.device == device)]
 
 
-def _probe(device: torch.device) -> str:
+def _probe(device: torch.device, fused: bool | None = None) -> str:
     """A digest of three clipped AdamW steps, on a tensor too small for threads and too odd for whole vectors."""
     # Division is rounded alike everywhere; random numbers are not, and would disturb the user's seed.
     values = (torch.arange(2015, device=device) * 7919 % 2003 - 1001).to(torch.float32) / 977
     weight = torch.nn.Parameter(values / 1024)
-    optimizer = torch.optim.AdamW([weight], lr=0.1)
+    optimizer = torch.optim.AdamW([weight], lr=0.1, fused=fused)
     for shift in range(1, 4):
         weight.grad = values.roll(shift)
         torch.nn.utils.clip_grad_norm_(weight, 1.0)

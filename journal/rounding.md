@@ -1,0 +1,42 @@
+# Rounding on mixed processors
+
+Status: current.
+
+## The problem
+The manual said that `ATEN_CPU_CAPABILITY=avx2` and `MKL_CBWR=COMPATIBLE` make any two processors round alike. That had been [measured on one Xeon](torch-adapter.md).
+Then 13 tests of released jobs, whose archives were made on an AMD EPYC under those settings, failed on a Xeon with `StateMismatch`.
+
+## What differs
+We hashed `torch.sqrt` of 20,000 floats, `exp`, a product of matrices, and three AdamW steps, with PyTorch 2.16. Equal letters in a column are equal bits.
+**No real Intel processor ran.** The Intel rows are `qemu-x86_64 -cpu Haswell`, which shows MKL Intel's name, and has approximate instructions of its own.
+
+| processor | `MKL_CBWR` | inexact roots | `sqrt` | AdamW | `exp` | product | fused AdamW |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| EPYC | none, or `AVX2` | 18% | a | a | a | a | a |
+| EPYC | `COMPATIBLE` | 18% | a | a | a | b | a |
+| emulated Intel | none, or `AVX2` | 0 | b | b | b | c | a |
+| emulated Intel | `COMPATIBLE` | 17% | c | c | a | b | a |
+
+A review on a real Xeon had found 19% of inexact roots under `COMPATIBLE`, and none under `AVX2`, which agrees.
+So MKL gives AMD its generic code whatever is set, and that code's root depends on the processor. We suppose that it refines `rsqrtps`, whose bits each maker chooses.
+No value of `MKL_CBWR` can help. Our first guess, to advise `AVX2`, would have been wrong too.
+
+## The options
+| option | verdict |
+| --- | --- |
+| Replace `sqrt` inside `apply` by an exact one | A job on CPUs would no longer have plain PyTorch's bits, and every operator would pay for a Python mode. |
+| Say that the two makers can't be mixed | True, but needless for the optimizers that most jobs use. |
+| Advise `fused=True`, and probe with that | Chosen. Its kernel is PyTorch's own, and takes the exact root. |
+
+The old probe would have turned away a fused joiner for a root that it never takes. So a job whose step runs only stock fused optimizers saves a second probe, and a joiner with such a step compares that.
+A hook or an `on_apply` may call anything, and keeps the old probe. A job whose weights are on GPUs is probed there, so its CPUs never mattered.
+
+## The tests of released jobs
+| option | verdict |
+| --- | --- |
+| Skip them on other processors | Half of all machines would not test the upgrade. |
+| Save them again with a fused optimizer | The unfused one is what users' jobs have. |
+| A set for each probe, made by the release itself | Chosen (`tests/released_archives.py`). |
+
+The repository has the EPYC's set. Any other probe, which a new PyTorch may bring too, makes its set once, and keeps it beside the release's build.
+`ATEN_CPU_CAPABILITY=avx2 pytest tests/test_released_*.py` takes that path on any machine, and one test always does.
