@@ -15,6 +15,8 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
+import pytest
+
 from released_jobs import ENVIRONMENT
 
 TESTS = Path(__file__).parent
@@ -31,6 +33,10 @@ class Release(NamedTuple):
     def checkout(self) -> Path:
         """`make releases` builds it."""
         return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "instep", self.commit)
+
+    def each_of(self, names) -> list:
+        """The parameters `name, release` of a test."""
+        return [pytest.param(name, self, id=f"{name}-{self.commit}") for name in names]
 
 
 V0_1 = Release("759261fb", "format-4")

@@ -1,4 +1,4 @@
-"""The jobs in `data/format-5/features`, and their programs. `data/make_released_features.py` runs these on 2a8d7e20.
+"""The jobs in `data/*/features`, and their programs. `data/make_released_features.py` runs these on the releases.
 
 The saved hashes depend on every line here that touches a state, so none of those may change.
 """
@@ -15,10 +15,10 @@ import numpy as np
 import instep
 from harness import log
 from instep.data import Shards, from_huggingface, from_tokens
-from released_jobs import BATCH, ENVIRONMENT, STORE, WORKERS, arrays, kill, train
+from released_jobs import BATCH, COMMITTED, ENVIRONMENT, STORE, WORKERS, arrays, kill, train
 
 LAST, KEEP_EVERY, ITEMS = 19, 5, 24
-"""Each archive has what 2a8d7e20 exported before and after it resumed the job to step `LAST`."""
+"""Each archive has what its release exported before and after it resumed the job to step `LAST`."""
 
 
 def row(item: int) -> list[float]:
@@ -77,6 +77,53 @@ def packed(until: int, hang: bool = False) -> None:
     stream = IterableDataset.from_generator(rows, gen_kwargs={"files": list(range(10))})
     data = from_huggingface(stream.map(pack, batched=True))
     with_positions(lambda position: data[position]["token"], until, hang, samples=7 * len(data) + 4)
+
+
+def skipped(until: int, hang: bool = False) -> None:
+    """594fb2cb undid steps 3 and 10, kept the NaN that step 11 recorded, and missed the one in step 12's bias."""
+    odd = {3: [np.nan] * 5, 10: [1, np.nan, np.nan, 1, 1], 11: [np.inf] * 5, 12: [1, 1, 1, 1, np.nan]}
+    state = {"w": np.zeros(4), "best": np.zeros(4), "bias": np.zeros(1), "norms": np.zeros(LAST + 2)}
+    state["scale"] = np.array([8.0])
+
+    def apply(update):
+        gradient = update["grad/flat"]
+        if np.isinf(gradient).any():
+            state["norms"][update.step] = np.nan
+            state["scale"] /= 2
+        else:
+            state["w"] -= gradient[:4]
+            state["bias"] -= gradient[4]
+
+    def compute(step):
+        step.submit("grad/flat", np.array(odd.get(step.number, np.ones(5)), float))
+
+    train(instep.join(state, apply, global_batch=BATCH), compute, until, hang)
+
+
+def turns(until: int, hang: bool = False) -> None:
+    """Two samplers take turns, a scaler skips step 11, and the saved steps depend on a function being compiled."""
+    import torch
+    from torch.utils.data import DataLoader
+
+    import instep.torch
+
+    @torch.compile(backend="eager")
+    def follow(average, weight, is_saved):
+        average.lerp_(weight, 0.25 if is_saved and torch.compiler.is_compiling() else 0.5)
+
+    model, average, scaler = make_model(), torch.zeros(4, 4), torch.amp.GradScaler("cpu", init_scale=64)
+    options = {"scaler": scaler, "extra_state": {"average": average}, "global_batch": BATCH}
+    options["on_apply"] = lambda update: follow(average, model[0].weight.detach(), update.step <= COMMITTED)
+    with instep.torch.join(model, torch.optim.AdamW(model.parameters(), 0.01), **options) as job:
+        loaders = [DataLoader(range(size), batch_sampler=instep.torch.Sampler(job, size)) for size in (ITEMS + 1, 11)]
+        for turn, end in enumerate([4, 10, 16, LAST]):
+            loader = loaders[turn % 2]
+            for step, batch in loader.batch_sampler.steps(loader, min(end, until + hang)):
+                value = loss(model, torch.tensor(list(map(row, batch.tolist()))))
+                scaler.scale(value * (torch.inf if step.number == 11 else 1)).backward()
+                step.advance()
+                if hang:
+                    end_at(job, until, hang)
 
 
 def with_a_loader(
@@ -221,6 +268,15 @@ JOBS = {
     "trainer": Job(trainer, uses_torch=True),
     "lightning": Job(fit, uses_torch=True),
 }
+_ALSO_OF_594FB2CB = "kept kept-finished by-snapshot fork fork-not-begun diloco-frozen numpy-positions packed tokens"
+JOBS_OF_594FB2CB = {name: JOBS[name] for name in [*_ALSO_OF_594FB2CB.split(), "trainer", "lightning"]} | {
+    "kept-fewer": Job(has_store=True),
+    "moved": Job(has_store=True),
+    "stopped": Job(has_store=True),
+    "skipped": Job(skipped),
+    "turns": Job(turns, uses_torch=True),
+}
+ALL_JOBS = JOBS | JOBS_OF_594FB2CB
 
 
 def start(cluster: Any, job: Job, until: int, hang: bool = False, hosts: int = WORKERS, **flags: Any) -> None:
@@ -231,7 +287,7 @@ def start(cluster: Any, job: Job, until: int, hang: bool = False, hosts: int = W
     cluster.env |= ENVIRONMENT
     args, flags = {"until": until, "hang": hang}, {"min_workers": hosts, "patience": 60, "save": job.save} | flags
     if job.has_store:
-        cluster.coordinator(init=not (cluster.dir / "coordinator-0").exists(), store=STORE, **flags)
+        cluster.coordinator(init=not (cluster.dir / "coordinator-0").exists(), **{"store": STORE} | flags)
         for _ in range(hosts):
             cluster.host(job.program, args=args)
     else:

@@ -1,4 +1,4 @@
-"""The jobs in `data/format-*`, and their programs. `data/make_released_jobs.py` runs these on the released version.
+"""The jobs in the folders of `data`, and their programs. `data/make_released_jobs.py` runs these on the releases.
 
 The saved hashes depend on every line here that touches a state. So a program may change only under `if upgraded`, and
 only as the changelog tells users to change theirs.
@@ -193,6 +193,7 @@ JOBS = {
     "torch-timed": Job(timed, uses_torch=True),
 }
 JOBS_OF_FORMAT_5 = JOBS | {"spoilt": Job(spoilt)}
+JOBS_OF_594FB2CB = {name: JOBS[name] for name in ("one-machine", "fleet", "store", "etcd", "torch-inferred")}
 
 
 def start(cluster, job: Job, etcd: str | None = None, init: bool = False, **args) -> None:

@@ -1,33 +1,36 @@
-"""Jobs that 2a8d7e20 saved with each of its features export and go on as they did under that version."""
+"""Jobs that 2a8d7e20 and 594fb2cb saved with each of their features export and go on as they did under that version."""
+
+import pickle
 
 import pytest
 from safetensors import safe_open
 
-from released_archives import V0_2, extract
-from released_features import JOBS, LAST, Job, export, shards, start
+from released_archives import AT_594FB2CB, V0_2, extract
+from released_features import ALL_JOBS, JOBS, JOBS_OF_594FB2CB, LAST, Job, export, shards, start
 from released_jobs import kill
 
 
 def contents(folder):
+    """The numbers are pickled, so that NaN equals itself."""
     exports = {}
     for path in folder.iterdir():
         with safe_open(path, "np") as file:
-            arrays = {name: file.get_tensor(name).tolist() for name in list(file.keys())}
+            arrays = {name: pickle.dumps(file.get_tensor(name).tolist()) for name in list(file.keys())}
             exports[path.stem] = file.metadata()["step"], file.metadata()["cursor"], arrays
     return exports
 
 
-def unpack(cluster, name):
-    job = JOBS[name]
+def unpack(cluster, name, release=V0_2):
+    job = ALL_JOBS[name]
     if job.has_store:
         cluster.s3()
-    extract(V0_2, name, cluster.dir, uses_torch=job.uses_torch, is_feature=True)
+    extract(release, name, cluster.dir, uses_torch=job.uses_torch, is_feature=True)
     return job
 
 
-@pytest.mark.parametrize("name", JOBS)
-def test_it_exports_the_same_bits_before_and_after_it_goes_on(cluster, name):
-    job = unpack(cluster, name)
+@pytest.mark.parametrize("name, release", [*V0_2.each_of(JOBS), *AT_594FB2CB.each_of(JOBS_OF_594FB2CB)])
+def test_it_exports_the_same_bits_before_and_after_it_goes_on(cluster, name, release):
+    job = unpack(cluster, name, release)
     export(cluster, job, cluster.dir / "before")
     assert contents(cluster.dir / "before") == contents(cluster.dir / "released/before")
     start(cluster, job, LAST)

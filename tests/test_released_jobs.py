@@ -7,8 +7,8 @@ import urllib.request
 import pytest
 
 from harness import wait_until
-from released_archives import V0_1, V0_2, Release, extract, probe
-from released_jobs import COMMITTED, ENVIRONMENT, JOBS, JOBS_OF_FORMAT_5, WORKERS, start
+from released_archives import AT_594FB2CB, V0_1, V0_2, Release, extract, probe
+from released_jobs import COMMITTED, ENVIRONMENT, JOBS, JOBS_OF_594FB2CB, JOBS_OF_FORMAT_5, WORKERS, start
 
 
 def put(etcd: str, row: dict) -> bool:
@@ -61,8 +61,9 @@ def test_a_released_job_goes_on_and_survives_another_kill(cluster, name):
 
 
 @pytest.mark.parametrize("name, lost", [("fleet", ["coordinator-0"]), ("store", ["coordinator-0", "host-0", "host-1"])])
-def test_it_goes_on_from_the_disks_alone_and_from_the_store_alone(cluster, name, lost):
-    unpack(cluster, name)
+@pytest.mark.parametrize("release", [V0_1, AT_594FB2CB], ids=lambda release: release.commit)
+def test_it_goes_on_from_the_disks_alone_and_from_the_store_alone(cluster, name, lost, release):
+    unpack(cluster, name, release)
     for folder in lost:
         (cluster.dir / folder).rename(cluster.dir / f"lost-{folder}")
     start(cluster, JOBS[name], until=COMMITTED + 3)
@@ -70,9 +71,9 @@ def test_it_goes_on_from_the_disks_alone_and_from_the_store_alone(cluster, name,
     assert_exact(cluster, COMMITTED + 3)
 
 
-@pytest.mark.parametrize("name", JOBS_OF_FORMAT_5)
-def test_a_job_of_format_5_goes_on_and_survives_another_kill(cluster, name):
-    etcd = unpack(cluster, name, V0_2)
+@pytest.mark.parametrize("name, release", [*V0_2.each_of(JOBS_OF_FORMAT_5), *AT_594FB2CB.each_of(JOBS_OF_594FB2CB)])
+def test_a_job_of_format_5_goes_on_and_survives_another_kill(cluster, name, release):
+    etcd = unpack(cluster, name, release)
     start(cluster, JOBS_OF_FORMAT_5[name], etcd, until=COMMITTED + 2, hang=True)
     wait_until(lambda: cluster.events("saved"), "two steps", 120)
     start(cluster, JOBS_OF_FORMAT_5[name], etcd, until=COMMITTED + 6)

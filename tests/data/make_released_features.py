@@ -1,8 +1,9 @@
-"""Saves the jobs of `tests/released_features.py` with 2a8d7e20, and packs each with that version's exports of it.
+"""Saves the jobs of `tests/released_features.py` with a release, and packs each with that version's exports of it.
 
     CHECKOUT/.venv/bin/python tests/data/make_released_features.py tests/data/format-5/features
 
-CHECKOUT is that version's source, after `make build .venv/test.installed`.
+CHECKOUT is that version's source, after `make releases`.
+data/format-5 is of 2a8d7e20, and data/594fb2cb of that commit.
 Give names after the folder to make only those jobs. An archive in the repository is never made again.
 """
 
@@ -19,8 +20,8 @@ from harness import Cluster
 from harness.store_proxy import StoreProxy
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from released_features import JOBS, KEEP_EVERY, LAST, export, start
-from released_jobs import COMMITTED, FINISHED, WORKERS, kill
+from released_features import ALL_JOBS, JOBS, JOBS_OF_594FB2CB, KEEP_EVERY, LAST, export, start
+from released_jobs import COMMITTED, FINISHED, STORE, WORKERS, kill
 
 # The S3 server is this checkout's.
 harness.cluster.ROOT = Path(__file__).resolve().parents[2]
@@ -54,10 +55,36 @@ def overtake(cluster: Cluster, name: str) -> None:
     cluster.env["AWS_ENDPOINT"] = endpoint
 
 
+def operate(cluster: Cluster, name: str) -> None:
+    """An operator lowers `--keep-last`, gives up a lost store for another, or stops the job."""
+    job = ALL_JOBS[name]
+    if name == "moved":
+        (bucket := cluster.dir / "s3/lost").mkdir()
+        start(cluster, job, KEEP_EVERY + 1, keep_every=KEEP_EVERY, store="s3://lost/job")
+        cluster.finish()
+        shutil.rmtree(bucket)
+        start(cluster, job, FINISHED, store="s3://lost/job")
+        cluster.operate("store", STORE, "--accept-data-loss")
+    else:
+        start(cluster, job, FINISHED, keep_every=1 if name == "kept-fewer" else KEEP_EVERY)
+    cluster.finish()
+    start(cluster, job, COMMITTED, hang=True, keep_every=KEEP_EVERY, keep_last=2 if name == "kept-fewer" else None)
+    cluster.wait_events("saved", WORKERS)
+    if name == "kept-fewer":
+        cluster.wait_status(lambda status: len(status["kept"]) == 2, "fewer kept steps")
+    elif name == "stopped":
+        # The command would wait for a snapshot, which the sleeping workers don't take.
+        cluster.attempt("stop", "--timeout", 3)
+        assert "an operator stopped the job" in cluster.coordinators[0].output()
+    kill(cluster)
+
+
 def save(cluster: Cluster, name: str) -> None:
-    job = JOBS[name]
+    job = ALL_JOBS[name]
     if name in ("kept-overtaken", "kept-unsaved", "kept-missed"):
         return overtake(cluster, name)
+    if name in ("kept-fewer", "moved", "stopped"):
+        return operate(cluster, name)
     keep_every = KEEP_EVERY if name.startswith(("kept", "fork", "by-snapshot", "trainer")) else None
     # That version's Trainer can't be left by `sys.exit`, so its snapshot is that of a kept step.
     if name != "trainer":
@@ -75,7 +102,7 @@ def save(cluster: Cluster, name: str) -> None:
 
 
 def pack(cluster: Cluster, name: str, draft: Path) -> None:
-    job = JOBS[name]
+    job = ALL_JOBS[name]
     if job.has_store:
         cluster.s3()
     save(cluster, name)
@@ -95,7 +122,7 @@ def pack(cluster: Cluster, name: str, draft: Path) -> None:
 
 
 def main(folder: str, *names: str) -> None:
-    for name in names or JOBS:
+    for name in names or (JOBS_OF_594FB2CB if "594fb2cb" in Path(folder).parts else JOBS):
         with tempfile.TemporaryDirectory() as scratch, Cluster(Path(scratch)) as cluster:
             try:
                 pack(cluster, name, draft := cluster.dir / f"{name}.tar.xz")

@@ -3,7 +3,7 @@
     CHECKOUT/.venv/bin/python tests/data/make_released_jobs.py tests/data/format-4
 
 CHECKOUT is that version's source, after `make build tools s3-server .venv/test.installed`.
-Format 4 is of 759261fb, and format 5 of 2a8d7e20.
+data/format-4 is of 759261fb, data/format-5 of 2a8d7e20, and data/594fb2cb of that commit.
 Give names after the folder to make only those jobs. An archive in the repository is never made again.
 """
 
@@ -20,7 +20,18 @@ sys.path.insert(0, str(Path(sys.prefix).parent / "tests"))
 from harness import Cluster  # noqa: E402
 
 sys.path.insert(0, str(TESTS))
-from released_jobs import COMMITTED, FINISHED, JOBS, JOBS_OF_FORMAT_5, STORE, WORKERS, Job, kill, start  # noqa: E402
+from released_jobs import (  # noqa: E402
+    COMMITTED,
+    FINISHED,
+    JOBS,
+    JOBS_OF_594FB2CB,
+    JOBS_OF_FORMAT_5,
+    STORE,
+    WORKERS,
+    Job,
+    kill,
+    start,
+)
 
 
 def dump_etcd(url: str) -> list[dict]:
@@ -52,7 +63,7 @@ def save(cluster: Cluster, job: Job, upgraded: bool) -> None:
 
 def main(folder: str, *names: str) -> None:
     is_format_4 = Path(folder).name == "format-4"
-    jobs = JOBS if is_format_4 else JOBS_OF_FORMAT_5
+    jobs = JOBS if is_format_4 else JOBS_OF_594FB2CB if Path(folder).name == "594fb2cb" else JOBS_OF_FORMAT_5
     for name in names or jobs:
         with tempfile.TemporaryDirectory() as scratch, Cluster(Path(scratch)) as cluster:
             try:
