@@ -49,3 +49,36 @@ assert [each() for each in references] == [None] * 4
 
 def test_a_closed_job_keeps_neither_its_model_nor_its_optimizer():
     subprocess.run([sys.executable, "-c", FREED], check=True, timeout=120)
+
+
+LATE_COLLECTIVE = """
+import atexit, sys, time
+import instep
+
+# It is registered before those of PyTorch, and so runs after them.
+@atexit.register
+def gather_last():
+    # Gloo's thread frees the tensors after its copy, and this one keeps the interpreter's lock from it.
+    sys.setswitchinterval(100)
+    torch.distributed.all_gather([torch.empty(1 << 22)], torch.ones(1 << 22), async_op=True)
+    until = time.monotonic() + 1
+    while time.monotonic() < until:
+        pass
+
+class SlowShutdown:
+    def __del__(self, sleep=time.sleep):
+        sleep(1)
+
+slow = SlowShutdown()
+import torch
+torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
+"""
+
+
+def test_a_thread_of_gloo_that_frees_a_tensor_late_does_not_abort_the_process():
+    subprocess.run([sys.executable, "-c", LATE_COLLECTIVE], check=True, timeout=120)
+
+
+def test_a_thread_that_never_rests_does_not_keep_the_process_from_exiting():
+    endless = "threading.Thread(target=hashlib.pbkdf2_hmac, args=['sha256', b'', b'', 2**31 - 1], daemon=True).start()"
+    subprocess.run([sys.executable, "-c", f"import hashlib, threading, instep; {endless}"], check=True, timeout=60)

@@ -1,6 +1,6 @@
 """Elastic data-parallel training in which every committed step is saved. See docs/api.md."""
 
-from . import _children  # noqa: F401
+from . import _children, _late_threads  # noqa: F401
 from ._errors import (
     DataLost,
     Error,
