@@ -10,10 +10,13 @@ from scenario import (
     assert_resumes_from_the_store_alone,
     assert_waits_for,
     files_in,
+    hold,
     largest_file_in,
+    newest,
     start_hosts,
     warm_up,
 )
+from step_cost import Cost, Meter
 
 # So small a log brings no snapshot for a minute, so any that comes is a repair.
 RARE_SNAPSHOTS = {"compute_s": 0.3, "size": 10, "ballast": 4 << 20}
@@ -114,9 +117,10 @@ def test_a_store_that_looks_unmounted_is_filled_again_only_by_command(cluster, l
     assert_resumes_from_the_store_alone(cluster, url, QUICK)
 
 
-@pytest.mark.alone
+@pytest.mark.timeout(1800)  # The meter ends it if steps stop or cost too much.
 @pytest.mark.parametrize("kind", ["directory", "s3"])
 def test_the_store_does_not_grow_with_the_number_of_steps(cluster, kind):
+    meter = Meter(cluster)
     url, files = (cluster.s3(), "s3/bucket/job") if kind == "s3" else (cluster.store(), "store")
     cluster.coordinator(store=url)
     hosts = start_hosts(cluster, 2, args={"compute_s": 0})
@@ -128,7 +132,11 @@ def test_the_store_does_not_grow_with_the_number_of_steps(cluster, kind):
         logged = status["committed"] - status["snapshot"]
         return len(files_in(records)) <= 16 and len(files_in(objects)) <= logged + 4 and logged < 600
 
+    advance(cluster, hosts, 1)
     for _ in range(3):
-        advance(cluster, hosts, 600)
+        goal = newest(cluster) + 600
+        hold(cluster, hosts, goal)
+        meter.run_until(goal, Cost(processor_ms=70, idle_ms=20, syncs=10 if kind == "s3" else 18))
+        advance(cluster, hosts, 1)
         wait_until(is_level, "the store to hold only what is needed", 10)
     assert_resumes_from_the_store_alone(cluster, url)
