@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from chronicle import kill, newest_receipt, restart, start, step_on, stop_and_check, train
-from harness import wait_until
+from step_cost import Cost, Meter
 
 ARGS = {"size": 20_000}
 UNSHARE = ["unshare", "--mount", "--map-root-user"]
@@ -95,21 +95,20 @@ def test_with_no_other_disk_nothing_is_committed_until_there_is_room(cluster, sm
     stop_and_check(cluster)
 
 
-@pytest.mark.alone
+@pytest.mark.timeout(1800)  # The meter ends it if steps stop or cost too much.
 def test_disks_and_the_store_hold_far_less_than_the_whole_log(cluster):
-    step_bytes = 8 * 8192
+    step_bytes, meter = 8 * 8192, Meter(cluster)
     start(cluster, 2, 1, {"size": step_bytes // 8, "compute_s": 0}, store=cluster.store())
     places = [cluster.dir / "store", *[process.dir for process in cluster.hosts + cluster.coordinators]]
     most = dict.fromkeys(places, 0)
 
-    def measure() -> bool:
+    def measure() -> None:
         for place in places:
             with contextlib.suppress(FileNotFoundError):
                 most[place] = max(most[place], sum(path.stat().st_size for path in place.rglob("*")))
-        time.sleep(0.3)
-        return newest_receipt(cluster) >= 3000
+        time.sleep(0.25)
 
-    wait_until(measure, "3000 steps", timeout=280)
+    meter.run_until(3000, Cost(processor_ms=70, idle_ms=20, syncs=18), measure)
     # A snapshot is due every 512 steps at the latest, and the log goes on while it is saved.
     assert all(size < 1000 * step_bytes for size in most.values()), most
     assert most[cluster.coordinators[0].dir] < 8 << 20
