@@ -9,6 +9,7 @@ import pytest
 
 import chronicle
 from chronicle import kill, newest_receipt, restart, step_on, stop_and_check
+from step_cost import Cost, Meter
 
 
 def start(cluster, args=None, **options) -> dict:
@@ -96,11 +97,12 @@ def test_the_whole_control_plane_restarts_under_running_workers(cluster):
     stop_and_check(cluster)
 
 
-@pytest.mark.alone
+@pytest.mark.timeout(1800)  # The meter ends it if steps stop or cost too much.
 def test_the_ledger_does_not_grow_with_the_age_of_the_job(cluster):
+    meter = Meter(cluster)
     cluster.coordinator(etcd=cluster.etcd())
     cluster.host(chronicle.train, 1, {"compute_s": 0, "size": 1})
-    cluster.wait_committed(2000, timeout=240)
+    meter.run_until(2000, Cost(processor_ms=70, idle_ms=20, syncs=8))
 
     def ask(**request) -> dict:
         keys = {"key": b"/instep", "range_end": b"/insteq"}
