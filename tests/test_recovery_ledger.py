@@ -1,5 +1,7 @@
 """After the ledger is lost or rolled back, the job goes on from its own last committed step, or waits and says why."""
 
+import pytest
+
 from chronicle import kill, restart
 from scenario import (
     advance,
@@ -10,6 +12,7 @@ from scenario import (
     events_of,
     forget_history,
     goes_on,
+    hold,
     lose,
     release,
     restore,
@@ -19,6 +22,7 @@ from scenario import (
     with_store,
     within,
 )
+from step_cost import Cost, Meter
 
 
 def test_a_disk_with_a_longer_job_neither_replaces_the_job_nor_costs_it_its_store(cluster):
@@ -66,10 +70,13 @@ def test_an_old_ledger_and_the_one_host_that_agrees_with_it_wait_for_the_others(
     assert_goes_on(cluster)
 
 
+@pytest.mark.timeout(1800)  # The meter ends it if steps stop or cost too much.
 def test_steps_that_an_operator_gave_up_stay_given_up_when_their_disk_turns_up(cluster):
+    meter = Meter(cluster)
     coordinator = cluster.coordinator()
     old = start_host(cluster, args={"compute_s": 0})
-    advance(cluster, [old], 400)
+    hold(cluster, [old], 400)
+    meter.run_until(400, Cost(processor_ms=70, idle_ms=20, syncs=8))
     kill(coordinator, old)
 
     forget_history(cluster)
