@@ -9,10 +9,10 @@ import time
 
 import pytest
 
-from chronicle import kill, restart
+from chronicle import check_so_far, kill, restart
 from harness import wait_until
 from scenario import advance, assert_goes_on, assert_says_why, files_in, goes_on, newest, release, start_hosts
-from stolen_time import StolenTime
+from step_cost import Cost, Meter
 
 
 def test_a_restarted_leader_does_not_wait_for_a_host_whose_disk_hangs(cluster):
@@ -34,13 +34,12 @@ def test_a_restarted_leader_does_not_wait_for_a_host_whose_disk_hangs(cluster):
     assert_goes_on(cluster)
 
 
-@pytest.mark.own_cores
-@pytest.mark.timeout(900)  # It checks the usual 300 s itself, without the time that the hypervisor takes.
+@pytest.mark.timeout(1800)  # The meter ends it if steps stop or cost too much.
 def test_a_long_log_of_many_shards_fits_an_etcd_with_default_limits(cluster):
     """200 tiny shards a step stand for the 1,200 of a model with 5 GB of gradients."""
     # A checkpoint that listed where each shard is would outgrow etcd's 1.5 MiB with this many steps since the snapshot.
     long_log = 135
-    began, stolen = time.monotonic(), StolenTime(os.sched_getaffinity(0))
+    meter = Meter(cluster)
     coordinator = cluster.coordinator(etcd=cluster.etcd(1), min_workers=6, copies=6, patience=30)
     args = {"waits": 200, "compute_s": 0, "ballast": 20 << 20}
     hosts = start_hosts(cluster, 6, args=args, wrapper=("env", "--ignore-signal=XFSZ"))
@@ -48,13 +47,16 @@ def test_a_long_log_of_many_shards_fits_an_etcd_with_default_limits(cluster):
     # Snapshots would keep the log short. The log's files stay within this limit, and a slice of the state does not.
     for host in hosts:
         resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (2 << 20, resource.RLIM_INFINITY))
-    while newest(cluster) - (cluster.status().get("snapshot") or 0) < long_log:
-        assert_goes_on(cluster)
+    most = Cost(processor_ms=3000, idle_ms=200, syncs=80)
+    meter.run_until(long_log + 10, most)
+    while newest(cluster) - (snapshot := cluster.status().get("snapshot") or 0) < long_log:
+        meter.run_until(snapshot + long_log + 10, most)
 
     kill(coordinator)
     coordinator.start()
-    assert_goes_on(cluster)
-    assert (time.monotonic() - began) * (1 - stolen.share()) < 300
+    # The restart is spread over only ten steps.
+    meter.run_until(newest(cluster) + 10, most._replace(idle_ms=2000, syncs=160))
+    check_so_far(cluster)
 
 
 @contextlib.contextmanager
