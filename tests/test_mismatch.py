@@ -12,6 +12,7 @@ import pytest
 import instep
 from harness import await_flag, first_to, flagged, host_name, local_rank, log
 from harness.cluster import command_for
+from step_cost import Cost, Meter
 
 RIGHT = np.ones((8, 2), np.float32)
 
@@ -80,12 +81,13 @@ def logging_mismatch(job, step):
             log_mismatch(step.refusal, raised=False)
 
 
-def be_wrong_once(plan, culprits):
+def be_wrong_once(plan, culprits, hold_after=None):
     """`plan` says at which steps the culprits, which are ranks, are wrong, and how."""
 
     def apply(update):
         assert check_sum(update) == 4
 
+    log("started")
     with instep.join({}, apply, batch=1) as job:
         for step in job.steps(until=max(plan) + 1):
             how = plan.pop(step.number, None)
@@ -95,6 +97,9 @@ def be_wrong_once(plan, culprits):
                 submit(step, how, wrong=how and step.membership.rank in culprits)
                 receipt = step.commit()
             assert (step.refusal is None) == (how is None)
+            log("receipt", step=job.applied)
+            if job.applied == hold_after:
+                await_flag("go on")
         log("done", epoch=receipt.epoch)
 
 
@@ -121,9 +126,16 @@ def test_each_kind_in_the_first_step_and_in_a_later_one(cluster, how):
         check_named(cluster, number, how, [2])
 
 
+@pytest.mark.timeout(1800)  # The meter ends it if steps stop or cost too much.
 def test_every_kind_after_thousands_of_good_steps(cluster):
     plan = {2000 + 2 * index: how for index, how in enumerate(CASES)}
-    cluster.run(be_wrong_once, args={"plan": plan, "culprits": [1]}, patience=30)
+    meter = Meter(cluster)
+    cluster.coordinator(min_workers=4, patience=30)
+    for _ in range(2):
+        cluster.host(be_wrong_once, 2, {"plan": plan, "culprits": [1], "hold_after": 1999})
+    meter.run_until(1999, Cost(processor_ms=70, idle_ms=20, syncs=10))
+    cluster.flag("go on")
+    cluster.finish(timeout=60)
     for number, how in plan.items():
         check_named(cluster, number, how, [1])
 
