@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 import socket
+import statistics
 import subprocess
 import time
 import urllib.error
@@ -16,7 +17,7 @@ import numpy as np
 import pytest
 
 import instep
-from harness import host_name, wait_until
+from harness import host_name, log, wait_until
 
 TOKEN = "correct horse battery staple"
 BROWSER = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
@@ -26,9 +27,12 @@ def train():
     """host-0 takes 100 ms a step, and host-1 twice that."""
     with instep.join({}, id, batch=1) as job:
         for step in job.steps():
+            offered = time.monotonic()
             time.sleep(0.2 if host_name() == "host-1" else 0.1)
             step.submit("w", np.ones(1000, np.float32))
+            closing = time.monotonic()
             step.commit()
+            log("step", step=step.number, offered=offered, closing=closing, receipt=time.monotonic())
 
 
 def start(cluster, token=TOKEN, names=("host-0", "host-1")):
@@ -111,6 +115,14 @@ def test_metrics_agree_with_the_job_and_blame_the_straggler(cluster):
     assert cluster.status()["figures"]["stragglers"][0]["host"] == "host-1"
 
 
+def seconds_within(step, slices) -> dict[str, float]:
+    seconds = defaultdict(float)
+    for event in slices:
+        if step["ts"] <= event["ts"] < step["ts"] + step["dur"]:
+            seconds[event["name"]] += event["dur"] / 1e6
+    return seconds
+
+
 def test_a_timeline_of_steps_to_come_tells_the_straggler_from_negotiation(cluster):
     page, query = start(cluster)
     first, out = cluster.status()["committed"] + 3, cluster.dir / "timeline.json"
@@ -122,13 +134,23 @@ def test_a_timeline_of_steps_to_come_tells_the_straggler_from_negotiation(cluste
     for event in (event for event in events if event["ph"] == "X"):
         slices[tracks[event["tid"]]].append(event)
 
-    def mean_ms(track, name):
-        return sum(event["dur"] for event in slices[track] if event["name"] == name) / 20 / 1000
-
     steps = [event["name"] for event in slices["steps"] if event["name"].startswith("step ")]
     assert steps == [f"step {number}" for number in range(first, first + 20)]
-    assert mean_ms("host-1", "compute") > 190 and mean_ms("host-0", "waiting for a straggler") > 50
-    assert mean_ms("host-1", "waiting for a straggler") < 20 and mean_ms("host-0", "negotiation") < 20
+    waits, negotiations = [], []
+    for step in (event for event in slices["steps"] if event["name"].startswith("step ")):
+        recorded = cluster.wait_events("step", 4, step=step["args"]["step"])
+        first_receipt = min(it.receipt for it in recorded)
+        for host in "host-0", "host-1":
+            spent, own = seconds_within(step, slices[host]), [it for it in recorded if it.host == host]
+            # The workers hear of an entry after the leader, and it hears of their calls after they are made.
+            assert spent["compute"] >= max(it.closing - it.offered for it in own)
+            after_compute = spent["waiting for a straggler"] + spent["negotiation"] + spent["exchange and save"]
+            assert after_compute <= first_receipt - max(it.closing for it in own)
+        spent = seconds_within(step, slices["host-0"])
+        waits.append(spent["waiting for a straggler"])
+        negotiations.append(spent["negotiation"])
+    # One stall of the machine moves a mean. The means are checked in crates/sim/tests/scripts/paces.rs.
+    assert statistics.median(waits) > 0.05 and statistics.median(negotiations) < 0.02
     assert sum(event["args"]["tensors"] for event in slices["rounds"]) == 20
     # Perfetto drops a slice that overlaps another on its track without lying inside it.
     for track in "host-0", "host-1", "rounds":
