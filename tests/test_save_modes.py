@@ -46,6 +46,6 @@ def test_status_says_how_steps_are_committed(cluster):
     assert cluster.status()["saving"] == {"by": "snapshots", "reason": "--save is `snapshots`"}
 
 
-@pytest.mark.own_cores
+@pytest.mark.timeout(900)  # Each of its waits has a limit of its own.
 def test_a_takeover_costs_commits_by_snapshot_one_snapshots_time_at_most(cluster):
     saving_and_joining.test_receipts_keep_coming_by_snapshot(cluster, "restart_coordinator")

@@ -208,12 +208,12 @@ def test_receipts_keep_coming_by_snapshot(cluster, fault):
         time.sleep(40)
         fleet.await_commits()
         time.sleep(3)
-        began, puts = time.monotonic(), len(proxy.puts)
+        began, puts = proxy.line_time(), len(proxy.puts)
         getattr(fleet, fault, lambda: None)()
         times = [began]
         for _ in range(3):
             fleet.await_commits()
-            times.append(time.monotonic())
+            times.append(proxy.line_time())
             large_puts = [(path.rpartition("/")[2], size >> 20) for path, size in proxy.puts[puts:] if size >> 20]
             print(f"{times[-1] - began:.0f} s:", cluster.status()["committed"], large_puts)
             puts = len(proxy.puts)

@@ -6,7 +6,7 @@ import http.server
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from urllib.parse import urlsplit
 
 CHUNK = 32 << 10
@@ -28,6 +28,8 @@ class StoreProxy(http.server.ThreadingHTTPServer):
         #: The path of every put that has begun, and the path and size of every read that was answered.
         self.puts: list[tuple[str, int]] = []
         self.reads: list[tuple[str, int]] = []
+        self._uploads, self._uploading_since, self._delay_s = 0, 0.0, 0.0
+        self._accounts = threading.Lock()
         self._line = threading.Lock()
         self._free_at = 0.0
         super().__init__(("127.0.0.1", 0), _Handler)
@@ -46,8 +48,32 @@ class StoreProxy(http.server.ThreadingHTTPServer):
         self.shutdown()
         self.server_close()
 
+    def line_time(self) -> float:
+        """A clock on which uploads take the time that their bytes need at `upload_rate`, however busy the machine is.
+
+        While nothing is being uploaded, it runs as any clock does.
+        """
+        with self._accounts:
+            return (self._uploading_since if self._uploads else time.monotonic()) - self._delay_s
+
+    @contextlib.contextmanager
+    def uploading(self) -> Iterator[None]:
+        with self._accounts:
+            if not self._uploads:
+                self._uploading_since = time.monotonic()
+            self._uploads += 1
+        try:
+            yield
+        finally:
+            with self._accounts:
+                self._uploads -= 1
+                if not self._uploads:
+                    self._delay_s += time.monotonic() - self._uploading_since
+
     def carry(self, count: int) -> None:
         if rate := self.upload_rate:
+            with self._accounts:
+                self._delay_s -= count / rate
             with self._line:
                 now = time.monotonic()
                 self._free_at = max(self._free_at, now - CATCH_UP_S) + count / rate
@@ -83,7 +109,11 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             self.server.reads.append((self.path, len(data)))
         self._answer(response.status, response.getheaders(), data)
 
-    do_GET = do_PUT = do_POST = do_DELETE = _relay
+    do_GET = do_POST = do_DELETE = _relay
+
+    def do_PUT(self):
+        with self.server.uploading():
+            self._relay()
 
     def _answer(self, status: int, headers: list[tuple[str, str]], body: bytes) -> None:
         self.send_response_only(status)

@@ -150,6 +150,19 @@ fn a_new_leader_keeps_the_steps_that_are_in_no_log_and_goes_on_by_snapshot() {
 }
 
 #[test]
+fn a_restart_of_the_leader_costs_commits_by_snapshot_one_snapshots_time_at_most() {
+    setup().play(|job| {
+        slow_down(job);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        for _ in 0..3 {
+            let goal = job.committed() + 5;
+            job.expect_within(3 * SNAPSHOT_TIME, "more steps are committed", |job| job.committed() >= goal);
+        }
+    });
+}
+
+#[test]
 fn a_flush_waits_for_no_more_than_two_snapshots() {
     setup().play(|job| {
         slow_down(job);
