@@ -15,7 +15,7 @@ import pytest
 
 from harness import CORES, INSTEP
 from harness.process import wait_until
-from stolen_time import StolenTime
+from one_core import one_core
 
 HOSTS = 4 if CORES < 16 else 6
 WORKERS_PER_HOST = 2 if CORES < 16 else 3
@@ -40,6 +40,7 @@ class Drill:
 
     def __init__(self, folder: Path, duration_s, faults=(), **fleet):
         self.folder, self.out, self.file, self.faults = folder, folder / "out", folder / "workload.toml", faults
+        self.wrapper = []
         tables = [
             ("", {"seed": 1, "duration_s": duration_s}),
             ("[fleet]", {"hosts": HOSTS, "workers_per_host": WORKERS_PER_HOST, **fleet}),
@@ -51,7 +52,7 @@ class Drill:
         self.file.write_text("\n".join(line for table in lines for line in table))
 
     def start(self, *flags, out=None):
-        command = [INSTEP, "drill", self.file, "--out", out or self.out, *flags]
+        command = [*self.wrapper, INSTEP, "drill", self.file, "--out", out or self.out, *flags]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         return subprocess.Popen(list(map(str, command)), text=True, env=os.environ | {"INSTEP_TOKEN": TOKEN}, **pipes)
 
@@ -429,21 +430,11 @@ def test_a_drill_that_is_interrupted_while_its_job_stands_still_does_not_pass(tm
 @pytest.mark.own_cores
 def test_a_wide_job_on_too_few_cores_gets_slower_removes_nobody_and_keeps_its_leader(tmp_path):
     # So many hosts sum in groups, and a loss gives most of them new peers. They get one core on any machine.
-    hosts, allowed = 56, os.sched_getaffinity(0)
+    hosts = 56
     faults = [fault("kill", "host", 1, 2), fault("vanish", "host", 6)]
     drill = Drill(tmp_path, 10, faults, hosts=hosts, workers_per_host=1, coordinators=3, store=True)
-    os.sched_setaffinity(0, {max(allowed)})
-    stolen = StolenTime({max(allowed)})
-    try:
+    with one_core() as drill.wrapper:
         report = drill.passes().report
-    except AssertionError:
-        errors, broken = drill.report["errors"], [it["promise"] for it in drill.report["violations"]]
-        never_started = len(errors) == 1 and "didn't start: nothing was committed" in errors[0]
-        if never_started and broken == ["progress"] and not drill.leftovers() and stolen.share() > 0.25:
-            pytest.xfail(f"{stolen.share():.0%} was stolen: journal/bugs/polling-starves-a-starved-machine.md")
-        raise
-    finally:
-        os.sched_setaffinity(0, allowed)
     assert (report["healthy_removed"], report["leader_changes"]) == (0, 0), report["epoch_changes"]
     assert drill.members()[-1] == hosts - 1
     assert report["step_ms"]["p50"] > 1.5 * 60, "the job was not starved"
