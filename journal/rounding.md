@@ -1,4 +1,4 @@
-# Rounding on mixed processors
+# What decides the rounding of `apply`
 
 Status: current.
 
@@ -30,6 +30,30 @@ No value of `MKL_CBWR` can help. Our first guess, to advise `AVX2`, would have b
 
 The old probe would have turned away a fused joiner for a root that it never takes. So a job whose step runs only stock fused optimizers saves a second probe, and a joiner with such a step compares that.
 A hook or an `on_apply` may call anything, and keeps the old probe. A job whose weights are on GPUs is probed there, so its CPUs never mattered.
+
+## Compiled code
+A compiled `optimizer.step` [left a log that nobody could replay](bugs/5202-compiled-optimizer-cannot-be-replayed.md). Whether compiled code runs depends on the process: on its count of recompilations, its caches and its compiler.
+
+| option | verdict |
+| --- | --- |
+| Refuse a compiled `optimizer.step` | It misses a function that is compiled inside the optimizer, as in Muon, or in `on_apply`. |
+| Make "is compiled" part of the job, and forbid falling back | A scheduler would recompile in every step, and the tuning of kernels would still differ between machines. |
+| Run `apply` under `torch.compiler.set_stance("force_eager")` | Chosen. It covers every compiled function, wherever it is. |
+
+A stance can't be set inside a compiled function, and a loop may call `commit` from one, so `apply` is also wrapped in `torch.compiler.disable`. TorchScript's optimizer is off too, since it fuses a function from its third call on. That can't undo a plan which the loop has already made for the same function.
+
+Each new step has the tensor `torch/uncompiled`. A step without it is an earlier release's, and may have run compiled, so it is replayed as the program has it. A flag in the state could not say at which step the change came.
+
+**The cost.** These are medians of 11 AdamW steps on 20 tensors with 10 million floats in all, in processor time on one thread of a busy EPYC. No GPU was measured.
+
+| optimizer | ms |
+| --- | --- |
+| compiled, with `foreach=True` | 30 |
+| the same, as `apply` now runs it | 78 |
+| the default on a CPU | 35 |
+| `fused=True` | 9 |
+
+So a program that compiled a stock optimizer does better with `fused=True`. One with a compiled optimizer of its own pays in full. Switching the stance takes 13 µs in each step of every job.
 
 ## The tests of released jobs
 | option | verdict |

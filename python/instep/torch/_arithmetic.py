@@ -1,8 +1,8 @@
 """Keeps the optimizer's rounding the same on every worker, since replicas are compared bit for bit.
 
-Three things change it (journal/torch-adapter.md). PyTorch's global settings, such as the number of threads, are made
+Four things change it (journal/rounding.md). PyTorch's global settings, such as the number of threads, are made
 the job's during `apply`. So are its random numbers. The kernels that PyTorch and MKL choose for the CPU can only be
-chosen before they load, and so are checked.
+chosen before they load, and so are checked. Compiled code is run uncompiled.
 """
 
 import contextlib
@@ -20,6 +20,10 @@ ADVICE = (
     "Give every worker the same PyTorch build and the same kernels. On a fleet of mixed CPUs, start the job with "
     "ATEN_CPU_CAPABILITY=avx2 and MKL_CBWR=COMPATIBLE on every host. If it has both Intel and AMD, the job must also "
     "begin with a stock optimizer that has fused=True, and without hooks or on_apply"
+)
+COMPILED_HINT = (
+    "hint: an earlier version took this step. If the program has used torch.compile on the optimizer or in on_apply, "
+    "the step may have run with that or without it, so try both. New steps never run compiled code"
 )
 _SWITCHES = ("ATEN_CPU_CAPABILITY", "MKL_CBWR", "MKL_ENABLE_INSTRUCTIONS")
 # Setting this to 1 lets a job move to machines whose kernels round differently. It is off because workers that differ
@@ -95,6 +99,22 @@ class Arithmetic:
                 undo.callback(generator.set_state, generator.get_state())
                 generator.manual_seed(int.from_bytes(digest, "little"))
             yield
+
+
+def uncompiled(function: Callable[..., None]) -> Callable[..., None]:
+    """The function, with everything that it calls run as it is written.
+
+    A compiler rounds in its own way, and whether it runs depends on what the process has compiled before.
+    """
+    # PyTorch has had this since 2.6.
+    set_stance = getattr(torch.compiler, "set_stance", contextlib.nullcontext)
+
+    def run(*arguments: object) -> None:
+        with set_stance("force_eager"), torch.jit.optimized_execution(False):  # type: ignore[attr-defined]
+            function(*arguments)
+
+    # The loop may call `commit` from a compiled function, in which no stance can be set.
+    return torch.compiler.disable(run)  # type: ignore[no-any-return, no-untyped-call]
 
 
 def generators_of(device: torch.device) -> list[torch.Generator]:
