@@ -2,13 +2,14 @@
 
 import contextlib
 import reprlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Literal, SupportsFloat, TypeVar
 
 import numpy as np
 
 from . import _native
 from ._callbacks import Callbacks
+from ._data_watch import DataWatch, OwnReport
 from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
 from ._records import Membership, Receipt, receipt_from
@@ -17,7 +18,7 @@ from ._tensors import Array, numpy_dtype, to_numpy
 Op = Literal["mean", "sample_mean", "sum", "min", "max"]
 T = TypeVar("T")
 
-# Updates leave out the tensors whose names start so. They are those behind `barrier` and `all_gather`.
+# Updates leave out the tensors whose names start so. They are those behind `barrier`, `all_gather` and `instep.data`.
 _INTERNAL = "instep::"
 
 
@@ -42,12 +43,28 @@ class Buffer:
 class Step(_native.Submitter):
     """What `Job.steps` yields. Any thread may submit to it."""
 
-    __slots__ = ("_callbacks", "_membership", "_refusal", "_weight", "number", "samples")
+    __slots__ = (
+        "_callbacks",
+        "_data",
+        "_membership",
+        "_positions",
+        "_refusal",
+        "_report",
+        "_weight",
+        "number",
+        "samples",
+    )
 
     def __new__(cls, job: _native.Job, ticket: int, *_: object) -> "Step":
         return super().__new__(cls, job, ticket)
 
-    def __init__(self, job: _native.Job, ticket: int, number: int, samples: list[int], callbacks: Callbacks) -> None:
+    def __init__(
+        self, job: _native.Job, ticket: int, number: int, samples: list[int], callbacks: Callbacks, data: DataWatch
+    ) -> None:
+        self._data = data
+        self._positions = samples[:1]
+        """The first of them. The loop may use the list up."""
+        self._report: OwnReport | None = None
         self._callbacks = callbacks
         self._membership: Membership | None = None
         self._refusal: Refused | MismatchError | None = None
@@ -163,7 +180,7 @@ class Step(_native.Submitter):
             `True` once the step is applied. That is no report that it is saved: its receipt goes to `on_commit`.
             `False` if the step is refused, and `refusal` then says why.
         """
-        is_applied = self._job.advance(self._ticket)
+        is_applied = bool(self._end(self._job.advance))
         self._callbacks.report_resizes()
         return is_applied
 
@@ -173,9 +190,21 @@ class Step(_native.Submitter):
         Returns:
             The receipt, which `on_commit` gets too. `None` if the step is refused, and `refusal` then says why.
         """
-        fields = self._job.commit(self._ticket)
+        fields = self._end(self._job.commit)
         self._callbacks.report_resizes()
         return None if fields is None else receipt_from(fields)
+
+    def _end(self, end: Callable[[int], T]) -> T | None:
+        self._data.end_step(self)
+        try:
+            self._report = self._report or self._data.report(self._positions)
+            if self._report and self.refusal is None:
+                self._report.submit(self._job, self._ticket)
+            return end(self._ticket)
+        except MismatchError as error:
+            if self._data.note_refusal(error):
+                return None
+            raise
 
 
 def _real_number(name: str, value: Any) -> float:

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from ._data_orders import DataOrders
 from ._format4 import Format4Ties
 from ._format4_constants import Constants
 from ._origins import Origins
@@ -38,20 +39,27 @@ class Structure:
         self._ties: Ties | Format4Ties = Ties.at_join(places(current()), is_loaded_in_place=is_loaded_in_place)
         self._constants: Constants | None = None
         self.began_earlier = False
+        self.data = DataOrders()
 
     @property
     def is_format_4(self) -> bool:
         return isinstance(self._ties, Format4Ties)
 
+    @property
+    def is_as_released(self) -> bool:
+        """Whether a state that is no container has no further keys, as under 0.2.0."""
+        return self.began_earlier and not self.data.all
+
     def json(self, state: Any) -> str:
         """The further keys of the outermost node, each after a comma."""
-        if self.began_earlier and not isinstance(state, dict if self.is_format_4 else (dict, list, tuple)):
+        if self.is_as_released and not isinstance(state, dict if self.is_format_4 else (dict, list, tuple)):
             return ""
         keys = {
             "kept": self.origins.kept_json,
             "ties": self._ties.json,
             "layout": None if self.is_format_4 else _EARLIER_LAYOUT if self.began_earlier else _LAYOUT,
             "boxed": int(isinstance(state, _Box)),
+            "data": self.data.json if self.data.all else None,
         }
         return "".join(f',"{key}":{value}' for key, value in keys.items() if value)
 
@@ -60,6 +68,7 @@ class Structure:
         self._constants = None
         root = tree if isinstance(tree, dict) else {}
         self.began_earlier = root.get("layout") != _LAYOUT
+        self.data = DataOrders.from_lists(root.get("data", []))
         self.origins.load(root.get("kept", []))
         self._ties = (Ties.parse if "layout" in root else Format4Ties.parse)(root.get("ties", {}))
 

@@ -93,12 +93,15 @@ def _batches(case: Case, job: Any, stage: Stage) -> Iterator[tuple[Any, list[int
     until = stage.last_step * case.local_steps - 2 * (case["until"] == "rounded")
     if case["data"] == "positions":
         return ((step, [stage.items[position % size] for position in step.samples]) for step in job.steps(until))
+    place = (
+        {"begins_at": "next" if stage.number and case["loops"] == "second_sampler" else 0} if case.has("start") else {}
+    )
     if case["data"] in ("sampler", "unshuffled"):
         data: Any = list(stage.items)
-        sampler = instep.torch.Sampler(job, size, seed=case.seed, shuffle=case["data"] == "sampler")
+        sampler = instep.torch.Sampler(job, size, seed=case.seed, shuffle=case["data"] == "sampler", **place)
     else:
         data = sharded(case, stage.items, **({} if case["sizes"] == "batch" else _SIZES[case["sizes"]]))
-        sampler = data.sampler(job)
+        sampler = data.sampler(job, **place)
     loader = DataLoader(data, batch_sampler=sampler, collate_fn=numbers_of, **loader_options(case))
     return ((step, batch or []) for step, batch in sampler.steps(loader, until))
 

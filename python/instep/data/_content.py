@@ -6,18 +6,15 @@ It leaves out what rightly differs between machines: the folders in which files 
 import hashlib
 from typing import Any
 
-from ._shards import Shards
-
 _MOST_SAMPLES = 256
 _FLOATS = 32
 """Only so many of a list's are looked at, since any of them may lie at the edge of a rounding."""
 _MOST_COLUMN_BYTES = 16 << 20
 
 
-def with_content(shards: Shards, marks: list[Any]) -> Shards:
+def content_of(marks: list[Any]) -> int:
     described = repr(list(map(_portable, marks))).encode()
-    shards.content = int.from_bytes(hashlib.blake2b(described, digest_size=4).digest(), "little") | 1
-    return shards
+    return int.from_bytes(hashlib.blake2b(described, digest_size=4).digest(), "little") | 1
 
 
 def sample_rows(dataset: Any) -> list[Any]:

@@ -1,25 +1,35 @@
 """A `Sampler` for data that has an order of its own."""
 
-from collections.abc import Callable
-from typing import Any
+from typing import TYPE_CHECKING
 
+from .._errors import UsageError
 from ..torch import Job, Sampler
+from ..torch._claims import Beginning, Claim
+from ..torch._turns import SamplerArguments
+
+if TYPE_CHECKING:
+    from ._shards import Shards
+
+_REMEDY = (
+    "To change the data on purpose, pass begins_at={position} to the new data set, in this run and all later ones. If "
+    "only the batch sizes have changed, take one step with the old ones first"
+)
 
 
-class KeyedSampler(Sampler):
+class ShardsSampler(Sampler):
     """The job compares samplers by their sizes and seeds, so a fingerprint of the order stands in for the seed."""
 
-    def __init__(self, job: Job, size: int, fingerprint: int, key: Callable[[int], Any], content: int = 0) -> None:
-        self._content = content
-        super().__init__(job, size, seed=fingerprint)
-        self._key = key
+    def __init__(self, job: Job, data: "Shards", begins_at: Beginning, missed: int) -> None:
+        self._has_own_beginning = data.begins_at is not None
+        if self._has_own_beginning and begins_at not in (None, data.begins_at):
+            raise UsageError(f"the data set has begins_at={data.begins_at}\nhint: give its sampler none")
 
-    def index(self, position: int) -> Any:
-        return self._key(position)
+        def describe() -> SamplerArguments:
+            return SamplerArguments(len(data), data.fingerprint, True, data.content)
 
+        self._join(job, Claim(describe, data.begins_at if self._has_own_beginning else begins_at, missed, _REMEDY))
 
-class ShardsSampler(KeyedSampler):
-    """It takes turns with other samplers. A trainer's does not, since its epochs follow the job's positions."""
-
-    def index(self, position: int) -> Any:
-        return super().index(self._own_position(position))
+    def index(self, position: int) -> int:
+        if self._has_own_beginning:
+            return int(position) - self._place(position).missed
+        return self._own_position(position)

@@ -2,37 +2,34 @@
 
 In each pass the shards are put in a new order, and that sequence is cut into *lanes*, one for each micro-batch of a
 step. The n-th micro-batch of every step goes on in lane n. A worker has the same micro-batches in every step until a
-resize, which moves whole lanes. An item depends on nothing but its position, so the job's cursor is all the state.
+resize, which moves whole lanes. An item depends only on its position and on the batch sizes with which its pass began.
 """
 
 import functools
 import hashlib
 import itertools
 import os
-import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from .. import _item_order
+from .._data_board import Entry, Key
+from .._data_orders import Sizes, offset_of_passes
 from .._errors import UsageError, whole_number
 from .._tensors import Array
 from ._spares import NO_SPARE, spare_of
 
 if TYPE_CHECKING:
     from ..torch import Job, Sampler
+    from ..torch._claims import Beginning
 
 _LONGEST_SKIP = 4096
 """A reader goes on over this many items of other workers. After more, the shard is opened again."""
 _IDLE_STEPS = 64
 """A reader that has not been used for this many steps is closed."""
 _END = object()
-_NUMPY_POSITIONS = (
-    "this job has begun under 0.2.0, where a NumPy integer gives another item of a window than Python's. It keeps "
-    "that order, so go on with one type of position"
-)
 
 
 @dataclass
@@ -55,6 +52,8 @@ class Shards:
         read: `read(shard, start)` yields that shard's items from index `start` on, in the same order every time.
         global_batch: The job's.
         micro_batch: The job's. With other values than the job's, each item is still used once, but reads jump more.
+            If either changes, the present pass goes on to its end with the old ones.
+        begins_at: The position at which the first pass begins. A job changes to other data only with this.
         shuffle: Whether each pass has its own order of the shards.
         window: Shuffles each run of this many items in a shard too. A lane holds that many, and a resume reads them.
     """
@@ -69,53 +68,81 @@ class Shards:
         seed: int = 0,
         shuffle: bool = True,
         window: int = 1,
+        begins_at: int | None = None,
+        _content: int = 0,
+        _shards_before_joining: int = 0,
     ) -> None:
         self._lengths = np.array([whole_number("a shard's length", length) for length in lengths], np.int64)
         self._size = whole_number("the number of items", int(self._lengths.sum()), 1)
         self._read = read
-        self._step = whole_number("global_batch", global_batch, 1)
-        self._run = whole_number("micro_batch", micro_batch, 1)
+        sizes = Sizes(whole_number("global_batch", global_batch, 1), whole_number("micro_batch", micro_batch, 1))
         self._seed = whole_number("seed", seed) if shuffle else None
         self._window = whole_number("window", window, 1) if shuffle else 1
         if global_batch % micro_batch:
             raise UsageError(f"global_batch={global_batch} is no multiple of micro_batch={micro_batch}")
-        described = repr((self._step, self._run, self._seed, self._window)).encode() + self._lengths.tobytes()
-        self.fingerprint = int.from_bytes(hashlib.blake2b(described, digest_size=4).digest(), "little")
-        """Stands for the order. It must be the same on every worker and in every run."""
-        self.content = 0
+        self.begins_at = None if begins_at is None else whole_number("begins_at", begins_at)
+        self.content = _content
         """Stands for which shard has which items, or is 0 if that is not known. It is compared like the order."""
+        self._fingerprints: dict[Sizes, int] = {}
+        identity = self._digest((self._seed, self._window, self.begins_at, self.content), 7)
+        key = Key(identity, self._size, -1 if self.begins_at is None else self.begins_at, *sizes)
+        self._entry = Entry(key, _shards_before_joining)
+        self._entry.note_made()
         self._readers: dict[int, dict[int, _Reader]] = {}
         """By process and lane. A forked process shares its parent's open files, and must not read or close them."""
         self._passes: dict[int, tuple[Array, Array]] = {}
+
+    def _digest(self, options: tuple[int | None, ...], size: int) -> int:
+        described = repr(options).encode() + self._lengths.tobytes()
+        return int.from_bytes(hashlib.blake2b(described, digest_size=size).digest(), "little")
+
+    @property
+    def fingerprint(self) -> int:
+        """Stands for the order. It has the batch sizes with which the job first read these data."""
+        if (sizes := self._entry.stages()[0].sizes) not in self._fingerprints:
+            beginning = () if self.begins_at is None else (self.begins_at,)
+            self._fingerprints[sizes] = self._digest((*sizes, self._seed, self._window, *beginning), 4)
+        return self._fingerprints[sizes]
 
     def __len__(self) -> int:
         return self._size
 
     def __iter__(self) -> Iterator[Any]:
         """The first pass."""
-        return map(self.__getitem__, range(self._size))
+        return map(self.__getitem__, range(self.begins_at or 0, (self.begins_at or 0) + self._size))
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self) | {"_readers": {}}
 
-    def sampler(self, job: "Job") -> "Sampler":
-        """For a `DataLoader` over this data set, in place of `instep.torch.Sampler`. The job compares the order."""
+    def sampler(self, job: "Job", *, begins_at: "Beginning" = None, missed: int = 0) -> "Sampler":
+        """For a `DataLoader` over this data set, in place of `instep.torch.Sampler`, whose keywords these are."""
         from ._sampler import ShardsSampler
 
-        return ShardsSampler(job, self._size, self.fingerprint, int, self.content)
+        return ShardsSampler(job, self, begins_at, missed)
 
     def locate(self, position: int) -> tuple[int, int]:
         """The shard of a position's item, and its index there."""
-        plain = whole_number("a position", position)
-        lap = plain // self._size
-        # The `repr` of what is derived from a position seeds its window's order, so its type would change that.
-        if self._window > 1 and isinstance(position, np.integer) and _item_order.is_old():
-            warnings.warn(_NUMPY_POSITIONS, stacklevel=1)
-        else:
-            position = plain
-        begin, column = lap * self._size, position % self._step // self._run * self._run
-        in_earlier_lanes = self._count(begin, begin + self._size, column)
-        in_lane = self._count(begin, position, column + self._run) - self._count(begin, position, column)
+        return self._locate(*self._note_read(position))
+
+    def _note_read(self, position: int) -> tuple[int, Sizes]:
+        """The position among this data set's own, and the sizes of its pass."""
+        own = whole_number("a position", position)
+        if self.begins_at is not None:
+            if own < self.begins_at:
+                raise UsageError(
+                    f"position {own} comes before this data set, which has begins_at={self.begins_at}\n"
+                    "hint: read the earlier positions from the data set that the job had before"
+                )
+            own += offset_of_passes(self.begins_at, self._size)
+        lap = own // self._size
+        self._entry.note_read(lap, is_numpy=self._window > 1 and isinstance(position, np.integer))
+        return own, next(stage.sizes for stage in reversed(self._entry.stages()) if stage.first_pass <= lap)
+
+    def _locate(self, position: int, sizes: Sizes) -> tuple[int, int]:
+        (step, run), lap = sizes, position // self._size
+        begin, column = lap * self._size, position % step // run * run
+        in_earlier_lanes = _count(begin, begin + self._size, step, column)
+        in_lane = _count(begin, position, step, column + run) - _count(begin, position, step, column)
         shards, starts = self._pass(lap)
         place = int(starts.searchsorted(in_earlier_lanes + in_lane, "right")) - 1
         shard, index = int(shards[place]), in_earlier_lanes + in_lane - int(starts[place])
@@ -124,11 +151,6 @@ class Shards:
         start = index - index % self._window
         size = min(self._window, int(self._lengths[shard]) - start)
         return shard, start + int(_window_order(size, self._seed, lap, shard, start)[index - start])
-
-    def _count(self, start: int, stop: int, columns: int) -> int:
-        """How many of these positions are among the first `columns` of their step."""
-        before_start, before_stop = (it // self._step * columns + min(it % self._step, columns) for it in (start, stop))
-        return before_stop - before_start
 
     def _pass(self, lap: int) -> tuple[Array, Array]:
         """The shards in a pass's order, and how many items come before each."""
@@ -140,9 +162,9 @@ class Shards:
         return self._passes[lap]
 
     def __getitem__(self, position: int) -> Any:
-        shard, index = map(int, self.locate(position))
-        position = int(position)
-        lane, start = position % self._step // self._run, index - index % self._window
+        position, sizes = self._note_read(position)
+        shard, index = self._locate(position, sizes)
+        lane, start = position % sizes.global_batch // sizes.micro_batch, index - index % self._window
         readers = self._readers.setdefault(os.getpid(), {})
         # A reader that fails is not used again.
         reader = readers.pop(lane, None)
@@ -152,7 +174,7 @@ class Shards:
             or not 0 <= start - reader.start <= self._window + _LONGEST_SKIP
             or (start == reader.start and reader.window[index - start] is NO_SPARE)
         ):
-            oldest = position - _IDLE_STEPS * self._step
+            oldest = position - _IDLE_STEPS * sizes.global_batch
             for idle in [other for other, it in readers.items() if it.last_position <= oldest]:
                 del readers[idle]
             reader = _Reader(shard, iter(self._read(shard, start)), start, [])
@@ -173,6 +195,12 @@ class Shards:
                 f"shard {reader.shard} has {'fewer' if is_short else 'more'} items than its length of {length}\n"
                 "hint: the data must not change during a job. For a new job, count the shards again"
             )
+
+
+def _count(start: int, stop: int, step: int, columns: int) -> int:
+    """How many of these positions are among the first `columns` of their step."""
+    before_start, before_stop = (it // step * columns + min(it % step, columns) for it in (start, stop))
+    return before_stop - before_start
 
 
 def _order(size: int, *seeds: int | None) -> Array:

@@ -11,9 +11,9 @@ from typing import Any
 import numpy as np
 
 from .._errors import UsageError, whole_number
-from .._misread_data import refuse_in_a_new_job
+from .._native import note_wrong_arguments
 from .._tensors import Array
-from ._content import sample_rows, with_content
+from ._content import content_of, sample_rows
 from ._shards import Shards
 
 File = str | os.PathLike[str]
@@ -25,22 +25,26 @@ _HEADER_MARKS = tuple(mark.to_bytes(4, "little") for mark in (20240520, 20240801
 """The shards of llm.c begin with one of these, for GPT-2 and for Llama 3."""
 
 
-def from_tokens(files: File | Iterable[File], length: int, *, dtype: Any = None, **options: Any) -> Shards:
+def from_tokens(
+    files: File | Iterable[File], length: int, *, dtype: Any = None, as_is: bool = False, **options: Any
+) -> Shards:
     """Memory-mapped files of tokens, as int64 arrays of `length` tokens. A shorter rest of a file is left out.
 
     Args:
         dtype: The tokens' type in a raw file. An `.npy` file has its own.
+        as_is: Reads a header of llm.c as tokens, and leaves out what follows the first array of an `.npy` file.
     """
     paths, length = _sorted(files), whole_number("length", length, 1)
     counts, first_rows = [], []
     for tokens in (_map_tokens(path, dtype) for path in paths):
         counts.append(tokens.size // length)
         first_rows.append(zlib.crc32(tokens.flat[:length].astype("<i8").tobytes()))
-    if flaw := next(filter(None, map(_flaw_of, paths)), None):
-        refuse_in_a_new_job(flaw)
+    if not as_is and (flaw := next(filter(None, map(_flaw_of, paths)), None)):
+        note_wrong_arguments()
+        raise UsageError(f"{flaw}. If a job has trained on the file already, leave it alone and pass as_is=True")
     blocks = _blocks(counts)
     read = partial(_read_tokens, paths, dtype, length, blocks)
-    return with_content(Shards([len(rows) for _, rows in blocks], read, **options), first_rows)
+    return Shards([len(rows) for _, rows in blocks], read, _content=content_of(first_rows), **options)
 
 
 def _beginning(path: Path) -> bytes:
@@ -96,7 +100,7 @@ def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None 
     groups = [(path, group) for path, footer in footers.items() for group in range(footer.num_row_groups)]
     lengths = [footers[path].row_group(group).num_rows for path, group in groups]
     sizes = [footers[path].row_group(group).total_byte_size for path, group in groups]
-    return with_content(Shards(lengths, partial(_read_parquet, groups, columns), **options), sizes)
+    return Shards(lengths, partial(_read_parquet, groups, columns), _content=content_of(sizes), **options)
 
 
 def _read_parquet(
@@ -128,8 +132,8 @@ def from_huggingface(
         raise UsageError(f"this has the splits {', '.join(dataset)}\nhint: pass one of them")
     if hasattr(dataset, "__len__"):
         blocks = [rows for _, rows in _blocks([len(dataset)])]
-        data = Shards(list(map(len, blocks)), partial(_read_rows, dataset, blocks), **options)
-        return with_content(data, sample_rows(dataset))
+        read = partial(_read_rows, dataset, blocks)
+        return Shards(list(map(len, blocks)), read, _content=content_of(sample_rows(dataset)), **options)
     from ._streams import from_stream
 
     return from_stream(dataset, lengths, shards, options)

@@ -5,17 +5,15 @@ import itertools
 import json
 import os
 import tempfile
-import warnings
 import zlib
 from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .. import _item_order
 from .._errors import UsageError, whole_number
 from ._chunks import Chunk, ChunkFinder, changed_data, from_chunk
-from ._content import with_content
+from ._content import content_of
 from ._shards import Shards
 from ._stages import Pipeline, check_can_be_sharded, files_of, has_batched_map
 
@@ -47,15 +45,13 @@ def from_stream(
     if len(indexes) != count:
         raise UsageError(f"lengths has {len(indexes)} numbers, but the stream has {count} shards")
     if shards is None and (joined := _shards_for_packing(dataset, [index.length for index in indexes])) != count:
-        _item_order.note_length()
-        if not _item_order.is_old():
-            return from_stream(dataset, path and _file_for(joined, path), joined, options)
-        message = f"this stream's batched map loses the ends of its {count} short shards"
-        warnings.warn(f"{message}. The job has begun under 0.2.0, so it keeps its items", stacklevel=3)
-    data = Shards([index.length for index in indexes], partial(_read, dataset, indexes), **options)
+        return from_stream(
+            dataset, path and _file_for(joined, path), joined, options | {"_shards_before_joining": count}
+        )
     # The files may be remote, so none is opened. Their order by name is the same in whichever folder they lie.
     files = files_of(dataset)
-    return with_content(data, sorted(range(len(files)), key=files.__getitem__))
+    content = content_of(sorted(range(len(files)), key=files.__getitem__))
+    return Shards([index.length for index in indexes], partial(_read, dataset, indexes), _content=content, **options)
 
 
 def _file_for(joined: int, path: Path) -> Path | None:

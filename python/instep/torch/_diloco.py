@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from .._data_board import board
 from .._errors import StateMismatch, UsageError, whole_number
 from .._evaluation import Evaluator, Sums
 from .._job import Steps
@@ -22,7 +23,7 @@ from .._records import Receipt
 from .._replica import Update
 from .._step import Op
 from ._averages import Averages
-from ._job import Job, Step, guarded, join
+from ._job import Job, Step, guarded, join, leaving_if_wrong
 from ._local_sums import LocalSums, copy_as_tensor
 from ._local_training import LocalTraining
 from ._optimizers import parameters_of
@@ -103,6 +104,8 @@ class LocalStep:
         self._is_taken, weight = True, float(self.weight)
         if not 0 <= weight < math.inf:
             raise UsageError(f"step.weight must be finite and not negative, and it is {weight}")
+        with leaving_if_wrong(self._outer._job):
+            job._sampling.check_local_step(self._sampler)
         job._local.step(self._outer, self.number, len(self._own_samples), weight)
         if job._local.is_outdated:
             self._is_void, job._ahead = True, job._plan(self._outer)
@@ -110,7 +113,7 @@ class LocalStep:
         job._taken.append(_Planned(self.number, self._own_samples))
         job._sums.add(weight, self._submissions)
         job._sampler = self._sampler
-        job._sampling.turns.note(self._sampler)
+        job._sampling.note_local_step(self._sampler)
         if self._is_last:
             job._hand_over(self._outer)
 
@@ -258,8 +261,10 @@ class LocalJob:
         planned = self._ahead + [each for samples in later for each in self._split(samples, 0)]
         return [samples for _, samples in planned[:k]]
 
-    def evaluation(self) -> contextlib.AbstractContextManager[None]:
-        return self._local.buffers.restored()
+    @contextlib.contextmanager
+    def evaluation(self) -> Iterator[None]:
+        with board().reading(for_the_step=False), self._local.buffers.restored():
+            yield
 
     def evaluate(self, fn: Evaluator, items: int, *, name: str | None = None) -> Sums:
         """The model has the job's weights meanwhile, also between two local steps."""

@@ -8,9 +8,10 @@ import torch.utils.data
 
 from .._errors import UsageError, whole_number
 from .._job import Steps
+from ._claims import Beginning, Claim
 from ._fetching import Order, Orders
 from ._job import Job, Step
-from ._turns import SamplerArguments
+from ._turns import Place, SamplerArguments
 
 _FEISTEL_ROUNDS = 6
 
@@ -51,19 +52,26 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
     The arguments are the job's. Members whose arguments differ get `MismatchError`, and a program that joins or resumes
     with others gets `StateMismatch`. A program may go on to another sampler once it has made the job's. That one
     begins a pass with its first step, and one that returns goes on where it stopped.
+
+    Args:
+        begins_at: The position at which its first pass begins, or has begun. "next" stands for its first step's. A job
+            that began with `start_step` needs it for every sampler, and ignores it once it has seen that sampler.
+        missed: How many positions have gone to other samplers between `begins_at` and its first step in this job.
     """
 
-    _content = 0
-    """See `SamplerArguments`."""
-
-    def __init__(self, job: Job, size: int, *, seed: int = 0, shuffle: bool = True) -> None:
-        self._job = job
-        self._size = whole_number("size", size, 1)
+    def __init__(
+        self, job: Job, size: int, *, seed: int = 0, shuffle: bool = True, begins_at: Beginning = None, missed: int = 0
+    ) -> None:
+        size = whole_number("size", size, 1)
         self._shuffle = Shuffle(size, seed) if shuffle else None
-        self._arguments = SamplerArguments(
-            self._size, whole_number("seed", seed) if shuffle else 0, bool(shuffle), self._content
-        )
-        job._training.sampling.note_made(self, self._arguments)
+        arguments = SamplerArguments(size, whole_number("seed", seed) if shuffle else 0, bool(shuffle))
+        self._join(job, Claim(lambda: arguments, begins_at, missed))
+
+    def _join(self, job: Job, claim: Claim) -> None:
+        self._job = job
+        self._claim = claim
+        self._size = claim.arguments.size
+        job._training.sampling.note_made(self, claim)
         self._step: Step | None = None
         self._orders = Orders()
         self._is_opening = False
@@ -74,9 +82,12 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
         own = self._own_position(position)
         return own % self._size if self._shuffle is None else self._shuffle(own)
 
+    def _place(self, position: int) -> Place:
+        return self._job._training.sampling.place(self._claim, int(position), is_yielding=self._step is not None)
+
     def _own_position(self, position: int) -> int:
-        sampling = self._job._training.sampling
-        return sampling.own_position(self._arguments, int(position), is_yielding=self._step is not None)
+        """Every `size` of these are a pass."""
+        return self._place(position).own_position(int(position), self._size)
 
     def _label(self, positions: list[int]) -> list[int]:
         """What decides a batch's items. Another sampler's turn changes the item at a position."""
@@ -92,7 +103,6 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
         if loader.batch_sampler is not self or not getattr(loader, "in_order", True):
             raise UsageError("make the DataLoader with batch_sampler= this sampler, and leave in_order=True")
         batches = None
-        self._job._training.sampling.next_loops_sampler = self._arguments
         try:
             for step in self._job.steps(until):
                 self._begin_step(step)
@@ -103,7 +113,7 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
 
     def _begin_step(self, step: Step) -> None:
         self._step = step
-        step._sampler = self._arguments
+        step._sampler = self._claim
 
     def _fetch(
         self, step: Step, loader: torch.utils.data.DataLoader[Any], batches: Iterator[Any] | None

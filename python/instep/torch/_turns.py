@@ -4,11 +4,13 @@ A sampler begins a pass with its first step, and after another's turn it goes on
 See journal/bugs/2402-second-set-of-shards-begins-in-mid-pass.md.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from .._data_orders import offset_of_passes
 from .._tensors import Array
 from ._past_turns import PastTurns
 
@@ -78,8 +80,14 @@ class Place(NamedTuple):
     has_yielded: bool = False
 
     def own_position(self, position: int, size: int) -> int:
-        # `first` also numbers the first pass, so that a sampler that begins anew has another order.
-        return position - self.missed + (self.first * (size - 1) if self.first % size else 0)
+        return position - self.missed + offset_of_passes(self.first, size)
+
+
+class Stated(NamedTuple):
+    """The `first` and `missed` with which a sampler enters the job, if the program has given them."""
+
+    first: int
+    missed: int
 
 
 class Places:
@@ -99,14 +107,19 @@ class Places:
         place = self._places.get(sampler)
         return place if place and place.start <= position else Place(*self.past.find(str(sampler), position))
 
-    def next(self, sampler: SamplerArguments, turns: Turns, *, is_yielding: bool, was_in_use: bool) -> Place:
+    def has(self, sampler: SamplerArguments) -> bool:
+        return sampler in self._places
+
+    def next(
+        self, sampler: SamplerArguments, turns: Turns, stated: Stated | None, *, is_yielding: bool, was_in_use: bool
+    ) -> Place:
         """Its place in the next step, if that step counts for it."""
         place = self._places.get(sampler)
         if place is None or (is_yielding and not place.has_yielded and self._has_any_yielded()):
             before = [*turns.yielders, sampler].index(sampler) if is_yielding else turns.group_began
+            first, missed = stated or (self.end + before * turns.stride, 0)
             # Without a shuffle, any run of `size` positions is a pass.
-            first = self.end + before * turns.stride if sampler.shuffle else 0
-            return Place(first, 0, self.end, self.end, is_yielding)
+            return Place(first if sampler.shuffle else 0, missed, self.end, self.end, is_yielding)
         if place.end < self.end and (is_yielding or not was_in_use):
             place = place._replace(missed=place.missed + self.end - place.end, start=self.end, end=self.end)
         return place._replace(has_yielded=True) if is_yielding and not place.has_yielded else place
@@ -114,12 +127,14 @@ class Places:
     def _has_any_yielded(self) -> bool:
         return any(place.has_yielded for place in self._places.values())
 
-    def apply(self, turns: Turns, end: int, in_use: list[SamplerArguments], before: list[SamplerArguments]) -> None:
+    def apply(
+        self, turns: Turns, end: int, in_use: Mapping[SamplerArguments, Stated | None], before: list[SamplerArguments]
+    ) -> None:
         if not end:
             return
         yielders = dict.fromkeys(each for each in turns.yielders if each != _NOBODY)
         places = {
-            each: self.next(each, turns, is_yielding=each in yielders, was_in_use=each in before)
+            each: self.next(each, turns, in_use.get(each), is_yielding=each in yielders, was_in_use=each in before)
             for each in (*in_use, *yielders)
         }
         end = max(self.end, end)

@@ -1,0 +1,47 @@
+# The data's order is a part of the job
+
+Status: current.
+
+## The problem
+`Shards` cuts a pass into one lane for each micro-batch of a step, so the batch sizes decide which item a position has. A job that was resumed with twice the batch trained 160 of 800 rows twice and 160 never ([5301](bugs/5301-larger-batch-repeats-rows.md)).
+`data.sampler(job)` refused such a resume, and its hint began a new pass, which repeated rows too. A loop that indexes the data set had no check at all.
+
+The options that were not chosen were rejected by reasoning.
+
+## Other batch sizes
+| option | verdict |
+| --- | --- |
+| An order that doesn't depend on the sizes | No saved job could go on, and reads would jump. |
+| Refuse | A batch that grows is ordinary in pretraining. |
+| Keep the job's first sizes for good | Right, but after a batch has grown k times, up to k workers read each lane, for ever. |
+| **Keep them to the end of the pass** | Chosen. The state has the number of passes begun, and the sizes of each stage. It changes only when a pass begins. |
+
+A sampler is compared by a fingerprint that has the sizes. That now has the job's first ones, so the sampler keeps its place.
+
+## Which data sets are the job's
+| option | verdict |
+| --- | --- |
+| An argument of `join` | Programs that follow the released manual would stay unchecked. |
+| All that the process has made | A held-out set could never change. |
+| Those that the worker's own process reads at `step.samples` | It misses pools and loaders, and programs that subtract an offset. |
+| **Those that any process of the worker reads while a step is open** | Chosen. Evaluations and the time between steps are left out. |
+
+A pool may be forked before the state is loaded, and a loader's process may make the data set itself. So a copy of the order at the fork is not enough, and the processes share two memory files (python/instep/_data_board.py).
+
+## How members agree
+Members must submit the same names, but one may have read a set that another has not. So the sets can't be named in tensors, as samplers are. Each member submits one tensor whose shape depends only on the state, and the step takes the maximum.
+A list of new sets has its rank in the upper half of every number, so the maximum is one member's whole list. A second copy with the negated rank shows any rival.
+A member waits for the result only if it would change an order. So a conflict is found before the step is agreed, and other steps are not tied. That result also has the step's first position, against which `begins_at` is checked.
+
+Jobs without `instep.data` send no such tensor. If only some members have a data set, the first attempt is a mismatch, which all members see, and from then on all send it.
+
+## Cost
+- The tensor has 1,544 bytes, and 56 for each data set.
+- A held-out set that is read inside a step counts as the job's, and can't be replaced without `begins_at`.
+- A loader that fetches ahead may begin a pass before the job does. New sizes then take effect one pass later.
+
+## What is left
+- An older job has no order in its state, and takes that of its first resume.
+- Items that the program copies out before its loop are its own array.
+- Eight new sets enter in one step. If a job is restarted with other data before the rest have entered, those are not compared.
+- A program that makes the old data set and reads the new one at bare positions looks like one that [subtracts an offset](bugs/2402-second-set-of-shards-begins-in-mid-pass.md).

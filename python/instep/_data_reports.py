@@ -1,0 +1,92 @@
+"""The tensor in which each member tells a step what it has read of `instep.data`. The members take its maximum.
+
+Members may have read different data sets, or none. So its shape depends only on the job's state.
+"""
+
+import zlib
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from ._data_board import Key
+from ._data_orders import DataOrder, DataOrders, Sizes, Stage
+from ._tensors import Array
+
+NAME = "instep::data"
+MOST_NEW = 8
+"""So many data sets can enter the job in one step. Further ones enter in the next."""
+_NOTHING = -(2**63)
+_USE = np.dtype(
+    [
+        ("is_read", np.int64),
+        # No step has come between making this data set and making the member's newest.
+        ("is_among_newest", np.int64),
+        ("passes", np.int64),
+        # A member that begins a pass gives the sizes for it, also negated, so that the least are known too.
+        ("sizes", np.int64, 2),
+        ("negated_sizes", np.int64, 2),
+    ]
+)
+_NEW_NUMBERS = len(Key._fields) + 1
+
+
+class New(NamedTuple):
+    """A data set of which the job has no order."""
+
+    key: Key
+    passes: int
+
+
+class Report:
+    def __init__(self, orders: DataOrders, numbers: Array | None = None) -> None:
+        offer = np.int64, 2 * MOST_NEW * _NEW_NUMBERS
+        fields: list[Any] = [("negated_first", np.int64), ("uses", _USE, (len(orders.all),))]
+        layout = np.dtype([*fields, ("best", *offer), ("worst", *offer)])
+        self.numbers = np.full(layout.itemsize // 8, _NOTHING) if numbers is None else numbers
+        self._orders = orders
+        self._fields: Any = self.numbers.view(layout)[0]
+        self.uses = self._fields["uses"]
+        """One for each of the job's orders."""
+
+    @property
+    def first_position(self) -> int:
+        """The step's lowest."""
+        return -int(self._fields["negated_first"])
+
+    def set_first_position(self, position: int) -> None:
+        self._fields["negated_first"] = -position
+
+    def offer(self, sets: list[New]) -> None:
+        """The upper half of each number ranks the whole list, so the maximum is one member's list and not a blend."""
+        rows = np.zeros((MOST_NEW, _NEW_NUMBERS), "<i8")
+        rows[: len(sets)] = [(*each.key, each.passes) for each in sets]
+        rank = len(sets) << 24 | zlib.crc32(rows[:, :-1].tobytes()) >> 8
+        halves = rows.view("<u4").ravel().astype(np.int64)
+        self._fields["best"], self._fields["worst"] = (rank << 32) + halves, (-rank << 32) + halves
+
+    def offers(self) -> tuple[list[New], list[New]]:
+        """The list that the job takes, and another if any member has offered one."""
+        return _new_sets(self._fields["best"]), _new_sets(self._fields["worst"])
+
+    def has_several_sizes(self, index: int) -> bool:
+        use = self.uses[index]
+        return bool(use["sizes"][0] > 0 and (use["sizes"] != -use["negated_sizes"]).any())
+
+    def orders_after(self) -> DataOrders:
+        """When a data set enters, the job has gone on from those that are neither read nor made beside it."""
+        new, orders = self.offers()[0], []
+        for order, use in zip(self._orders.all, self.uses, strict=True):
+            if use["passes"] > order.passes:
+                stages = order.stages_with(Sizes(*use["sizes"].tolist()))
+                order = order._replace(passes=int(use["passes"]), stages=stages)
+            stays = order.is_in_use and (not new or use["is_among_newest"] > 0)
+            orders.append(order._replace(is_in_use=bool(stays or use["is_read"] > 0)))
+        orders += [
+            DataOrder(key.identity, key.size, key.begins_at, passes, (Stage(0, key.sizes),)) for key, passes in new
+        ]
+        return self._orders if tuple(orders) == self._orders.all else DataOrders.of(orders)
+
+
+def _new_sets(numbers: Array) -> list[New]:
+    rows = (numbers & 0xFFFFFFFF).astype("<u4").view("<i8").reshape(MOST_NEW, _NEW_NUMBERS).tolist()
+    return [New(key, passes) for *fields, passes in rows if (key := Key(*fields)).size]

@@ -1,0 +1,182 @@
+"""Compares the `instep.data` sets that a worker's step has read with the job's, before that step can be agreed.
+
+| the step has read | what happens |
+| --- | --- |
+| a set that the job is using | It has got the job's order, whatever its batch sizes are. |
+| another, and the program has made all that the job is using | It enters the job. |
+| another, whose `begins_at` is not before this step | It enters the job. |
+| another | `StateMismatch`. |
+| another than a second member, and neither has made the other's | `StateMismatch`. |
+"""
+
+import contextlib
+from typing import Any, NoReturn
+
+import numpy as np
+
+from . import _native
+from ._data_board import Key, begin_job
+from ._data_orders import DataOrder
+from ._data_reports import MOST_NEW, NAME, New, Report
+from ._errors import MismatchError, Refused, StateMismatch
+from ._structure import Structure
+
+_HARM = "so some items would be trained twice and others never"
+_SAME_EVERYWHERE = "hint: give every worker the same data and options, and don't add a rank to the seed"
+
+
+class DataWatch:
+    def __init__(self) -> None:
+        self.board = begin_job()
+        self._structure: Structure
+        self._has_had_a_step = False
+        self._step: object = None
+        self._reports = False
+        """Whether its steps have a `Report`. Those of a job without `instep.data` are spared it."""
+
+    def follow(self, structure: Structure) -> None:
+        """Gives the job's orders to every process of this worker."""
+        self._structure = structure
+        self.board.publish(structure.data)
+
+    def begin_loop(self) -> None:
+        self._reports |= bool(self.board.rows()["made_in"].any())
+
+    def begin_step(self, step: object) -> None:
+        self.board.publish(self._structure.data)
+        header, self._step = self.board.header, step
+        if not self._has_had_a_step:
+            self._has_had_a_step, self.board.rows()["passes"] = True, 0
+        header["steps"] += 1
+        header["is_in_a_step"] = 1
+
+    def end_step(self, step: object) -> None:
+        """A loop that was left may be closed only after another has begun a step."""
+        if step is self._step:
+            self.board.header["is_in_a_step"], self._step = 0, None
+
+    def note_refusal(self, refusal: BaseException | None) -> bool:
+        """Whether only some members had a report, since the others have no data set yet. Then all send one."""
+        is_about_report = isinstance(refusal, MismatchError) and refusal.tensor == NAME
+        self._reports |= is_about_report
+        return is_about_report
+
+    def report(self, samples: list[int]) -> "OwnReport | None":
+        rows = self.board.rows()
+        if not (self._reports or self._structure.data.all or rows["is_read_in_a_step"].any()):
+            return None
+        return OwnReport(self._structure, rows, samples)
+
+
+class OwnReport:
+    """This worker's report to one step."""
+
+    def __init__(self, structure: Structure, rows: Any, samples: list[int]) -> None:
+        self._structure = structure
+        self._orders = structure.data
+        self._report = Report(self._orders)
+        self._made: list[Key] = []
+        self._entering: dict[Key, Any] = {}
+        """The sets that the step has read and the job is not using, with their rows."""
+        self._resized: list[int] = []
+        """The orders in which the step has begun a pass with new sizes."""
+        self._new: list[New] = []
+        self._handle: int | None = None
+        if samples:
+            self._report.set_first_position(min(samples))
+        newest = rows["made_in"].max(initial=0)
+        for index in np.flatnonzero(rows["made_in"]):
+            self._note(rows[index], is_among_newest=rows[index]["made_in"] == newest)
+        if self._new:
+            self._report.offer(sorted(self._new)[:MOST_NEW])
+
+    def _note(self, row: Any, *, is_among_newest: bool) -> None:
+        key, is_read, passes = Key(*row["key"].tolist()), bool(row["is_read_in_a_step"]), int(row["passes"])
+        self._made.append(key)
+        order = self._orders.find(key.identity, key.sizes)
+        if order and order.is_in_use:
+            row["is_read_in_a_step"] = 0
+        elif is_read:
+            self._entering[key] = row
+        if order is None:
+            self._new += [New(key, passes)] * is_read
+            return
+        index = self._orders.all.index(order)
+        use = self._report.uses[index]
+        use["is_read"] = max(use["is_read"], is_read)
+        use["is_among_newest"] = max(use["is_among_newest"], is_among_newest)
+        if passes > max(order.passes, use["passes"]):
+            use["passes"], use["sizes"], use["negated_sizes"] = passes, key.sizes, np.negative(key.sizes)
+            self._resized += [index] * (key.sizes != order.stages[-1].sizes)
+
+    def submit(self, job: _native.Job, ticket: int) -> None:
+        """Waits for the others' reports only if this one would change an order. It may be called again."""
+        if self._handle is None:
+            self._handle = job.submit(ticket, NAME, self._report.numbers, "max", 0)
+        if self._entering or self._resized:
+            with contextlib.suppress(Refused):
+                self._check(Report(self._orders, job.wait(ticket, self._handle)))
+            self._entering, self._resized = {}, []
+
+    def _check(self, result: Report) -> None:
+        identities = {key.identity for key in self._made}
+        lacking = [order for order in self._orders.all if order.is_in_use and order.identity not in identities]
+        for key, row in self._entering.items():
+            if lacking and key.begins_at < result.first_position:
+                _refuse(_other_data(key, lacking[0], result.first_position))
+            if self._structure.began_earlier and self._orders.find(key.identity, key.sizes) is None:
+                _check_is_read_as_ever(key, row, result.first_position)
+        for offer in result.offers():
+            theirs = [each.key for each in offer]
+            only_theirs = [key for key in theirs if key not in self._made]
+            only_own = [each.key for each in self._new if each.key not in theirs]
+            if only_theirs and only_own:
+                _refuse(
+                    f"this worker reads {_in_full(only_own[0])}, and another reads {_in_full(only_theirs[0])}, "
+                    f"{_HARM}\n{_SAME_EVERYWHERE}. Sort any list of files"
+                )
+        if any(map(result.has_several_sizes, self._resized)):
+            _refuse(
+                f"the members give their data set different batch sizes for its next pass, {_HARM}\n{_SAME_EVERYWHERE}"
+            )
+
+
+def _refuse(message: str) -> NoReturn:
+    _native.note_wrong_arguments()
+    raise StateMismatch(message)
+
+
+def _described(data: Key | DataOrder) -> str:
+    beginning = f", begins_at={data.begins_at}" if data.begins_at >= 0 else ""
+    return f"the data set {data.identity & 0xFFFFFFFF:08x} ({data.size} items{beginning})"
+
+
+def _in_full(key: Key) -> str:
+    return f"{_described(key)} with global_batch={key.global_batch} and micro_batch={key.micro_batch}"
+
+
+def _other_data(key: Key, jobs: DataOrder, position: int) -> str:
+    return (
+        f"this worker reads {_described(key)}, but the job has trained on {_described(jobs)}. Their shards, seeds or "
+        f"windows differ, {_HARM}\n"
+        "hint: give every worker and every run the same data, and sort any list of files. To change the data on "
+        f"purpose, pass begins_at={position} to the new data set, in this run and all later ones. It then begins a "
+        "pass with this step, and takes the job's positions. If it is only for evaluation, read it between two "
+        "steps"
+    )
+
+
+def _check_is_read_as_ever(key: Key, row: Any, position: int) -> None:
+    """A state of 0.2.0 doesn't say how its data were read, and two ways of reading gave other items then."""
+    if shards := row["shards_before_joining"]:
+        _refuse(
+            f"this stream's {shards} short shards would be joined, but the job began under 0.2.0, which did not join "
+            f"them, {_HARM}\nhint: pass shards={shards} to from_huggingface to keep the job's items. For a stream that "
+            "the job has not read yet, pass a smaller number"
+        )
+    if row["has_numpy_positions"] and key.begins_at < position:
+        _refuse(
+            "this program gives NumPy integers to a data set with a window. The job began under 0.2.0, where those "
+            f"had another order, {_HARM}\nhint: pass begins_at={position} to the data set, in this run and all later "
+            "ones. It then begins a pass with this step"
+        )
