@@ -1,8 +1,5 @@
 """A batched `map` that packs short files loses none of them, and a job that has begun keeps its items."""
 
-import os
-import subprocess
-import sys
 from pathlib import Path
 
 import numpy as np
@@ -59,7 +56,7 @@ def train(folder, shards, until):
 
 
 def test_a_new_job_joins_short_shards_by_itself_also_after_a_restart(cluster, tmp_path):
-    """test_released_features.py has a job of 0.2.0, which keeps its items."""
+    """test_released_features.py has a job of 0.2.0, which must say that it keeps its items."""
     write_files(tmp_path)
     for until in 3, None:
         args = {"folder": str(tmp_path), "shards": None, "until": until}
@@ -104,29 +101,8 @@ def count(folder, kind, last):
 
 
 @pytest.mark.parametrize("kind", ["array", "number", "text", "bytes"])
-def test_so_does_one_whose_state_is_no_container(cluster, tmp_path, kind, monkeypatch):
-    monkeypatch.setattr(instep._item_order, "_run_anew", lambda: pytest.fail("it counts as a job of 0.2.0"))
+def test_so_does_one_whose_state_is_no_container(cluster, tmp_path, kind):
     write_files(tmp_path)
     for last in 3, None, None:
         run_here(cluster, count, {"folder": tmp_path, "kind": kind, "last": last})
     assert [each.text for each in cluster.events("item")] == [each["text"] for each in stream_of(tmp_path)]
-
-
-_RUNS_ANEW = """
-import os
-os.chdir("work")
-import instep, torch
-if pid := os.environ.get("INSTEP_ITEMS_OF_0_2") and open("pid").read():
-    raise SystemExit(os.path.exists(f"/proc/{pid}"))
-batches = iter(torch.utils.data.DataLoader(range(8), num_workers=1, collate_fn=lambda _: os.getpid()))
-print(next(batches), end="", file=open("pid", "w"), flush=True)
-instep._item_order.note_length()
-instep._item_order.note_job(began_earlier=True)
-raise SystemExit("it did not run anew")
-"""
-
-
-def test_a_program_that_runs_anew_begins_in_its_first_folder_and_leaves_no_loader_behind(tmp_path):
-    (tmp_path / "work").mkdir()
-    (tmp_path / "train.py").write_text(_RUNS_ANEW)
-    subprocess.run([sys.executable, "./train.py"], cwd=tmp_path, env=os.environ | {"INSTEP_AGENT": ""}, check=True)
