@@ -20,11 +20,12 @@ def join(local_steps=None, model=None, **options):
     return instep.torch.join(model, inner, local_steps=local_steps, outer_optimizer=outer, **options)
 
 
-def loader_of(job, size, kind="shuffled", **options):
+def loader_of(job, size, kind="shuffled", place=None, **options):
+    place = place or {}
     if kind == "shards":
         data = Shards([8] * (size // 8), lambda shard, start: range(8 * shard, 8 * shard + 8)[start:], window=3)
-        return DataLoader(data, batch_sampler=data.sampler(job), **options)
-    sampler = instep.torch.Sampler(job, size, shuffle=kind == "shuffled")
+        return DataLoader(data, batch_sampler=data.sampler(job, **place), **options)
+    sampler = instep.torch.Sampler(job, size, shuffle=kind == "shuffled", **place)
     return DataLoader(range(size), batch_sampler=sampler, **options)
 
 
@@ -79,12 +80,19 @@ def test_two_open_loops_that_fetch_ahead_may_alternate_in_every_step():
 ENDS = 6, 12, 18, 24, 30, 36, 38, 46, 50, 60
 
 
-def run_stages(kind, taken, killed_at=None, **options):
+def place_in(turn):
+    """What a program says of this turn's sampler, if the turn is that sampler's first in the job."""
+    starts = [0, *ENDS]
+    others = sum(starts[each + 1] - starts[each] for each in range(turn % 2 + 1, turn, 2))
+    return {"begins_at": BATCH * starts[turn % 2], "missed": BATCH * others}
+
+
+def run_stages(kind, taken, killed_at=None, states_places=False, **options):
     """Returns the items that `index` names at the end, for each step of the whole run."""
     with join(**options) as job:
         samplers = []
         for turn, until in enumerate(ENDS):
-            loader = loader_of(job, SIZES[turn % 2], kind)
+            loader = loader_of(job, SIZES[turn % 2], kind, place_in(turn) if states_places else None)
             samplers += [loader.batch_sampler] * (until - len(samplers))
             for step, batch in loader.batch_sampler.steps(loader, until):
                 if step.number == killed_at:
@@ -118,27 +126,20 @@ def test_index_names_the_items_of_every_earlier_turn_also_in_a_new_process(clust
 def test_a_job_from_a_checkpoint_goes_on_with_each_samplers_pass(cluster, kind, options):
     taken, local_steps = {}, options.get("local_steps")
     whole = run_here(cluster, lambda: run_stages(kind, {}, local_steps=local_steps), folder="whole")
-    run_here(cluster, lambda: run_stages(kind, taken, 41, **options))
-    assert run_here(cluster, lambda: run_stages(kind, taken, **options)) == whole
+    with pytest.raises(instep.UsageError, match="give every sampler begins_at="):
+        run_here(cluster, lambda: run_stages(kind, taken, **options))
+    run_here(cluster, lambda: run_stages(kind, taken, 41, states_places=True, **options))
+    named = run_here(cluster, lambda: run_stages(kind, taken, states_places=True, **options))
+    assert {step: named[step] for step in taken} == taken
     assert taken == {step: it for step, it in whole.items() if step > options["start_step"] * (local_steps or 1)}
 
 
-_UNKNOWN_START = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="repeats and misses items"),
-    reason="journal/bugs/3103-checkpoint-in-a-second-samplers-pass.md",
-)
-
-
-@pytest.mark.parametrize(
-    "first_loop, first_batch",
-    [(0, BATCH), pytest.param(1, BATCH, marks=_UNKNOWN_START), pytest.param(0, 2 * BATCH, marks=_UNKNOWN_START)],
-)
-def test_a_job_from_a_checkpoint_finds_where_the_second_samplers_pass_began(cluster, first_loop, first_batch):
-    def train(loops, **options):
+@pytest.mark.parametrize("first_loop, first_batch", [(0, BATCH), (1, BATCH), (0, 2 * BATCH)])
+def test_a_job_from_a_checkpoint_is_told_where_the_second_samplers_pass_began(cluster, first_loop, first_batch):
+    def train(loops, places=None, **options):
         with join(**options) as job:
             for size, until in loops:
-                loader = loader_of(job, size)
+                loader = loader_of(job, size, place={"begins_at": (places or {}).get(size)})
                 for step, batch in loader.batch_sampler.steps(loader, until):
                     items[size] += batch.tolist()
                     step.commit()
@@ -149,7 +150,10 @@ def test_a_job_from_a_checkpoint_finds_where_the_second_samplers_pass_began(clus
     run_here(cluster, lambda: train(loops[:1], global_batch=first_batch))
     run_here(cluster, lambda: train([loops[0], (second, switch + 7)]))
     start = {"start_step": switch + 7, "start_cursor": first + 7 * BATCH}
-    run_here(cluster, lambda: train(loops[first_loop:], **start), folder="new")
+    with pytest.raises(instep.UsageError, match="give every sampler begins_at="):
+        run_here(cluster, lambda: train(loops[first_loop:], **start), folder="new")
+    del items[second][7 * BATCH :]
+    run_here(cluster, lambda: train(loops[first_loop:], {first: 0, second: first}, **start), folder="new")
     assert len(items[second]) == second
     assert len(set(items[second])) == second, "the pass repeats and misses items"
 
@@ -171,28 +175,32 @@ def test_a_job_that_exists_ignores_start_step_even_if_it_has_no_places(cluster, 
     assert resume("with", start_step=10 // (local_steps or 1)) == resume("without") != {}
 
 
-def switch_between_local_steps():
-    with join(local_steps=4) as job:
+def switch_between_local_steps(local_steps, uses_loader):
+    with join(local_steps) as job:
         until = 0
         for size in SIZES:
             loader, until = loader_of(job, size), until + size // BATCH
-            for step, batch in loader.batch_sampler.steps(loader):
-                log("items", size=size, items=batch.tolist())
+            sampler = loader.batch_sampler
+            for step in (step for step, _ in sampler.steps(loader)) if uses_loader else job.steps():
+                items = list(map(sampler.index, step.samples))
                 step.advance()
+                log("items", size=size, items=items)
                 if step.number == until:
                     break
 
 
-_OUT_OF_ORDER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the positions of several workers' local steps are not consecutive"
-)
+@pytest.mark.parametrize("workers, uses_loader", [(1, True), (2, True), (2, False)])
+def test_a_sampler_may_take_over_only_between_the_jobs_steps(cluster, workers, uses_loader):
+    def start(local_steps):
+        args = {"local_steps": local_steps, "uses_loader": uses_loader}
+        return cluster.host(switch_between_local_steps, workers, args, min_workers=workers, patience=600)
 
-
-@pytest.mark.parametrize("workers", [1, pytest.param(2, marks=_OUT_OF_ORDER)])
-def test_a_sampler_that_takes_over_between_local_steps_begins_a_pass(cluster, workers):
-    cluster.finish(cluster.host(switch_between_local_steps, workers, min_workers=workers, patience=600))
+    refused = start(4)
+    assert refused.wait(240) != 0 and "only after a multiple of 4 local steps" in refused.output()
+    assert not cluster.events("items", size=SIZES[1])
+    cluster.finish(host := start(2))
     for size in SIZES:
-        assert_whole_passes([each.items for each in cluster.events("items", size=size)], size)
+        assert_whole_passes([each.items for each in cluster.events("items", size=size, host=host.name)], size)
 
 
 _BARE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Shuffle knows nothing of the job")
