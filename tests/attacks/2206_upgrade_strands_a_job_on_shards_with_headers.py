@@ -4,7 +4,7 @@ INSTEP_LAST_RELEASE names a built checkout of 0.2.0.
 Today: the file is refused for its header, with the hint to remove its first 1,024 bytes. Once that is done, the job refuses the data set, whose size and
 order have changed. So the job can't go on with either file, and the original has been altered.
 
-Right: a job that 0.2.0 saved goes on (D125, D126), with the same item at each position (D116).
+Right: a job that 0.2.0 saved goes on (D125, D126), as it is or by the hint, with the same item at each position (D116).
 
 Cause: `_map_tokens` (python/instep/data/_sources.py) now refuses such a file, and offers no way to read it as before.
 
@@ -12,6 +12,7 @@ Control: the shard has no header.
 """
 
 import os
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -45,11 +46,15 @@ def scenario(lab):
     need(lambda: old.poll() == 0 and len(lab.notes("items")) < 500, "a stop before the end")
 
     last = first = resume()
-    if "remove its first 1,024 bytes" in first.log():
-        shard.write_bytes(TOKENS.tobytes())
+    if "leave it alone and pass as_is=True" in first.log():
+        settings["AS_IS"] = 1
         last = resume()
     errors = [line for run in (first, last) for line in run.log().splitlines() if line.startswith("instep.")]
     expect(last.poll() == 0, f"the job can't go on after the upgrade: {list(dict.fromkeys(errors))}")
+    rows = {step["step"]: step["items"] for step in lab.notes("items")}
+    firsts = Counter(row[0] for step in rows.values() for row in step)
+    tokens = np.fromfile(shard, "<u2")
+    expect(not firsts - Counter(tokens[::32].tolist()), "rows were trained twice")
 
 
 main(scenario)

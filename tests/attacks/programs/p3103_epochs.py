@@ -1,6 +1,7 @@
 """Trains stages of ten steps with four samples each. SIZES has each stage's data set, which gets a sampler of its own.
 
-It saves a checkpoint after step LAST. With LOADS=1 it begins a new job from that.
+It saves a checkpoint after step LAST. With LOADS=1 it begins a new job from that. With STATES=1 it says where each
+sampler has begun.
 """
 
 import torch
@@ -17,8 +18,9 @@ if setting("LOADS") == "1":
 
 with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.1), global_batch=4, **start) as job:
     taken = []
-    for stage, size in enumerate(map(int, setting("SIZES").split())):
-        sampler = instep.torch.Sampler(job, size)
+    for stage, size in enumerate(sizes := list(map(int, setting("SIZES").split()))):
+        place = {"begins_at": 40 * sizes.index(size)} if setting("STATES") == "1" else {}
+        sampler = instep.torch.Sampler(job, size, **place)
         loader = torch.utils.data.DataLoader(torch.arange(size), batch_sampler=sampler)
         for step, items in sampler.steps(loader, min(10 * stage + 10, LAST)):
             model(items[:, None] / size).square().mean().backward()
