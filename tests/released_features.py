@@ -49,13 +49,18 @@ def with_positions(item_at: Callable[[int], int], until: int, hang: bool, **opti
     train(instep.join(state, apply, global_batch=BATCH, micro_batch=2, **options), compute, until, hang)
 
 
+def hinted() -> dict[str, int]:
+    """The argument that a refusal has named, such as `shards=10`."""
+    name, _, value = os.environ.get("HINTED", "").partition("=")
+    return {name: int(value)} if name else {}
+
+
 def shards(until: int, hang: bool = False, integer: Callable = int) -> None:
     items = [range(9), range(100, 114), range(200, 207)]
-    data = Shards(
-        list(map(len, items)), lambda shard, start: items[shard][start:], global_batch=BATCH, micro_batch=2, window=4
-    )
+    options = {"global_batch": BATCH, "micro_batch": 2, "window": 4} | hinted()
+    data = Shards(list(map(len, items)), lambda shard, start: items[shard][start:], **options)
     with_positions(lambda position: data[integer(position)], until, hang)
-    log("items", items=[data[integer(position)] for position in range(len(data))])
+    log("items", items=[data[integer(options.get("begins_at", 0) + position)] for position in range(len(data))])
 
 
 def numpy_positions(until: int, hang: bool = False) -> None:
@@ -75,7 +80,7 @@ def packed(until: int, hang: bool = False) -> None:
         }
 
     stream = IterableDataset.from_generator(rows, gen_kwargs={"files": list(range(10))})
-    data = from_huggingface(stream.map(pack, batched=True))
+    data = from_huggingface(stream.map(pack, batched=True), **hinted())
     with_positions(lambda position: data[position]["token"], until, hang, samples=7 * len(data) + 4)
 
 

@@ -1,6 +1,7 @@
 """Jobs that 2a8d7e20 and 594fb2cb saved with each of their features export and go on as they did under that version."""
 
 import pickle
+import re
 
 import pytest
 from safetensors import safe_open
@@ -28,11 +29,22 @@ def unpack(cluster, name, release=V0_2):
     return job
 
 
-@pytest.mark.parametrize("name, release", [*V0_2.each_of(JOBS), *AT_594FB2CB.each_of(JOBS_OF_594FB2CB)])
+def follow_the_hint(cluster, job):
+    start(cluster, job, LAST)
+    assert cluster.hosts[0].wait(300) != 0
+    cluster.env["HINTED"] = re.search(r"hint: pass (\w+=\d+) to", cluster.hosts[0].output())[1]
+
+
+GOING_ON = [name for name in JOBS if name != "numpy-positions"]
+
+
+@pytest.mark.parametrize("name, release", [*V0_2.each_of(GOING_ON), *AT_594FB2CB.each_of(JOBS_OF_594FB2CB)])
 def test_it_exports_the_same_bits_before_and_after_it_goes_on(cluster, name, release):
     job = unpack(cluster, name, release)
     export(cluster, job, cluster.dir / "before")
     assert contents(cluster.dir / "before") == contents(cluster.dir / "released/before")
+    if (name, release) == ("packed", V0_2):
+        follow_the_hint(cluster, job)
     start(cluster, job, LAST)
     cluster.finish()
     if job.has_store and name != "kept-unsaved":
@@ -56,9 +68,13 @@ def test_diloco_remembers_what_on_apply_froze_before_the_snapshot(cluster):
     assert last_event(cluster, unpack(cluster, "diloco-frozen"), "ended").is_frozen
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a saved job keeps its order for each type")
-def test_a_numpy_integer_gives_the_same_item_as_pythons(cluster):
-    with_numpy = last_event(cluster, unpack(cluster, "numpy-positions"), "items")
+def test_a_job_with_numpy_positions_goes_on_with_a_new_pass(cluster):
+    job = unpack(cluster, "numpy-positions")
+    export(cluster, job, cluster.dir / "before")
+    assert contents(cluster.dir / "before") == contents(cluster.dir / "released/before")
+    follow_the_hint(cluster, job)
+    with_numpy = last_event(cluster, job, "items")
+    assert sorted(with_numpy.items) == [*range(9), *range(100, 114), *range(200, 207)]
     assert last_event(cluster, Job(shards), "items").items == with_numpy.items
 
 
