@@ -88,7 +88,7 @@ def place_in(turn):
 
 
 def run_stages(kind, taken, killed_at=None, states_places=False, **options):
-    """Returns the items that `index` names at the end, for each step of the whole run."""
+    """Returns the items that `index` names at the end, for each step of the job."""
     with join(**options) as job:
         samplers = []
         for turn, until in enumerate(ENDS):
@@ -103,6 +103,7 @@ def run_stages(kind, taken, killed_at=None, states_places=False, **options):
         return {
             at + 1: [data[each._size][each.index(BATCH * at + offset)] for offset in range(BATCH)]
             for at, each in enumerate(samplers)
+            if at >= options.get("start_step", 0) * (options.get("local_steps") or 1)
         }
 
 
@@ -129,8 +130,7 @@ def test_a_job_from_a_checkpoint_goes_on_with_each_samplers_pass(cluster, kind, 
     with pytest.raises(instep.UsageError, match="give every sampler begins_at="):
         run_here(cluster, lambda: run_stages(kind, taken, **options))
     run_here(cluster, lambda: run_stages(kind, taken, 41, states_places=True, **options))
-    named = run_here(cluster, lambda: run_stages(kind, taken, states_places=True, **options))
-    assert {step: named[step] for step in taken} == taken
+    assert run_here(cluster, lambda: run_stages(kind, taken, states_places=True, **options)) == taken
     assert taken == {step: it for step, it in whole.items() if step > options["start_step"] * (local_steps or 1)}
 
 
