@@ -31,6 +31,7 @@ class DataWatch:
         self._structure: Structure
         self._has_had_a_step = False
         self._step: object = None
+        self._first_positions: list[int] = []
         self._reports = False
         """Whether its steps have a `Report`. Those of a job without `instep.data` are spared it."""
 
@@ -42,7 +43,8 @@ class DataWatch:
     def begin_loop(self) -> None:
         self._reports |= bool(self.board.rows()["made_in"].any())
 
-    def begin_step(self, step: object) -> None:
+    def begin_step(self, step: object, samples: list[int]) -> None:
+        self._first_positions = samples[:1]
         self.board.publish(self._structure.data)
         header, self._step = self.board.header, step
         if not self._has_had_a_step:
@@ -61,11 +63,11 @@ class DataWatch:
         self._reports |= is_about_report
         return is_about_report
 
-    def report(self, samples: list[int]) -> "OwnReport | None":
+    def report(self) -> "OwnReport | None":
         rows = self.board.rows()
         if not (self._reports or self._structure.data.all or rows["is_read_in_a_step"].any()):
             return None
-        return OwnReport(self._structure, rows, samples)
+        return OwnReport(self._structure, rows, self._first_positions)
 
 
 class OwnReport:

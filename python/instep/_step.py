@@ -12,6 +12,7 @@ from ._callbacks import Callbacks
 from ._data_watch import DataWatch, OwnReport
 from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
+from ._rank import check_are_read
 from ._records import Membership, Receipt, receipt_from
 from ._tensors import Array, numpy_dtype, to_numpy
 
@@ -43,17 +44,7 @@ class Buffer:
 class Step(_native.Submitter):
     """What `Job.steps` yields. Any thread may submit to it."""
 
-    __slots__ = (
-        "_callbacks",
-        "_data",
-        "_membership",
-        "_positions",
-        "_refusal",
-        "_report",
-        "_weight",
-        "number",
-        "samples",
-    )
+    __slots__ = ("_callbacks", "_data", "_membership", "_refusal", "_report", "_weight", "number", "samples")
 
     def __new__(cls, job: _native.Job, ticket: int, *_: object) -> "Step":
         return super().__new__(cls, job, ticket)
@@ -62,8 +53,6 @@ class Step(_native.Submitter):
         self, job: _native.Job, ticket: int, number: int, samples: list[int], callbacks: Callbacks, data: DataWatch
     ) -> None:
         self._data = data
-        self._positions = samples[:1]
-        """The first of them. The loop may use the list up."""
         self._report: OwnReport | None = None
         self._callbacks = callbacks
         self._membership: Membership | None = None
@@ -195,9 +184,10 @@ class Step(_native.Submitter):
         return None if fields is None else receipt_from(fields)
 
     def _end(self, end: Callable[[int], T]) -> T | None:
+        check_are_read(self.samples)
         self._data.end_step(self)
         try:
-            self._report = self._report or self._data.report(self._positions)
+            self._report = self._report or self._data.report()
             if self._report and self.refusal is None:
                 self._report.submit(self._job, self._ticket)
             return end(self._ticket)
