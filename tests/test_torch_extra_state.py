@@ -9,10 +9,8 @@ import instep.torch
 from in_process import run_here
 from test_torch_released_programs import LOCAL, Copying, Holding, Scaled, square, train, train_plainly
 
-_ORPHANED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the load has given the model a copy")
 
-
-@pytest.mark.parametrize("is_compiled", [True, pytest.param(False, marks=_ORPHANED)])
+@pytest.mark.parametrize("is_compiled", [True, False])
 @pytest.mark.parametrize("kind", [Holding, Copying])
 def test_a_dict_may_also_be_a_part_of_the_jobs_extra_state(cluster, kind, is_compiled):
     def run(until):
@@ -83,3 +81,70 @@ def test_an_evaluation_in_a_step_leaves_a_layer_the_number_that_the_step_has_set
             square(model, step.number).backward()
             step.advance()
     assert slopes == [1 / number for number in range(1, 9)]
+
+
+def test_a_layer_that_is_handed_the_loaded_dict_shares_it_with_its_parent():
+    class Sharing(Copying):
+        def set_extra_state(self, state):
+            super().set_extra_state(state)
+            self.block.held = self.held
+
+    model = Sharing(False)
+    own_name = model.held = model.block.held = {"scale": 1.0}
+    train(model, square, LOCAL)
+    assert model.held is model.block.held is own_name
+
+
+def test_what_a_module_derives_from_an_array_follows_a_load_in_place(cluster):
+    class Deriving(Holding):
+        def set_extra_state(self, state):
+            self.held, self.total = state, state["table"].sum().item()
+
+    def run(until):
+        model = Deriving(False)
+        model.set_extra_state({"table": torch.zeros(2)})
+        train(model, square, {"on_apply": lambda _: model.held["table"].add_(1)}, until)
+        return model.total
+
+    run_here(cluster, run, {"until": 2})
+    assert run_here(cluster, run, {"until": 3}) == 4
+
+
+@pytest.mark.parametrize("options", [{}, LOCAL], ids=["plain", "diloco"])
+def test_a_shared_dict_with_two_saved_values_is_refused_and_the_hint_leads_on(cluster, options):
+    def run(until, is_shared):
+        def lower(_):
+            settings["scale"] /= 2
+
+        model, settings = Holding(False), {"scale": 1.0}
+        model.held, model.in_use = settings if is_shared else dict(settings), settings
+        train(model, square, options | {"extra_state": {"settings": settings}, "on_apply": lower}, until)
+        return model.in_use["scale"]
+
+    # Earlier versions gave the module a copy, as this does.
+    after_four = run_here(cluster, run, {"until": 4, "is_shared": False})
+    with pytest.raises(instep.StateMismatch, match="extra/settings is also in the extra state of Holding"):
+        run_here(cluster, run, {"until": 8, "is_shared": True})
+    assert run_here(cluster, run, {"until": 8, "is_shared": False}) == after_four**2
+
+
+def test_a_change_by_the_programs_own_name_is_refused_after_a_load_and_goes_on_through_the_model(cluster):
+    def run(until, by_model):
+        def lower(_):
+            (model.held if by_model else own_name)["scale"] /= 2
+
+        model = Holding(False)
+        model.held = own_name = {"scale": 1.0}
+        train(model, square, {"on_apply": lower}, until)
+        return model.held["scale"]
+
+    assert run_here(cluster, run, {"until": 2, "by_model": False}) == 1 / 4
+    with pytest.raises(instep.UsageError, match="own_name.*is not saved"):
+        run_here(cluster, run, {"until": 4, "by_model": False})
+    assert run_here(cluster, run, {"until": 4, "by_model": True}) == 1 / 16
+
+
+@pytest.mark.parametrize("options", [{"frozen": []}, LOCAL | {"frozen": ["weight"]}])
+def test_frozen_takes_parameters_and_only_with_local_steps(options):
+    with pytest.raises(instep.UsageError, match="frozen= "):
+        train(Scaled(False), square, options)

@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import math
 import time
-from collections.abc import Callable, Generator, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -120,8 +120,17 @@ class LocalStep:
 class LocalJob:
     """What `join` returns in place of a `Job`. `applied`, `committed` and receipts count the job's steps."""
 
-    def __init__(self, job: Job, local: LocalTraining, local_steps: int, options: Mapping[str, Any]) -> None:
-        """`options` are those with which `job` has joined."""
+    def __init__(
+        self,
+        job: Job,
+        local: LocalTraining,
+        local_steps: int,
+        options: Mapping[str, Any],
+        frozen: set[torch.Tensor] | None,
+    ) -> None:
+        """`options` are those with which `job` has joined, but with the program's own `on_apply`."""
+        self._frozen = frozen
+        self._has_on_apply = options["on_apply"] is not None
         self._start_step = options["start_step"]
         self._starts_at_zero = not options["start_cursor"]
         self._batch = (options["batch"] or options["global_batch"]) // local_steps
@@ -151,19 +160,30 @@ class LocalJob:
         """All local steps of that step's first attempt."""
         self._sampler: Any = None
         self._sampling.begin_local_steps(self.local_steps, self._batch, is_at_zero=number == 1 and self._starts_at_zero)
-        self._recall_old_thaws()
+        if self._outer._training.local_steps is not None:
+            self._local.outer.unsaved_flags.clear()
+        elif number > self._start_step + 1:
+            self._ask_for_unsaved_flags()
         self._sums = LocalSums()
         self._local.begin_anew()
 
-    def _recall_old_thaws(self) -> None:
-        """0.2.0 did not save what was thawed, but the job knows which parameters its last step has trained."""
+    def _ask_for_unsaved_flags(self) -> None:
+        """For a job whose steps have not saved which parameters are frozen, as those of 0.2.0 did not."""
         training, outer = self._outer._training, self._local.outer
-        if training.local_steps is not None:
-            outer.unsaved_flags.clear()
+        if self._frozen is not None:
+            outer.unsaved_flags = {own: own not in self._frozen for own in outer.parameters}
             return
         trained = set(itertools.compress(training.parameters.values(), training.usage.had_gradients_in(self.applied)))
-        thawed = [own for own, jobs in outer.parameters.items() if jobs in trained and not jobs.requires_grad]
-        outer.unsaved_flags = dict.fromkeys(thawed, True) | outer.unsaved_flags
+        untold = (jobs for own, jobs in outer.parameters.items() if own not in outer.unsaved_flags)
+        has_thawed = any(jobs in trained and not jobs.requires_grad for jobs in untold)
+        has_replayed_all = self.applied - training.state.steps_since_load <= self._start_step
+        if has_thawed or (self._has_on_apply and not has_replayed_all):
+            note_wrong_arguments()
+            raise StateMismatch(
+                "the job has not saved which parameters are frozen, and its program may have changed that\n"
+                f"hint: pass join() those that are frozen after the job's step {self.applied}, as in "
+                "frozen=model.encoder.parameters(), or frozen=[] if none is. The next step saves them"
+            )
 
     def steps(self, until: int | None = None) -> Iterator[LocalStep]:
         """Yields local steps. `until` counts those, and is rounded up to the end of one of the job's steps."""
@@ -305,9 +325,16 @@ class LocalJob:
 
 
 def join_with_local_steps(
-    local: LocalTraining, local_steps: int, outer_optimizer: Any, options: dict[str, Any]
+    local: LocalTraining,
+    local_steps: int,
+    outer_optimizer: Any,
+    frozen: Iterable[torch.Tensor] | None,
+    options: dict[str, Any],
 ) -> LocalJob:
     """`options` are arguments of `join`, with the sizes of a local step."""
+    frozen = None if frozen is None else set(frozen)
+    if frozen and not frozen <= set(local.model.parameters()):
+        raise UsageError("frozen= must hold parameters of the model, such as model.encoder.parameters()")
     micro_batch = whole_number("micro_batch", options["micro_batch"] or 1, 1)
     sizes = {name: size for name in ("batch", "global_batch") if (size := options[name]) is not None}
     options |= {name: whole_number(name, size, 1) * local_steps for name, size in sizes.items()}
@@ -324,7 +351,8 @@ def join_with_local_steps(
     job._training.collectives.close()
     job._training.collectives = local.collectives
     local.collectives.watch()
-    return LocalJob(job, local, local_steps, options)
+    local.jobs_objects = job._training.state.objects.at_join
+    return LocalJob(job, local, local_steps, options | {"on_apply": on_apply}, frozen)
 
 
 def _on_outer_weights(optimizer: Any, local: LocalTraining) -> torch.optim.Optimizer:

@@ -361,7 +361,7 @@ def _complain(name: str) -> NoReturn:
         raise changed_state(
             f"the extra state {module}{keys.replace('/', '.')} was changed outside commit() or advance(), where it is "
             "not saved\nhint: change it in on_apply=, or make it a buffer. If every step sets it before using it, "
-            "leave it out of get_extra_state()"
+            "set an attribute that get_extra_state() leaves out"
         )
     raise changed_state(
         f"{name} was changed outside commit() or advance(), where a worker that catches up would miss it\n"

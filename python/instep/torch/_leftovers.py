@@ -25,7 +25,6 @@ from .._native import version_of_dicts
 from .._objects import is_library
 from .._tensors import Array
 from ._code import codes_in, reachable
-from ._extra_states import ExtraStates
 from ._modules import ModuleTree
 from ._plain import original_of
 
@@ -46,10 +45,8 @@ class _Attribute(NamedTuple):
 
 
 class Leftovers:
-    def __init__(self, tree: ModuleTree, local: Local, *, has_local_steps: bool) -> None:
+    def __init__(self, tree: ModuleTree, local: Local) -> None:
         self._tree = tree
-        settable = [it for it in tree.with_extra_state.values() if has_local_steps or original_of(it) is not it]
-        self._extra_states = ExtraStates(list(map(original_of, settable)), _PLAIN)
         self._local = local
         self._paths: list[str] = []
         self._modules: list[torch.nn.Module] = []
@@ -85,8 +82,7 @@ class Leftovers:
         modules = {path: original_of(it) for path, it in tree.modules.items()}
         local = {id(it) for module in modules.values() if id(module) in self._local.ids for it in module.modules()}
         watched = {path: it for path, it in modules.items() if id(it) not in local}
-        guarded = {path for path in tree.with_extra_state if modules[path] not in self._extra_states.modules}
-        watched = {path: it for path, it in watched.items() if path not in guarded}
+        watched = {path: it for path, it in watched.items() if path not in tree.with_extra_state}
         self._paths, self._modules = list(watched), list(watched.values())
         self._first = {
             _Attribute(index, name): still_left.get((id(module), name), value)
@@ -135,11 +131,10 @@ class Leftovers:
 
     @contextlib.contextmanager
     def hidden(self) -> Iterator[None]:
-        """For reading or changing the modules' extra state, of which the loop's values are no part."""
+        """For reading or changing the modules' extra state, which is no read by the step."""
         was_in_step, self._is_in_step = self._is_in_step, False
         try:
-            with self._extra_states.as_the_job(self._note_saved):
-                yield
+            yield
         finally:
             self._is_in_step = was_in_step
 

@@ -29,7 +29,7 @@ class OuterCopy:
         self._flags = self._read_flags()
         """Each parameter's `requires_grad` when the two models last had the same."""
         self.unsaved_flags: dict[torch.nn.Parameter, bool] = {}
-        """What the steps of 0.2.0 have frozen or thawed. The next step saves it."""
+        """What the replayed steps of 0.2.0 have frozen or thawed, or `frozen=` has. The next step saves it."""
         self.constraints = Constraints(own)
 
     def note_constrained(self, names: Iterable[str]) -> None:
