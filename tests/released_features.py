@@ -4,6 +4,8 @@ The saved hashes depend on every line here that touches a state, so none of thos
 """
 
 import os
+import inspect
+import os
 import sys
 import time
 from collections.abc import Callable
@@ -93,6 +95,10 @@ def with_a_loader(
         options["outer_optimizer"] = torch.optim.SGD(model.parameters(), 0.8, momentum=0.5, nesterov=True)
     if freezes:
         options["on_apply"] = lambda update: update.step == 2 and model[0].requires_grad_(False)
+        # The releases lack this argument. By default it says what 2a8d7e20 assumed.
+        if "frozen" in inspect.signature(instep.torch.join).parameters:
+            answers = {"nothing": [], "the first layer": model[0].parameters(), "untold": None}
+            options["frozen"] = answers[os.environ.get("FROZEN", "nothing")]
     with instep.torch.join(model, optimizer, global_batch=BATCH, **options) as job:
         loader = make_loader(job)
         for step, batch in loader.batch_sampler.steps(loader, (until + hang) * (local_steps or 1)):

@@ -51,9 +51,13 @@ def last_event(cluster, job, event):
     return cluster.events(event)[-1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2a8d7e20 did not save the flags")
-def test_diloco_remembers_what_on_apply_froze_before_the_snapshot(cluster):
-    assert last_event(cluster, unpack(cluster, "diloco-frozen"), "ended").is_frozen
+def test_diloco_asks_what_on_apply_froze_before_the_snapshot(cluster):
+    job = unpack(cluster, "diloco-frozen")
+    start(cluster, job, LAST, env={"FROZEN": "untold"})
+    assert cluster.hosts[0].wait(300) != 0
+    assert "frozen=[] if none is" in cluster.hosts.pop().output()
+    cluster.env["FROZEN"] = "the first layer"
+    assert last_event(cluster, job, "ended").is_frozen
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a saved job keeps its order for each type")
