@@ -66,21 +66,22 @@ def test_a_new_order_is_refused(is_compiled, options):
 
 
 @pytest.mark.parametrize("is_compiled", [True, False])
-def test_an_evaluation_in_a_step_leaves_a_layer_the_number_that_the_step_has_set(is_compiled):
+def test_an_evaluation_in_a_step_does_not_hide_that_the_step_has_set_a_number(is_compiled):
     class Sloped(Scaled):
         def set_extra_state(self, state):
             self.scale = self.activation.negative_slope = state["scale"]
 
     model, slopes = Sloped(is_compiled), []
     model.activation = torch.nn.LeakyReLU(1.0)
-    with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.1), batch=1, **LOCAL) as job:
+    refused = pytest.raises(instep.UsageError, match=r"Sloped\.scale was changed outside")
+    with refused, instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.1), batch=1, **LOCAL) as job:
         for step in job.steps(8):
             model.set_extra_state({"scale": 1 / step.number})
             job.evaluate(lambda share: {"items": len(share)}, 1)
             slopes.append(model.activation.negative_slope)
             square(model, step.number).backward()
             step.advance()
-    assert slopes == [1 / number for number in range(1, 9)]
+    assert slopes == [1, 1 / 2] and job.applied == 0
 
 
 def test_a_layer_that_is_handed_the_loaded_dict_shares_it_with_its_parent():

@@ -119,8 +119,12 @@ _SETTABLE = pytest.mark.parametrize("is_compiled, options", [(True, {}), (True, 
 
 
 @_SETTABLE
-def test_a_loop_may_set_extra_state_in_every_step_also_through_a_kill(cluster, is_compiled, options):
+def test_a_loop_that_sets_extra_state_is_refused_and_may_set_another_attribute(cluster, is_compiled, options):
     def loss(model, number):
+        model.scale_now = 1 / number
+        return model.scale_now**2 * square(model, number)
+
+    def mistaken(model, number):
         model.scale = 1 / number
         return square(model, number)
 
@@ -129,10 +133,12 @@ def test_a_loop_may_set_extra_state_in_every_step_also_through_a_kill(cluster, i
             raise Killed
         return loss(model, number)
 
+    with pytest.raises(instep.UsageError, match=r"set an attribute that get_extra_state\(\) leaves out"):
+        train(Scaled(is_compiled), mistaken, options)
     run_here(cluster, lambda: train(Scaled(is_compiled), dies, options))
     model = Scaled(is_compiled)
     assert run_here(cluster, lambda: train(model, loss, options)) == train_plainly(Scaled(False), loss)
-    assert model.scale == 1 / 12
+    assert model.scale_now == 1 / 12
 
 
 @_SETTABLE
@@ -143,7 +149,7 @@ def test_extra_state_that_a_step_takes_over_from_another_is_refused(is_compiled,
             model.scale *= 0.5
         return square(model, number)
 
-    with pytest.raises(instep.UsageError, match=r"reads model\.scale"):
+    with pytest.raises(instep.UsageError, match=r"Scaled\.scale was changed outside"):
         train(Scaled(is_compiled), loss, options)
 
 

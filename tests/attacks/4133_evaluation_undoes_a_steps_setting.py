@@ -8,7 +8,7 @@ Right: the forward pass sees what the step has set, or the call is refused (B9, 
 Cause: `LocalTraining.as_the_job` in torch/_local_training.py saves and loads the model within `hidden`, so
 `set_extra_state` gets the job's number. Only the module's own attribute is then given the loop's value again.
 
-Control: the evaluation comes before the number is set.
+Control: the step sets the layer's number alone, which the extra state leaves out, as the refusal's hint says.
 """
 
 from lib_1401 import is_refused
@@ -17,7 +17,7 @@ from harness import CONTROL, expect, main
 
 
 def train(lab):
-    if not is_refused(lab.alone("job", program="p4133_slope.py", FIRST=int(CONTROL))):
+    if not is_refused(lab.alone("job", program="p4133_slope.py", UNSAVED=int(CONTROL))):
         wrong = [each["step"] for each in lab.notes("slopes") if each["used"] != 1 / each["step"]]
         expect(not wrong, f"steps {wrong} have used another slope than they had set")
 

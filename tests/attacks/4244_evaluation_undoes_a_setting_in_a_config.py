@@ -7,7 +7,7 @@ Right: the forward pass sees what the step has set, or the call is refused (B9, 
 
 Cause: the fix of 4133, in `LocalTraining.as_the_job`, puts back only the scalars that are attributes of a module.
 
-Control: the evaluation comes before the number is set.
+Control: the step sets the layer's number alone, which the extra state leaves out, as the refusal's hint says.
 """
 
 from lib_1401 import is_refused
@@ -18,7 +18,7 @@ from harness import CONTROL, expect, main
 def train(lab):
     wrong = {}
     for form in "config", "tuple":
-        if not is_refused(job := lab.alone(form, program="p4244_settings.py", FORM=form, FIRST=int(CONTROL))):
+        if not is_refused(job := lab.alone(form, program="p4244_settings.py", FORM=form, UNSAVED=int(CONTROL))):
             wrong[form] = [each["step"] for each in lab.notes("slopes", [job]) if each["used"] != 1 / each["step"]]
     expect(not any(wrong.values()), f"these steps have used another slope than they had set: {wrong}")
 

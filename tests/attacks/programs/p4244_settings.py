@@ -1,6 +1,6 @@
 """Trains twelve steps under DiLoCo. Each sets a slope, which is the model's extra state and is passed on as FORM says.
 
-Every third step then calls `job.evaluate`. With FIRST=1 that comes before the slope is set.
+Every third step then calls `job.evaluate`. With UNSAVED=1 only the layer has the slope.
 """
 
 import types
@@ -10,7 +10,7 @@ from notes import note, setting
 
 import instep.torch
 
-FORM = setting("FORM")
+FORM, IS_UNSAVED = setting("FORM"), setting("UNSAVED") == "1"
 
 
 class Activation(torch.nn.Module):
@@ -31,7 +31,7 @@ class Model(torch.nn.Sequential):
         self.set_slope(1.0)
 
     def set_slope(self, slope):
-        self.slope = slope
+        self.slope = 1.0 if IS_UNSAVED else slope
         if FORM == "config":
             self[1].config.slope = slope
         elif FORM == "tuple":
@@ -43,7 +43,8 @@ class Model(torch.nn.Sequential):
         return {"slope": self.slope}
 
     def set_extra_state(self, state):
-        self.set_slope(state["slope"])
+        if not IS_UNSAVED:
+            self.set_slope(state["slope"])
 
 
 def evaluate(number):
@@ -52,16 +53,13 @@ def evaluate(number):
 
 
 torch.manual_seed(0)
-model, is_first = Model(), setting("FIRST") == "1"
+model = Model()
 inner, outer = torch.optim.SGD(model.parameters(), 0.01), torch.optim.SGD(model.parameters(), 1)
 
 with instep.torch.join(model, inner, batch=2, local_steps=4, outer_optimizer=outer) as job:
     for step in job.steps(12):
-        if is_first:
-            evaluate(step.number)
         model.set_slope(1 / step.number)
-        if not is_first:
-            evaluate(step.number)
+        evaluate(step.number)
         model(torch.ones(4)).square().mean().backward()
         note("slopes", step=step.number, used=model[1].used())
         step.advance()
