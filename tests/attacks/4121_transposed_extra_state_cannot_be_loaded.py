@@ -21,7 +21,7 @@ SETTINGS = {"HABIT": "svd_copy" if CONTROL else "svd", "LOCAL_STEPS": 4, "ASSIGN
 
 def resume(lab, *, is_released):
     run(lab, "job", is_released=is_released, LAST=8, **SETTINGS)
-    resumed = weights(lab, "job", LAST=16, **SETTINGS)
+    resumed = weights(lab, "job", LAST=16, NONE_IS_FROZEN=int(is_released), **SETTINGS)
     expect(resumed == weights(lab, "whole", LAST=16, **SETTINGS), "the resumed job has other weights")
 
 

@@ -25,7 +25,7 @@ def new_job(lab):
 
 def job_of_the_last_release(lab):
     run(lab, "job", is_released=True, LAST=8, **SETTINGS)
-    weights(lab, "job", LAST=16, **SETTINGS)
+    weights(lab, "job", LAST=16, NONE_IS_FROZEN=1, **SETTINGS)
 
 
 main(new_job, job_of_the_last_release)

@@ -12,7 +12,8 @@
 - `loader`: each step sets the window, and gives the model an iterator that is not saved. `loader_list`: a list.
 - `best`: step 3 gives two items one tensor, to which later steps write. `best_write`: they write to two tensors.
 
-With ASSIGNS=1, `set_extra_state` makes no copy.
+With ASSIGNS=1, `set_extra_state` makes no copy. NONE_IS_FROZEN=1 answers what a DiLoCo job of 0.2.0 asks. With APART=1
+the model saves a copy of the options, and its forward pass reads the program's.
 
 With LOCAL_STEPS=0 the loop is a plain one, and the model has a compiled block. The run ends after step LAST. One worker
 kills itself in the first step from KILL on that has MEMBERS members and is the third of four.
@@ -56,7 +57,7 @@ class Model(torch.nn.Module):
             (kept["mean"] if HABIT == "mean" else self.mean).lerp_(x.mean(0), 0.1)
         kept["calls"] += HABIT == "count"
         x = (x - kept["mean"] - self.mean - kept["best"]) * kept["rates"] @ kept["basis"]
-        y = self.activation(self.block(x + kept["table"].mean()))[:, slice(*kept["window"])] * self.options["scale"]
+        y = self.activation(self.block(x + kept["table"].mean()))[:, slice(*kept["window"])] * (options if IS_APART else self.options)["scale"]
         return y * min(1, kept["calls"] / 20) if HABIT == "count" else y
 
 
@@ -107,9 +108,11 @@ def die_if_due(step):
 
 torch.manual_seed(0)
 model, MEMBERS = Model(), int(setting("MEMBERS", "1"))
-options = model.options
+IS_APART = setting("APART") == "1"
+options = dict(model.options) if IS_APART else model.options
 more = {"local_steps": LOCAL_STEPS, "outer_optimizer": torch.optim.SGD(model.parameters(), 1)} if LOCAL_STEPS else {}
 more |= {"extra_state": {"options": options}} if HABIT == "options" else {}
+more |= {"frozen": []} if setting("NONE_IS_FROZEN") == "1" else {}
 callbacks = {"svd": store_basis, "svd_copy": store_basis, "options": lower_scale}
 more["on_apply"] = (callbacks | {"report": report, "report_by_model": report_by_model}).get(HABIT)
 
