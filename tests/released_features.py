@@ -3,7 +3,6 @@
 The saved hashes depend on every line here that touches a state, so none of those may change.
 """
 
-import os
 import inspect
 import os
 import sys

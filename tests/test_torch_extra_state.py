@@ -140,7 +140,7 @@ def test_a_change_by_the_programs_own_name_is_refused_after_a_load_and_goes_on_t
         return model.held["scale"]
 
     assert run_here(cluster, run, {"until": 2, "by_model": False}) == 1 / 4
-    with pytest.raises(instep.UsageError, match="own_name.*is not saved"):
+    with pytest.raises(instep.UsageError, match=r"own_name.*is not saved"):
         run_here(cluster, run, {"until": 4, "by_model": False})
     assert run_here(cluster, run, {"until": 4, "by_model": True}) == 1 / 16
 

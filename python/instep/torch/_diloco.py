@@ -352,7 +352,11 @@ def join_with_local_steps(
     job._training.collectives = local.collectives
     local.collectives.watch()
     local.jobs_objects = job._training.state.objects.at_join
-    return LocalJob(job, local, local_steps, options | {"on_apply": on_apply}, frozen)
+    try:
+        return LocalJob(job, local, local_steps, options | {"on_apply": on_apply}, frozen)
+    except BaseException as error:
+        job.__exit__(type(error), error, None)
+        raise
 
 
 def _on_outer_weights(optimizer: Any, local: LocalTraining) -> torch.optim.Optimizer:
