@@ -79,6 +79,8 @@ class Reader:
         modules = (getattr(root, "__module__", None) or "" for root in roots if callable(root))
         self._packages = {name.partition(".")[0] for name in modules} - {"torch", "instep", *sys.stdlib_module_names}
         """Those of the roots belong to the program, even if they are installed."""
+        self._buffer_tables: dict[int, object] = {}
+        """The dicts in which PyTorch's modules keep their buffers, whose keys count as names of attributes."""
         self._by_class: dict[type, Callable[[Any], Node] | None] = {}
 
     def is_followed(self, value: Any) -> bool:
@@ -93,9 +95,17 @@ class Reader:
     def read(self, value: Any) -> Node:
         read = self._by_class[type(value)] if self.is_followed(value) else None
         node = Node(value) if read is None else read(value)
-        for name in [name for name in node.attributes if self._is_local(name)] if self._local.names else ():
-            del node.attributes[name]
+        if self._local.names:
+            self._leave_out_locals(node)
         return node
+
+    def _leave_out_locals(self, node: Node) -> None:
+        if _is_torch_module(type(node.value)) and (table := node.attributes.get("_buffers")):
+            self._buffer_tables[id(table)] = table
+        buffers = node.items if isinstance(node.items, dict) and id(node.value) in self._buffer_tables else {}
+        for entries in node.attributes, buffers:
+            for name in list(filter(self._is_local, entries)):
+                del entries[name]
 
     def read_unsaved(self, value: Any) -> Node:
         """The attributes of one of the state's objects, if it is certain that the state does not have them."""
@@ -201,10 +211,15 @@ def _is_closed(kind: type) -> bool:
     return kind in ATOMS or kind is types.FrameType or issubclass(kind, _VALUES + _CHANNELS) or is_of_closed_module
 
 
+def _is_torch_module(kind: type) -> bool:
+    torch = sys.modules.get("torch")
+    return torch is not None and issubclass(kind, torch.nn.Module)
+
+
 def _bookkeeping(kind: type) -> list[str]:
     """The attributes in which PyTorch keeps notes of its own, and a module's tables of hooks."""
     torch = sys.modules.get("torch")
-    if torch and issubclass(kind, torch.nn.Module):
+    if torch and _is_torch_module(kind):
         return [name for name in vars(torch.nn.Module()) if "hook" in name] + ["_non_persistent_buffers_set"]
     if torch and issubclass(kind, torch.optim.Optimizer):
         return ["_opt_called", "_zero_grad_profile_name", "_warned_capturable_if_run_uncaptured"]

@@ -31,7 +31,7 @@ from .. import _native
 from .._errors import changed_state
 from ._attributes import Objects, Saved, first_difference
 from ._extras import Extra
-from ._leftovers import Leftovers
+from ._leftovers import OF_A_BUFFER, Leftovers
 from ._modules import ModuleTree
 from ._trees import leaves, orders
 
@@ -368,4 +368,5 @@ def _complain(name: str) -> NoReturn:
         "hint: give every optimizer and scheduler to join(), as lists if there are several, take their step() and the "
         "scaler's unscale_() out of the loop, and move other changes to on_apply=. What on_apply keeps from step to "
         "step, such as a scheduler for epochs, must be in extra_state="
+        + (f". {OF_A_BUFFER}" if name.startswith("extra/") else "")
     )

@@ -34,6 +34,10 @@ _OF_A_MODULE = (
     "A module's own number or flag is never saved: set it in every step of the loop, from step.number, "
     "or make it a buffer"
 )
+OF_A_BUFFER = (
+    "What the forward pass changes and a later step needs, such as a router's counts, must be a persistent buffer. "
+    "Give counts a floating-point type, which is averaged over the workers, since an integer takes their maximum"
+)
 _BUCKETS = 32
 """A step submits the largest code in each, since the workers' lists of attributes may differ in length."""
 
@@ -127,6 +131,8 @@ class Leftovers:
             changed = re.search(r"has changed `[^`]*\.(\w+)`", str(error))
             if changed and any(type(vars(it).get(changed[1])) in _PLAIN for it in self._tree.modules.values()):
                 error.args = (f"{error}. {_OF_A_MODULE}",)
+            elif re.search(r"has changed `[^`]*\._buffers\[", str(error)):
+                error.args = (f"{error}. {OF_A_BUFFER}",)
             raise
 
     @contextlib.contextmanager
