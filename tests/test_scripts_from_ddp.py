@@ -112,6 +112,9 @@ def be_sound_about_the_rank():
         train(lambda step, read=read: (read(step.samples), DATA[:4])[1])
     train(lambda step: DATA[step.samples], local_steps=2)
     with own_job() as (job, model):
+        given_up = next(job.steps())
+        given_up.abort()
+        assert not given_up.advance()
         sampler = instep.torch.Sampler(job, len(DATA))
         for step, batch in sampler.steps(DataLoader(DATA, batch_sampler=sampler), until=2):
             model(batch).sum().backward()
@@ -174,7 +177,13 @@ def call_pytorchs_collectives():
     check_each_is_refused(collectives(), "torch.distributed's")
     check_each_is_refused([all_reduce], "torch.distributed's allreduce", local_steps=2)
     with pytest.raises(instep.UsageError, match="reaches no other worker"):
-        train(lambda _: all_reduce(torch.ones(1)), model=nn.Linear(4, 1).eval())
+        train(lambda _: (all_reduce(torch.ones(1)), DATA)[1], model=nn.Linear(4, 1).eval(), on_commit=pytest.fail)
+    # A pretrained model comes in evaluation mode, and may be evaluated before its first step.
+    with own_job(nn.Linear(4, 1).eval()) as (job, model):
+        for step in job.steps(1):
+            all_reduce(torch.ones(1))
+            model.train()(DATA).sum().backward()
+            assert step.advance()
     with pytest.raises(instep.UsageError, match="SyncBatchNorm is not supported"):
         train(None, model=nn.SyncBatchNorm(4))
     log("done")

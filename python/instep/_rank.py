@@ -41,7 +41,7 @@ class DealtSamples:
         self.are_read = False
 
     def watched(self, samples: list[int]) -> list[int]:
-        """The list for `step.samples`. It is a plain one unless `check_are_read` has to judge the step."""
+        """The list for `step.samples`. It is a plain one unless `are_ignored` has to judge the step."""
         return _WatchedSamples(samples, self) if _place[0] and samples and not self.are_read else samples
 
 
@@ -79,17 +79,20 @@ def unread_copy(samples: list[int]) -> list[int]:
     return copy.copy(samples)
 
 
-def check_are_read(samples: list[int]) -> None:
+def are_ignored(samples: list[int]) -> bool:
     """Called as a step ends, with its `step.samples`."""
-    if isinstance(samples, _WatchedSamples) and not samples.dealt.are_read:
-        place = _place[:].rstrip(b"\0").decode(errors="replace")
-        note_wrong_arguments()
-        raise UsageError(
-            f"the program has asked for its rank ({place}), and this step has not read step.samples. RANK is 0 in "
-            "every worker, so data that are chosen by it are the same on all workers, and again after each restart\n"
-            "hint: index the data by step.samples or instep.torch.Sampler, or call torch.manual_seed(step.samples[0]) "
-            "in each step. If no data depend on the rank, stop reading it. For logs, use receipt.rank"
-        )
+    return isinstance(samples, _WatchedSamples) and not samples.dealt.are_read
+
+
+def ignored_samples_error() -> UsageError:
+    place = _place[:].rstrip(b"\0").decode(errors="replace")
+    note_wrong_arguments()
+    return UsageError(
+        f"the program has asked for its rank ({place}), and this step has not read step.samples. RANK is 0 in every "
+        "worker, so data that are chosen by it are the same on all workers, and again after each restart\n"
+        "hint: index the data by step.samples or instep.torch.Sampler, or call torch.manual_seed(step.samples[0]) in "
+        "each step. If no data depend on the rank, stop reading it. For logs, use receipt.rank"
+    )
 
 
 def _note_read() -> None:

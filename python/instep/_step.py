@@ -11,7 +11,7 @@ from . import _native
 from ._callbacks import Callbacks
 from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
-from ._rank import check_are_read
+from ._rank import are_ignored, ignored_samples_error
 from ._records import Membership, Receipt, receipt_from
 from ._tensors import Array, numpy_dtype, to_numpy
 
@@ -157,6 +157,10 @@ class Step(_native.Submitter):
         _check_text(name=name)
         self._submit(f"{_INTERNAL}barrier {name}", 0, "sum").wait()
 
+    def _check_has_read_samples(self) -> None:
+        if are_ignored(self.samples) and self.refusal is None:
+            raise ignored_samples_error()
+
     def advance(self) -> bool:
         """Waits until the step is agreed, and calls `apply`. The step is saved while the next one is computed.
 
@@ -164,7 +168,7 @@ class Step(_native.Submitter):
             `True` once the step is applied. That is no report that it is saved: its receipt goes to `on_commit`.
             `False` if the step is refused, and `refusal` then says why.
         """
-        check_are_read(self.samples)
+        self._check_has_read_samples()
         is_applied = self._job.advance(self._ticket)
         self._callbacks.report_resizes()
         return is_applied
@@ -175,7 +179,7 @@ class Step(_native.Submitter):
         Returns:
             The receipt, which `on_commit` gets too. `None` if the step is refused, and `refusal` then says why.
         """
-        check_are_read(self.samples)
+        self._check_has_read_samples()
         fields = self._job.commit(self._ticket)
         self._callbacks.report_resizes()
         return None if fields is None else receipt_from(fields)

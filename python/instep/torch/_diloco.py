@@ -18,7 +18,7 @@ from .._errors import StateMismatch, UsageError, whole_number
 from .._evaluation import Evaluator, Sums
 from .._job import Steps
 from .._native import note_wrong_arguments
-from .._rank import DealtSamples, check_are_read
+from .._rank import DealtSamples, are_ignored, ignored_samples_error
 from .._records import Receipt
 from .._replica import Update
 from .._step import Op
@@ -101,7 +101,8 @@ class LocalStep:
             self._is_void = True
             job._local.loop.discard_step()
             return
-        check_are_read(self.samples)
+        if are_ignored(self.samples):
+            raise ignored_samples_error()
         self._is_taken, weight = True, float(self.weight)
         if not 0 <= weight < math.inf:
             raise UsageError(f"step.weight must be finite and not negative, and it is {weight}")

@@ -53,7 +53,10 @@ class Collectives:
 
     def __init__(self, model: torch.nn.Module) -> None:
         self._model = model
-        self._trains_in_training_mode = model.training
+        self._trains_in_training_mode = True
+        """It is assumed until this process has computed gradients."""
+        self._assumed_evaluating: str | None = None
+        """A call since the last gradients that was allowed because the model was not in training mode."""
         self._permits = 0
         self._undo = contextlib.ExitStack()
 
@@ -69,6 +72,9 @@ class Collectives:
     def note_trained(self) -> None:
         """Called when the loop has computed a step's gradients."""
         self._trains_in_training_mode = self._model.training
+        what, self._assumed_evaluating = self._assumed_evaluating, None
+        if what is not None and not self._model.training:
+            raise _refusal(what)
 
     @contextlib.contextmanager
     def allowed(self) -> Iterator[None]:
@@ -103,16 +109,21 @@ class Collectives:
         self._undo.callback(setattr, operations, "PartialState", original)
 
     def _check(self, what: str) -> None:
-        is_evaluating = self._trains_in_training_mode and not self._model.training
-        if self._permits or is_evaluating or not _is_programs_call(sys._getframe(1)):
+        if self._permits or not _is_programs_call(sys._getframe(1)):
             return
-        note_wrong_arguments()
-        raise UsageError(
-            f"the program has called {what}, which reaches no other worker, since each is a process group of its own\n"
-            'hint: before advance(), use step.submit(name, x, "sum").wait(), step.all_gather() or step.broadcast(). '
-            "Under a trainer, log the value through that. If this worker's own value is meant, delete the call. An "
-            "evaluation of all the data may make it after model.eval(), or in `with job.evaluation():`"
-        )
+        if self._model.training or not self._trains_in_training_mode:
+            raise _refusal(what)
+        self._assumed_evaluating = what
+
+
+def _refusal(what: str) -> UsageError:
+    note_wrong_arguments()
+    return UsageError(
+        f"the program has called {what}, which reaches no other worker, since each is a process group of its own\n"
+        'hint: before advance(), use step.submit(name, x, "sum").wait(), step.all_gather() or step.broadcast(). Under '
+        "a trainer, use its logging. If this worker's own value is meant, delete the call. An evaluation of all the "
+        "data may make it after model.eval(), or in `with job.evaluation():`"
+    )
 
 
 @functools.cache
