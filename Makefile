@@ -13,21 +13,19 @@ export INSTEP_LAST_RELEASE := $(RELEASES)/2a8d7e20
 # The tests start thousands of interpreters, and each would compile the package and its test again.
 unexport PYTHONDONTWRITEBYTECODE
 
-# The average test keeps half of a core busy, and one with PyTorch takes 3 GiB. A shared machine may get under half
-# of its cores' time, so the tests ask for no more than that. See journal/test-time.md.
 CORES := $(shell nproc)
-MEMORY_GIB := $(shell awk '/^MemTotal/ { print int($$2 / 2^20) }' /proc/meminfo)
-TEST_JOBS ?= $(shell printf '%s\n' $$(( (2 * $(CORES) + 5) / 3 )) $$(( $(MEMORY_GIB) / 3 )) | sort -n | head -1)
-OWN_CORES_JOBS ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 8 )))
 SCENARIO_JOBS ?= $(shell echo $$(( ($(CORES) + 2) / 3 )))
 
-PYTEST := $(BIN)/pytest --dist loadgroup --no-loadscope-reorder --longest-first $(PYTEST_ARGS)
+# uv links the tests' packages from a cache that all checkouts share, so a new one needs seconds and no room for them.
+export UV_HTTP_TIMEOUT ?= 180
+INSTALL := $(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python
+POOL := cd tests && $(BIN)/python -m pool
 REAL_TIME_CRATES := --workspace --exclude instep-python --exclude instep-sim --exclude instep-model
 SIMULATED_CRATES := --profile sim --package instep-sim --package instep-model
-SIDE_BY_SIDE := --no-print-directory --jobs --output-sync=target
 
 .PHONY: build demo wheel lint format attacks tools network-tools clean
-.PHONY: test test-tools build-rust-tests build-sim-tests test-rust test-sim test-python test-together test-alone
+.PHONY: test check test-tools lint-tools lint-rust lint-python build-rust-tests build-sim-tests
+.PHONY: test-rust test-rust-units test-sim test-sim-sample test-python test-scenarios test-judge test-oldest test-minio test-deploy
 
 build: .venv/run.installed
 	cargo build --release --package instep-cli --package instep-python
@@ -45,17 +43,33 @@ wheel: .venv/created
 	rm -f dist/instep-*.whl
 	$(BIN)/pip wheel --no-deps --config-settings glibc=2.28 --wheel-dir dist .
 
-# The compilers and the simulator come first, since they would starve the tests that read a clock. `test-rust` is short
-# and keeps deadlines of 300 ms, so nothing runs beside it.
-test:
-	$(MAKE) $(SIDE_BY_SIDE) lint test-tools build-rust-tests test-sim
-	$(MAKE) --no-print-directory test-rust
-	$(MAKE) --no-print-directory test-python
+# tests/pool/suites.py has the suites, and `all` stands for every one. For example TEST_SUITES=all, or ARGS=--record.
+TEST_SUITES ?= lint rust sim python
+test: .venv/pool.installed
+	$(POOL) $(TEST_SUITES) $(ARGS)
 
-lint: .venv/run.installed .venv/lint.installed .venv/test.installed
+test-python: .venv/pool.installed; $(POOL) python $(ARGS)
+test-scenarios: .venv/pool.installed; $(POOL) scenarios $(ARGS)
+test-judge: .venv/pool.installed; $(POOL) judge $(ARGS)
+test-oldest: .venv/pool.installed; $(POOL) oldest $(ARGS)
+test-minio: .venv/pool.installed; $(POOL) minio $(ARGS)
+test-deploy: .venv/pool.installed; $(POOL) deploy $(ARGS)
+
+# The quick tests, before a merge. For example ARGS='--base main --also tests/test_diloco.py 1302'.
+check: .venv/pool.installed
+	$(POOL) check $(ARGS)
+
+lint: lint-rust lint-python
+
+# In a folder of its own, so that it need not wait for the build of the tests.
+lint-rust:
 	cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- -D warnings
+	cargo clippy --workspace --all-targets --target-dir $(TARGET)/clippy -- -D warnings
+
+lint-tools: .venv/run.installed .venv/lint.installed .venv/test.installed
+
+lint-python: lint-tools
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
@@ -69,7 +83,7 @@ test-tools: build tools network-tools s3-server .venv/test.installed .venv/train
 
 .PHONY: releases
 # They borrow PyTorch and the trainers from this checkout.
-releases: $(addsuffix /python/instep/_native.abi3.so,$(INSTEP_RELEASED) $(INSTEP_LAST_RELEASE) $(RELEASES)/594fb2cb) .venv/created
+releases: $(addsuffix /python/instep/_native.abi3.so,$(INSTEP_RELEASED) $(INSTEP_LAST_RELEASE) $(RELEASES)/594fb2cb) .venv/test.installed .venv/trainers.installed
 	for packages in $(RELEASES)/*/.venv/lib/*/site-packages; do echo $(CURDIR)/.venv/lib/*/site-packages > $$packages/tests.pth; done
 
 $(RELEASES)/%/python/instep/_native.abi3.so:
@@ -87,79 +101,58 @@ build-sim-tests:
 test-rust: tools
 	cargo test $(REAL_TIME_CRATES) --no-fail-fast
 
+test-rust-units: tools
+	cargo test $(REAL_TIME_CRATES) --no-fail-fast --lib --bins -- --test-threads 4
+
 # These read no clock, so they can make do with the processor time that the compilers leave.
 test-sim: build-sim-tests
 	nice -n 19 cargo test $(SIMULATED_CRATES) --no-fail-fast
 
-test-python: test-together
-	$(MAKE) --no-print-directory test-alone
+test-sim-sample: build-sim-tests
+	nice -n 19 cargo test $(SIMULATED_CRATES) --no-fail-fast --lib --test scripts
+	nice -n 19 $(TARGET)/sim/instep-sim --seeds 500
 
-test-together: test-tools
-	$(PYTEST) -n $(TEST_JOBS) -m 'not alone and not own_cores'
-	$(PYTEST) -n $(OWN_CORES_JOBS) -m 'own_cores and not alone' --share-out-cores
-
-test-alone: test-tools
-	$(PYTEST) -n 0 -m alone
-
-.PHONY: test-deploy test-wheel
-# deploy/ on a real Slurm, Prometheus and Kubernetes API server, and under each format's validator. As root, on Debian 12.
-test-deploy: build tools network-tools .venv/test.installed .tools/validators/installed .tools/kubernetes/bin/kubectl
+.PHONY: deploy-tools test-wheel
+# For deploy/ on a real Slurm, Prometheus and Kubernetes API server, and under each format's validator. As root, on Debian 12.
+deploy-tools: build tools network-tools .venv/test.installed .tools/validators/installed .tools/kubernetes/bin/kubectl
 	scripts/install-deploy-tools.sh
-	$(BIN)/pytest -n 3 $(PYTEST_ARGS) $(filter-out %/test_install.py,$(wildcard tests/deploy/test_*.py))
 
-.tools/kubernetes/bin/kubectl:
-	micromamba create --quiet --yes --prefix $(CURDIR)/.tools/kubernetes --channel conda-forge kubernetes-server=1.34 kubernetes-client=1.34
+.tools/kubernetes/bin/kubectl: | .venv/created
+	flock .venv micromamba create --quiet --yes --prefix $(CURDIR)/.tools/kubernetes --channel conda-forge kubernetes-server=1.34 kubernetes-client=1.34
 
 # Installs the wheel, and this commit from a git URL, and runs the main job on each. Both are full builds.
 test-wheel: wheel build tools .venv/test.installed .tools/validators/installed
 	$(BIN)/pytest -n 0 $(PYTEST_ARGS) tests/deploy/test_install.py
 
 # They have an environment of their own, since SkyPilot pins many libraries.
-.tools/validators/installed: pyproject.toml .venv/created
+.tools/validators/installed: pyproject.toml .venv/bin/uv
 	$(PYTHON) -m venv --without-pip .tools/validators
-	$(BIN)/pip --python .tools/validators install --quiet --no-compile --group validators
+	$(BIN)/uv pip install --quiet --python .tools/validators --group validators
 	touch $@
 
 # Every scenario, in about 20 minutes. For example ARGS='304 305', or ARGS=--control.
 attacks: test-tools
 	$(BIN)/python tests/attacks/run.py --jobs $(SCENARIO_JOBS) $(ARGS)
 
-.PHONY: test-scenarios
-# The scenarios that are the test of a fix, and those of open bugs, which must fail as expected.
-test-scenarios: test-tools
-	$(BIN)/python tests/attacks/run.py --jobs $(SCENARIO_JOBS) --listed-in tests/attacks/guards.txt tests/attacks/open_bugs.txt
+.PHONY: minio-tools oldest-trainers
+# For a job on another maker's S3 server, which `micromamba` installs.
+minio-tools: build .venv/test.installed .venv/minio.installed .tools/minio/bin/minio
 
-.PHONY: test-minio
-# A job on another maker's S3 server, which `micromamba` installs.
-test-minio: build .venv/test.installed .venv/minio.installed .tools/minio/bin/minio
-	$(BIN)/pytest -n 2 tests/minio/test_minio.py
+.tools/minio/bin/minio: | .venv/created
+	flock .venv micromamba create --quiet --yes --prefix $(CURDIR)/.tools/minio --channel conda-forge minio-server
 
-.tools/minio/bin/minio:
-	micromamba create --quiet --yes --prefix $(CURDIR)/.tools/minio --channel conda-forge minio-server
+oldest-trainers: .venv/oldest-trainers/installed
 
-.PHONY: test-oldest
-# The integrations with the oldest transformers, Accelerate and Lightning that they support. `test` has the newest.
-test-oldest: test-tools .venv/oldest-trainers/installed
-	PYTHONPATH=$(CURDIR)/.venv/oldest-trainers $(PYTEST) -n 2 -p no:huggingface_hub \
-		tests/test_transformers.py tests/test_lightning.py tests/test_trainers_together.py tests/test_other_libraries.py::test_the_accelerate_example_trains_one_model \
-		'tests/test_streams.py::test_a_resume_reads_and_maps_only_its_present_chunk[json]' \
-		'tests/test_streams.py::test_any_stages_give_the_streams_own_items_wherever_it_is_opened[parquet]'
-
-.venv/oldest-trainers/installed: pyproject.toml .venv/created
+.venv/oldest-trainers/installed: pyproject.toml .venv/bin/uv
 	rm -rf $(@D)
-	$(BIN)/pip install --quiet --no-deps --target $(@D) --group oldest-trainers
-	$(BIN)/pip install --quiet --no-warn-conflicts --upgrade --target $(@D) --group oldest-transformers
+	$(INSTALL) --target $(@D) --group oldest-transformers
+	$(INSTALL) --target $(@D) --group oldest-trainers --no-deps
 	touch $@
 
 .PHONY: promises
 # The check of the promises, in about ten minutes, as root. For example ARGS='--seed 5'.
 promises: build tools network-tools s3-server
 	$(BIN)/python verification/promises/check.py $(ARGS)
-
-.PHONY: test-judge
-# That its judge catches every forged record.
-test-judge: test-tools
-	$(BIN)/python verification/promises/check.py --self-test
 
 .PHONY: differential
 # Programs that cover every pair of the manual's choices, against training without instep. For example ARGS='--seed 5'.
@@ -217,6 +210,13 @@ clean:
 	echo $(CURDIR)/python > "$$($(BIN)/python -c 'import site; print(site.getsitepackages()[0])')/instep.pth"
 	touch $@
 
-.venv/%.installed: pyproject.toml .venv/created
-	flock .venv/created $(BIN)/pip install --quiet --group $*
+.venv/bin/uv: | .venv/created
+	flock .venv/created $(BIN)/pip install --quiet uv
+
+.venv/run.installed: pyproject.toml .venv/created
+	flock .venv/created $(BIN)/pip install --quiet --group run
+	touch $@
+
+.venv/%.installed: pyproject.toml .venv/bin/uv
+	flock .venv/created $(INSTALL) --group $*
 	touch $@

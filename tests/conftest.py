@@ -11,8 +11,6 @@ import pytest
 import warm
 from harness.cluster import Cluster
 
-pytest_plugins = ["harness.schedule"]
-
 # As in a cluster's workers. On small tensors, a thread for each core only spins, and starves the other tests.
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
 # Under `nohup`, hosts would inherit an ignored SIGHUP, and rightly take it for no notice.
