@@ -64,7 +64,8 @@ class Admission:
         if not shared:
             return None
         cores = [core for core in self.cores if core not in held and not (own and core in self.reserved)]
-        allowed = len(cores) * self.density * (0.5 if is_crowded else 1)
+        # Half a core is left over on average, since the next test doesn't fit. That matters on two cores.
+        allowed = (len(cores) * self.density + 0.5) * (0.5 if is_crowded else 1)
         used = sum(weight(task) for task in running if task.place is Place.SHARED)
         # No shorter task may pass the first, which could then wait until the end.
         fits = used + min(weight(shared[0]), allowed) <= allowed and shared[0].usage.gib <= gib
