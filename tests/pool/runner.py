@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -49,7 +50,7 @@ class Runner:
 
     def run(self, tasks: list[Task]) -> None:
         allow_core_dumps()
-        self._waiting += tasks
+        self._add(tasks)
         sampled, busy_percent = 0.0, 0.0
         try:
             while self._waiting or self._running:
@@ -69,6 +70,11 @@ class Runner:
                 time.sleep(TICK_S)
         finally:
             self._meter.kill()
+
+    def _add(self, tasks: Iterable[Task]) -> None:
+        for task in tasks:
+            self._waiting.append(task)
+            self.seen.update([task.label + test for test in task.tests] or [task.name])
 
     def _busy_percent(self) -> float:
         """Stolen time counts as busy. The cores of the tests that have their own don't count."""
@@ -97,10 +103,9 @@ class Runner:
 
     def _finish(self, task: Task, run: Run) -> None:
         usage = run.account.usage(run.began, time.monotonic())
-        self._waiting += task.then(run.folder)
+        self._add(task.then(run.folder))
         failures = self._read_results(task, run) if task.tests else []
         if not task.tests and task.place is not Place.BUILD:
-            self.seen.add(task.name)
             self.measured |= {} if run.process.returncode else {task.name: usage}
         if run.process.returncode and not failures:
             failures = [f"{task.name} exited with {run.process.returncode}"]
@@ -123,7 +128,6 @@ class Runner:
         failures = []
         for test in task.tests:
             results, key = phases[test], task.label + test
-            self.seen.add(key)
             if any(result["failed"] for result in results):
                 failures.append(key)
             elif not results or results[-1]["phase"] != "teardown":
