@@ -9,7 +9,7 @@ import struct
 
 from .tap import split
 
-VERSION = 8
+VERSION = 9
 _GREETING_BYTES = 42
 _PROOF_BYTES = 32
 
