@@ -498,6 +498,7 @@ impl CommitRecord {
             (self.step, self.keep_from, self.began_at) = Default::default();
             // Every initial state has the same attempt, so the next one would be judged by this one's hash.
             (self.snapshot, self.result_hash, self.changed_after) = (None, None, None);
+            self.origin.iter_mut().flat_map(|origin| &mut origin.state).for_each(|state| state.is_given_up = true);
             return self.log.clear();
         };
         // The first step that goes has the only hash of the state that is left.

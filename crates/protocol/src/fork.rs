@@ -8,7 +8,7 @@ use crate::commit::{CommitRecord, Quorums};
 use crate::cursor::{Cursor, Samples};
 use crate::format::Format;
 use crate::kept::{KeepPolicy, KeptSteps};
-use crate::lineage::{Ballot, Fence};
+use crate::lineage::{Ballot, Fence, Lineage};
 use crate::piece::{Owner, Replicas};
 use crate::saved::{MOST_PARTS, Manifest};
 use crate::{AttemptId, DiskId, Epoch, Generation, HostId, JobId, Step, Term};
@@ -25,6 +25,35 @@ pub struct Origin {
     pub step: Step,
     /// The samples that the command was told to skip, and those that the old job skips. 0.2.0 left the latter out.
     pub skipped: Samples,
+    /// The forks of 594fb2cb and earlier releases lack it.
+    #[serde(default)]
+    pub state: Option<ForkedState>,
+}
+
+/// Which state a fork began with. It stays known after both jobs have dropped that step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ForkedState {
+    pub hash: u64,
+    /// The old job's term that took the step, or the oldest that it still remembered.
+    pub taken_in: Fence,
+    /// The fork has since lost every state, and begun again.
+    pub is_given_up: bool,
+}
+
+impl ForkedState {
+    pub fn of(old: &CommitRecord, source: &Manifest) -> Self {
+        let taken_in = old.lineage.fences().rev().find(|fence| fence.kept < Some(source.step));
+        let taken_in = taken_in.or(old.lineage.fences().next()).copied().unwrap_or_default();
+        Self { hash: source.state_hash, taken_in, is_given_up: false }
+    }
+
+    /// Whether the old job is known not to have gone back to before `step` since, be it by a loss or to a backup.
+    pub fn is_in_history_of(&self, old: &CommitRecord, step: Step) -> bool {
+        let mut then = Lineage::default();
+        then.push(self.taken_in);
+        old.state() >= Some(step) && then.shared_with(&old.lineage).includes(Some(step))
+    }
 }
 
 /// Where a fork is saved.

@@ -13,9 +13,9 @@ use anyhow::{Context, anyhow, bail, ensure};
 use instep_net::SecurityArgs;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::cursor::{Cursor, Samples};
-use instep_protocol::fork::{self, Origin};
+use instep_protocol::fork::{self, ForkedState, Origin};
 use instep_protocol::saved::Manifest;
-use instep_protocol::{Generation, JobId, Step};
+use instep_protocol::{JobId, Step};
 
 pub use self::destination::refuse_unfinished;
 use self::destination::{Destination, Place};
@@ -93,10 +93,11 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
     // A fork that loses every snapshot finds its skips in its origin, so that has the old job's too.
     let inherited = found.newest.snapshot.as_ref().map_or(&[][..], |snapshot| snapshot.cursor.skipped.ranges());
     let with_inherited = |samples: &Samples| Samples::from_iter(samples.ranges().iter().chain(inherited).cloned());
-    let origin = Origin { job: found.newest.job, step, skipped: with_inherited(&skipped) };
+    let origin = Origin { job: found.newest.job, step, skipped: with_inherited(&skipped), state: None };
     if let Some(record) = place.record().await? {
         // The forks of 0.2.0 have only their own skips.
-        let earlier = record.origin.as_ref().map(|it| Origin { skipped: with_inherited(&it.skipped), ..it.clone() });
+        let earlier =
+            record.origin.as_ref().map(|it| Origin { skipped: with_inherited(&it.skipped), state: None, ..*it });
         if earlier.as_ref() != Some(&origin) {
             return Err(place.refusal().into());
         }
@@ -122,6 +123,7 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
     found.holding(&source, transfer::slices("forking", &found.fetcher, lacking, total, save)).await?;
 
     let next = copy.cursor.next;
+    let origin = Origin { state: Some(ForkedState::of(&found.newest, &source)), ..origin };
     let mut record = fork::first_record(copy, origin, found.newest.kept.policy, destination.home());
     record.changed_after = fork::inherited_error(&found.newest, &source);
     let has_error = record.changed_after.is_some();
@@ -136,25 +138,34 @@ async fn fork(args: &Args, found: &Found, place: &Place) -> Result<(), Failure> 
 }
 
 /// A job that has gone back, as to a backup, has another state under the same step's number. That may be either job.
+///
+/// | the old job has the step | the fork knows its first state | what must hold |
+/// | --- | --- | --- |
+/// | yes | from its origin, or from a copy | The hashes are equal. |
+/// | no | from its origin | The old job's lineage still has the step. |
+/// | otherwise | | Nothing can be confirmed. |
 async fn check_same_history(found: &Found, place: &Place, record: &CommitRecord, step: Step) -> anyhow::Result<()> {
+    let forked = record.origin.as_ref().and_then(|origin| origin.state);
     let copy = record.snapshot.as_ref().filter(|it| it.step == step).or(record.kept.of_step(step));
-    let given_up = || {
-        anyhow!(
-            "{place} had this fork, but has since given up steps, and isn't known to go on from step {step}\nhint: fork into an empty place"
-        )
-    };
-    ensure!(record.step >= step, given_up());
-    if let Some(copy) = copy
+    ensure!(
+        record.step >= step && !forked.is_some_and(|it| it.is_given_up),
+        "{place} had this fork, but has since given up steps, and doesn't go on from step {step}\nhint: fork into an empty place"
+    );
+    let hash = forked.map(|it| it.hash).or(copy.map(|copy| copy.state_hash));
+    if let Some(hash) = hash
         && let Ok(source) = found.of_step(step).await
     {
         ensure!(
-            copy.state_hash == source.state_hash,
+            hash == source.state_hash,
             "{place} has a fork of another step {step}, which the job has since taken again\nhint: fork into an empty place"
         );
-        return Ok(());
+    } else {
+        ensure!(
+            forked.is_some_and(|it| it.is_in_history_of(&found.newest, step)),
+            "{place} has a fork of a step {step}, but the old job may have taken that step again since. The two can't be \
+             compared, as one of the jobs has dropped it\nhint: to go on with that fork, run it without this command"
+        );
     }
-    let has_lost_steps = record.last_loss > Generation::default().next();
-    ensure!(!has_lost_steps || copy.is_some_and(|copy| fork::is_copy(copy)), given_up());
     Ok(())
 }
 
