@@ -1,5 +1,7 @@
 # Gradients that are not finite
 
+Status: current.
+
 ## The problem
 One of three workers sent NaN in every step. The job skipped 295 of 300 steps, said nothing, and finished ([the bug](bugs/one-worker-sends-nan.md)).
 A skipped step is normal, though: a loss scale backs off that way, and so does a job that meets a bad sample.
@@ -40,15 +42,30 @@ Both need every worker and every replay to know which steps were bad. So each ag
 | Don't call it for such a step | A program with a loss scale of its own would never back off. |
 | Leave the bad parts out of the sum | It breaks promise 1, and hides overflows from a scaler. |
 | Raise an error if the state becomes NaN | One bad sample would stop the job. |
-| Copy the state, call it, and put the state back if the gradients got into it | Chosen (`worker/non_finite.rs`). Sound steps pay nothing. A bad one costs a copy of the state and four passes over it. The PyTorch adapter skips by itself, and is spared that. |
+| Copy the state, call it, and put the state back if the gradients got into it | Chosen (`worker/non_finite`). Sound steps pay nothing. A bad one costs a copy of the state and four passes over it. The PyTorch adapter skips by itself, and is spared that. |
 
 | option for the end | verdict |
 | --- | --- |
 | The leader refuses the loop's last step | It can't tell whether a scaler is still backing off, so it would have to excuse every short job, or stop sound ones for good. |
 | Each worker raises an error in place of finishing, if three quarters of the last 64 steps were bad | Chosen. A `GradScaler` excuses any number while its scale is 1 or more. An `apply` that changes the state harmlessly may have a scale, and is excused 32. Any other is excused 3. |
 
+## Which `apply` is undone
+Until 594fb2cb, the worker guessed from the sizes of arrays whether a new NaN was a spoilt weight or a recorded norm. Six fixes of that guess each made another case wrong.
+In the end, [NaN in a bias](bugs/nan-in-a-bias-of-one-element.md) and [a recorded norm beside moved averages](bugs/3305-lower-loss-scale-is-undone.md) changed the state in the same way, so no guess could be right for both.
+
+| option | verdict |
+| --- | --- |
+| A better guess | Those two programs show that there is none. |
+| Undo every step that adds such a number | A program could not both keep its norms and lower its loss scale. |
+| The same, except in the entries that `join(records=)` names | Chosen (`UndoRule::ByEntries`). A forgotten record gets a warning with its name. |
+
+The warning makes the user add a record between two runs. If a replay asked the program, it would then keep a step that the members had undone, and the log could not be replayed.
+So each step carries its records, as the names of hidden tensors. Members that name different ones get a mismatch, and a program without records submits nothing more. Keeping them in the state would have needed a step to change them.
+
+The old guesses are in `non_finite/released.rs`, and replay only the steps that name them. The watch for a recorded number that later ruins an array is gone. It was a guess too, which [stopped sound jobs](bugs/2602-cleared-record-is-taken-for-ruin.md), and a number that is not named can no longer stay.
+
 ## Limits
-- An `apply` that skips the update but stores the bad gradient itself in the state is undone too, with its loss scale. One that stores a norm or a loss is not.
+- An update that depends on a record can spoil the model in a step whose gradients are finite. Like a false `local=`, that is not checked.
 - A worker that only loads the last snapshot has not seen what its `apply` does, so it grants no excuse ([why](bugs/second-run-excuses-skipped-steps.md)).
 - A `sum` of finite parts that is too large for its type is infinite, as the manual says. [The workers count it](bugs/2004-skips-that-only-workers-saw.md).
 - A scaler has backed off 20 times before a faulty worker is gone, and grows back only at its own rate.

@@ -272,10 +272,6 @@ def test_a_number_that_looked_like_a_record_is_an_error_once_it_ruins_the_model(
     assert [event.w for event in cluster.events("ended")] == [[-4] * 3]
 
 
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(AssertionError, match="was not undone"),
-    reason="journal/bugs/2005-nan-in-scalars-and-unusual-arrays.md",
-)
 def test_nan_in_a_number_is_undone_although_a_counter_changes_too(cluster):
     host = cluster.host(scale_by_a_running_norm)
     code = host.wait()
@@ -300,10 +296,6 @@ def clear_a_record_beside_another():
     return state["w"].tolist()
 
 
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(match='no finite element in "recent"'),
-    reason="journal/bugs/2602-cleared-record-is-taken-for-ruin.md",
-)
 def test_a_record_may_be_cleared_to_nan_although_another_has_noted_a_skipped_step():
     assert clear_a_record_beside_another() == [-4] * 3
 
@@ -337,9 +329,6 @@ def test_nan_in_a_bias_of_one_element_is_undone(bias, bad):
     assert divide_a_flat_gradient(bias, bad) == ([-4] * 5, 8)
 
 
-@pytest.mark.xfail(
-    reason="see journal/bugs/nan-in-a-bias-of-one-element.md", raises=pytest.RaisesExc(AssertionError, match="nan")
-)
 def test_also_beside_an_unchanged_copy_of_the_weights():
     model, _ = divide_a_flat_gradient(0.0, [4], best=np.zeros(4))
     assert model[-1] == -4

@@ -42,13 +42,22 @@ class Buffer:
 class Step(_native.Submitter):
     """What `Job.steps` yields. Any thread may submit to it."""
 
-    __slots__ = ("_callbacks", "_membership", "_refusal", "_weight", "number", "samples")
+    __slots__ = ("_callbacks", "_membership", "_records", "_refusal", "_weight", "number", "samples")
 
     def __new__(cls, job: _native.Job, ticket: int, *_: object) -> "Step":
         return super().__new__(cls, job, ticket)
 
-    def __init__(self, job: _native.Job, ticket: int, number: int, samples: list[int], callbacks: Callbacks) -> None:
+    def __init__(
+        self,
+        job: _native.Job,
+        ticket: int,
+        number: int,
+        samples: list[int],
+        callbacks: Callbacks,
+        records: Sequence[str] = (),
+    ) -> None:
         self._callbacks = callbacks
+        self._records = records
         self._membership: Membership | None = None
         self._refusal: Refused | MismatchError | None = None
         self._weight: float = len(samples)
@@ -156,6 +165,13 @@ class Step(_native.Submitter):
         _check_text(name=name)
         self._submit(f"{_INTERNAL}barrier {name}", 0, "sum").wait()
 
+    def _submit_records(self) -> None:
+        """They are part of the step, so that a replay undoes what the members undid."""
+        # After a timeout, `advance` or `commit` may be called again.
+        records, self._records = self._records, ()
+        for name in records:
+            self._submit(f"{_INTERNAL}record {name}", 0, "max")
+
     def advance(self) -> bool:
         """Waits until the step is agreed, and calls `apply`. The step is saved while the next one is computed.
 
@@ -163,6 +179,7 @@ class Step(_native.Submitter):
             `True` once the step is applied. That is no report that it is saved: its receipt goes to `on_commit`.
             `False` if the step is refused, and `refusal` then says why.
         """
+        self._submit_records()
         is_applied = self._job.advance(self._ticket)
         self._callbacks.report_resizes()
         return is_applied
@@ -173,9 +190,27 @@ class Step(_native.Submitter):
         Returns:
             The receipt, which `on_commit` gets too. `None` if the step is refused, and `refusal` then says why.
         """
+        self._submit_records()
         fields = self._job.commit(self._ticket)
         self._callbacks.report_resizes()
         return None if fields is None else receipt_from(fields)
+
+
+def checked_records(records: object) -> list[str]:
+    """The argument `records=` of `join`."""
+    if not isinstance(records, list | tuple | set | frozenset):
+        raise UnsupportedType(
+            f"records must be a list of names, not a {type(records).__name__}\n"
+            'hint: put it in brackets, as in records=["norm"]'
+        )
+    for name in records:
+        if not isinstance(name, str):
+            raise UnsupportedType(
+                f"records has a {type(name).__name__}, where it takes the names of the state's entries\n"
+                'hint: join the keys with slashes, as in records=["history/norms"]'
+            )
+        _check_text(records=name)
+    return sorted(set(records))
 
 
 def _real_number(name: str, value: Any) -> float:

@@ -14,10 +14,12 @@ pub enum UndoRule {
     /// That of 0.2.0: only a step in which some member's own gradients were not finite is checked.
     #[default]
     ByMembers,
-    /// Every step is checked whose averaged gradients are not finite.
+    /// That of 594fb2cb: every step is checked whose averaged gradients are not finite, by a guess from the arrays' sizes.
     ByResults,
-    /// The same, for a step whose sums and means the hosts have found finite as they made them. Nobody reads those again.
+    /// The hosts have found the step's sums and means finite as they made them. Nobody reads those again.
     KnownFinite,
+    /// If the averaged gradients are not finite, the step is undone if it spoils an entry that it doesn't name as a record.
+    ByEntries,
 }
 
 /// Whether a loss scale that is too high can explain such steps.

@@ -283,7 +283,7 @@ impl JobState {
             finishes,
             format: Format::NEWEST,
             non_finite: self.non_finite.then(false),
-            undo: UndoRule::ByResults,
+            undo: UndoRule::ByEntries,
         }
     }
 

@@ -299,7 +299,7 @@ impl Negotiation {
             let earlier = if is_after_skip { cx.job.non_finite.with_newest() } else { cx.job.non_finite };
             let non_finite = earlier.then(is_non_finite);
             let step = cx.job.next_step(self.rounds.clone(), state_hash, digest, self.finishes);
-            let undo = if self.has_non_finite { UndoRule::ByResults } else { UndoRule::KnownFinite };
+            let undo = if self.has_non_finite { UndoRule::ByEntries } else { UndoRule::KnownFinite };
             self.step = unanimous.then(|| Arc::new(AgreedStep { non_finite, undo, ..step }));
         }
         self.step.clone()

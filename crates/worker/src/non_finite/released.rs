@@ -1,20 +1,15 @@
-//! Undoes an `apply` that has let gradients that are not finite into the state. See journal/non-finite.md.
-//!
-//! `apply` is called for such a step as for any other, since it may skip the update itself and lower a loss scale.
-//! Whether it is undone depends only on the state and the agreed step, so every worker and every replay does the same.
+//! How 0.2.0 and 594fb2cb guessed whether `apply` had spoilt the state. Their logs replay only by the same guesses.
 
-use std::collections::BTreeSet;
-
-use instep_protocol::non_finite::{LossScale, UndoRule};
+use instep_protocol::non_finite::UndoRule;
 use instep_protocol::tensor::GradientSign;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::chores::Guarded;
-use crate::{Array, DType, Error, Image, Replica, Tensor, UnusualFloats};
+use super::count::{Count, SIGN, float_type, top};
+use crate::{Array, FloatCounts, Image, Tensor};
 
 /// An averaged gradient that is not finite.
 #[derive(Clone, Copy)]
-pub(crate) struct Flaw<'a> {
+pub struct Flaw<'a> {
     count: Count,
     /// So many elements are sure to reach a state that is updated with the step. Clipping mends an infinity, and no NaN.
     lasting: usize,
@@ -32,12 +27,9 @@ impl<'a> Flaw<'a> {
         for tensor in gradients {
             let count = Count::of(tensor.dtype, tensor.data);
             if count.non_finite > 0 {
-                let may_be_mask = sign != GradientSign::Name
-                    && count.minus_infinite == count.non_finite
-                    && count.non_finite < count.elements;
                 let elements = tensor.data.chunks_exact(tensor.dtype.size());
                 let non_zero = elements.filter(|element| top(element) & !SIGN != 0).count();
-                let mask = may_be_mask.then_some(tensor.data);
+                let mask = count.may_be_mask(Some(sign)).then_some(tensor.data);
                 flaws.push(Self { count, lasting: count.non_finite, non_zero, mask });
             }
         }
@@ -58,75 +50,19 @@ impl<'a> Flaw<'a> {
     }
 }
 
-/// A copy of the state from before such an `apply`.
-pub(crate) struct Savepoint {
-    bytes: Vec<u8>,
-    hash: u64,
-    unusual: Vec<UnusualFloats>,
-    rule: UndoRule,
-}
+/// A state, with the counts of the arrays that only its replica can read.
+pub type State<'a> = (&'a Image<'a>, &'a [FloatCounts]);
 
-/// What that `apply` has done to the state.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Effect {
-    Nothing,
-    Harmless,
-    /// It has left a number that is not finite, which may be just a record.
-    Recorded,
-    Undone,
-}
-
-impl Effect {
-    pub fn loss_scale(self) -> LossScale {
-        match self {
-            Self::Harmless | Self::Recorded => LossScale::Unknown,
-            Self::Nothing | Self::Undone => LossScale::NoExcuse,
-        }
-    }
-}
-
-impl Savepoint {
-    pub fn of<R: Replica>(state: &mut Guarded<R>, rule: UndoRule) -> Result<Self, Error> {
-        let unusual = unusual_floats(state, rule)?;
-        let flat = state.flat()?;
-        let mut bytes = Vec::with_capacity(flat.bytes as usize);
-        flat.read(0..flat.bytes, |part| bytes.extend_from_slice(part));
-        Ok(Self { bytes, hash: flat.hash(0, 0..flat.bytes), unusual, rule })
-    }
-
-    pub fn undo_if_spoilt<R: Replica>(
-        self,
-        state: &mut Guarded<R>,
-        mut worst: Flaw,
-        gradients: &[&Tensor],
-    ) -> Result<Effect, Error> {
-        if state.flat().map(|flat| flat.hash(0, 0..flat.bytes))? == self.hash {
-            return Ok(Effect::Nothing);
-        }
-        let unusual = unusual_floats(state, self.rule)?;
-        let (before, after) =
-            (Image::parse(&self.bytes).expect("this process has just written it"), state.get().view());
-        worst.mask = worst.mask.filter(|_| !has_begun_sums(&before, &after, gradients));
-        let (earlier, now) = (counts(&before, &self.unusual, None), counts(&after, &unusual, worst.mask));
-        let has_grown = growth(&earlier, &now).any(|(_, added)| added > 0);
-        let has_leaked = has_grown
-            && self.rule != UndoRule::ByMembers
-            && worst.is_certain()
-            && (is_spread(&earlier, &now, worst, is_divided(&before, &after, worst, gradients))
-                || has_only_spoilt_numbers(&before, &after));
-        if !has_leaked && !is_spoilt(&earlier, &now, worst) {
-            return Ok(if has_grown { Effect::Recorded } else { Effect::Harmless });
-        }
-        drop(after);
-        state.restore(&before).map(|()| Effect::Undone)
-    }
-}
-
-fn unusual_floats<R: Replica>(state: &Guarded<R>, rule: UndoRule) -> Result<Vec<UnusualFloats>, Error> {
-    match rule {
-        UndoRule::ByMembers => Ok(Vec::new()),
-        UndoRule::ByResults | UndoRule::KnownFinite => state.get().unusual_floats().map_err(Error::User),
-    }
+pub fn is_undone(rule: UndoRule, before: State, after: State, mut worst: Flaw, gradients: &[&Tensor]) -> bool {
+    let ((before, unusual_before), (after, unusual)) = (before, after);
+    worst.mask = worst.mask.filter(|_| !has_begun_sums(before, after, gradients));
+    let (earlier, now) = (counts(before, unusual_before, None), counts(after, unusual, worst.mask));
+    let has_leaked = growth(&earlier, &now).any(|(_, added)| added > 0)
+        && rule != UndoRule::ByMembers
+        && worst.is_certain()
+        && (is_spread(&earlier, &now, worst, is_divided(before, after, worst, gradients))
+            || has_only_spoilt_numbers(before, after));
+    has_leaked || is_spoilt(&earlier, &now, worst)
 }
 
 /// An array of zeros to which a gradient is added has that gradient's bytes, as a stored mask has. But a step with a mask
@@ -210,43 +146,12 @@ fn growth<'a>(before: &'a Counts, after: &'a Counts) -> impl Iterator<Item = (&'
     })
 }
 
-/// Where a state is not finite.
-pub(crate) struct Damage {
-    /// The arrays that have such an element. `None` stands for the scalars.
-    touched: Vec<Option<String>>,
-    /// The arrays that have a gradient's size, and no finite element.
-    ruined: BTreeSet<String>,
-}
-
-impl Damage {
-    /// An array that has been ruined since then, when another part of the state was not finite.
-    pub fn spread_since<'a>(&'a self, before: &'a Self) -> Option<&'a String> {
-        let has_source = |name: &&String| before.touched.iter().any(|source| source.as_ref() != Some(name));
-        self.ruined.difference(&before.ruined).find(has_source)
-    }
-}
-
-/// `None` if all of the state is finite.
-pub(crate) fn damage<R: Replica>(state: &mut Guarded<R>, gradients: &[&Tensor]) -> Result<Option<Damage>, Error> {
-    state.flat()?;
-    let sizes = sizes(gradients);
-    let counts = counts(&state.get().view(), &[], None);
-    let is_ruined = |count: &Count| {
-        let is_filled = count.non_finite == count.elements && count.minus_infinite < count.elements;
-        is_filled && count.elements > 1 && sizes.contains(&count.elements)
-    };
-    let names = counts.iter().filter(|(_, count)| is_ruined(count)).filter_map(|(name, _)| name.map(String::from));
-    let touched = counts.iter().filter(|(_, count)| count.non_finite > 0).map(|(name, _)| name.map(String::from));
-    let damage = Damage { touched: touched.collect(), ruined: names.collect() };
-    Ok((!damage.touched.is_empty()).then_some(damage))
-}
-
 /// For each array of floats, and under `None` for the scalars.
 type Counts<'a> = FxHashMap<Option<&'a str>, Count>;
 
 /// Copies of the `mask` are left out.
-fn counts<'a>(state: &Image<'a>, unusual: &'a [UnusualFloats], mask: Option<&[u8]>) -> Counts<'a> {
-    let unusual = unusual.iter().map(|&UnusualFloats { ref name, elements, nans, infinite }| {
+fn counts<'a>(state: &Image<'a>, unusual: &'a [FloatCounts], mask: Option<&[u8]>) -> Counts<'a> {
+    let unusual = unusual.iter().map(|&FloatCounts { ref name, elements, nans, infinite }| {
         (Some(name.as_str()), Count { non_finite: nans + infinite, elements, infinite, minus_infinite: 0 })
     });
     let arrays = state.arrays.iter().filter(|array| Some(array.data) != mask);
@@ -258,73 +163,10 @@ fn counts<'a>(state: &Image<'a>, unusual: &'a [UnusualFloats], mask: Option<&[u8
 /// How the Python front begins a scalar that JSON has no number for.
 const NON_FINITE_SCALAR: &str = r#"{"float":"#;
 
-fn float_type(array: &Array) -> Option<DType> {
-    match array.dtype {
-        "F16" => Some(DType::F16),
-        "BF16" => Some(DType::Bf16),
-        "F32" | "C64" => Some(DType::F32),
-        "F64" | "C128" => Some(DType::F64),
-        _ => None,
-    }
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Count {
-    non_finite: usize,
-    elements: usize,
-    infinite: usize,
-    minus_infinite: usize,
-}
-
-impl Count {
-    fn nans(self) -> usize {
-        self.non_finite - self.infinite
-    }
-
-    fn of(dtype: DType, bytes: &[u8]) -> Self {
-        // The exponent, within an element's top 16 bits.
-        let exponent: u16 = match dtype {
-            DType::F16 => 0x7c00,
-            DType::Bf16 | DType::F32 => 0x7f80,
-            DType::F64 => 0x7ff0,
-            DType::I32 | DType::I64 => return Self::default(),
-        };
-        let size = dtype.size();
-        let mut count = Self { elements: bytes.len() / size, ..Self::default() };
-        let has_any = match size {
-            2 => has_exponent::<2>(bytes, exponent),
-            4 => has_exponent::<4>(bytes, exponent),
-            _ => has_exponent::<8>(bytes, exponent),
-        };
-        if !has_any {
-            return count;
-        }
-        for element in bytes.chunks_exact(size).filter(|element| top(element) & exponent == exponent) {
-            let is_infinite = top(element) & !SIGN == exponent && element[..size - 2].iter().all(|byte| *byte == 0);
-            count.non_finite += 1;
-            count.infinite += usize::from(is_infinite);
-            count.minus_infinite += usize::from(is_infinite && top(element) & SIGN != 0);
-        }
-        count
-    }
-}
-
-const SIGN: u16 = 0x8000;
-
-#[inline(always)]
-fn top(element: &[u8]) -> u16 {
-    u16::from_le_bytes([element[element.len() - 2], element[element.len() - 1]])
-}
-
-/// Every step pays for this loop. It has no exit, so it vectorises.
-fn has_exponent<const SIZE: usize>(bytes: &[u8], exponent: u16) -> bool {
-    bytes.chunks_exact(SIZE).fold(false, |any, element| any | (top(element) & exponent == exponent))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Shape;
+    use crate::{DType, Shape};
 
     const NAN: f32 = f32::NAN;
 
