@@ -80,7 +80,7 @@ def descend(until=None, samples=None, bad=(), faulty=(0, 1), kind="array", crash
         else:
             state["w"] -= float(update["w"][0]) if kind == "scalar" else update["w"]
 
-    with instep.join(state, apply, batch=1, samples=samples) as job:
+    with instep.join(state, apply, batch=1, samples=samples, records=["norm"]) as job:
         for step in job.steps(until):
             step.submit("w", np.full(3, np.nan if step.number in bad and local_rank() in faulty else 1.0))
             step.advance()
@@ -314,7 +314,7 @@ def divide_a_flat_gradient(bias, bad, skips=False, **more):
         state["w"] -= gradient[:4]
         state["bias"] = state["bias"] - float(gradient[4])
 
-    with instep.join(state, apply, batch=1) as job:
+    with instep.join(state, apply, batch=1, records=["norm"]) as job:
         for step in job.steps(5):
             gradient = np.ones(5)
             gradient[bad] = np.nan if step.number == 3 else 1
@@ -334,11 +334,6 @@ def test_also_beside_an_unchanged_copy_of_the_weights():
     assert model[-1] == -4
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="see journal/bugs/3305-lower-loss-scale-is-undone.md",
-    raises=pytest.RaisesExc(AssertionError, match="the lower scale was undone"),
-)
 def test_a_skip_is_kept_if_flat_weights_have_an_average_for_each_layer():
     state = {"flat": np.zeros(6), "averages": [np.zeros(4), np.zeros(2)], "norm": 0.0, "scale": 8.0}
 
@@ -351,7 +346,7 @@ def test_a_skip_is_kept_if_flat_weights_have_an_average_for_each_layer():
         for average, layer in zip(state["averages"], np.split(state["flat"], [4]), strict=True):
             average += 0.1 * (layer - average)
 
-    with instep.join(state, apply, batch=1) as job:
+    with instep.join(state, apply, batch=1, records=["norm"]) as job:
         for step in job.steps(5):
             step.submit("grad/flat", np.array([np.inf if step.number == 3 else 1.0, *[1] * 5]))
             step.advance()

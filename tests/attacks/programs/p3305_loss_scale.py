@@ -26,7 +26,7 @@ def apply(update):
         average += 0.1 * (layer - average)
 
 
-with instep.join(state, apply, global_batch=1) as job, np.errstate(over="ignore"):
+with instep.join(state, apply, global_batch=1, records=["norm"]) as job, np.errstate(over="ignore"):
     for step in job.steps(200):
         gradient = np.concatenate(state["layers"]) * [20, *[1] * 11]
         step.submit("grad/flat", (gradient * state["scale"]).astype(np.float16))
