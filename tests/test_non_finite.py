@@ -264,11 +264,10 @@ def scale_by_a_running_norm(is_mended=False):
     log("ended", w=state["w"].tolist())
 
 
-def test_a_number_that_looked_like_a_record_is_an_error_once_it_ruins_the_model(cluster):
-    for _ in range(2):
-        host = cluster.host(scale_by_a_running_norm, dir=cluster.dir / "job", restarts=3)
-        assert host.wait() != 0 and 'no finite element in "w" in step 4' in host.output()
-    cluster.finish(cluster.host(scale_by_a_running_norm, args={"is_mended": True}, dir=cluster.dir / "job"))
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_number_that_looks_like_a_record_never_ruins_the_model(cluster, is_mended):
+    cluster.finish(host := cluster.host(scale_by_a_running_norm, args={"is_mended": is_mended}))
+    assert 'has let them into "norm" in the state' in host.output()
     assert [event.w for event in cluster.events("ended")] == [[-4] * 3]
 
 
