@@ -6,6 +6,7 @@ from torch.utils.data import DataLoader
 
 import instep.torch
 from harness import local_rank, log
+from in_process import run_here
 
 
 def join():
@@ -132,3 +133,19 @@ def test_each_phase_is_a_whole_pass_also_through_restarts(cluster, are_made_at_o
         cluster.finish(cluster.host(alternate, args=args, dir=cluster.dir / "job"))
     for phase, size in enumerate([22, 14, 22, 14]):
         assert sorted(item for each in cluster.events("items", phase=phase) for item in each.items) == list(range(size))
+
+
+def test_the_hint_for_another_sampler_begins_a_whole_pass(cluster):
+    def train(size, until, **place):
+        with join() as job:
+            sampler = instep.torch.Sampler(job, size, **place)
+            return [sampler.index(it) for step in loop(sampler, until) if step.commit() for it in step.samples]
+
+    run_here(cluster, lambda: train(20, 3))
+    for place in {}, {"begins_at": 4}, {"begins_at": "next"}:
+        with pytest.raises(instep.StateMismatch, match="pass begins_at=6 to the new sampler"):
+            run_here(cluster, train, {"size": 30, "until": 4, **place})
+    with pytest.raises(instep.UsageError, match="is to go on at position 8, but it has a step at 6"):
+        run_here(cluster, lambda: train(30, 4, begins_at=8))
+    items = run_here(cluster, lambda: train(30, 9, begins_at=6)) + run_here(cluster, lambda: train(30, 18, begins_at=6))
+    assert sorted(items) == list(range(30))

@@ -2,23 +2,24 @@
 
 import contextlib
 import reprlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Literal, SupportsFloat, TypeVar
 
 import numpy as np
 
 from . import _native
 from ._callbacks import Callbacks
+from ._data_watch import DataWatch, OwnReport
 from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
-from ._rank import check_are_read
+from ._rank import are_ignored, ignored_samples_error
 from ._records import Membership, Receipt, receipt_from
 from ._tensors import Array, numpy_dtype, to_numpy
 
 Op = Literal["mean", "sample_mean", "sum", "min", "max"]
 T = TypeVar("T")
 
-# Updates leave out the tensors whose names start so. They are those behind `barrier` and `all_gather`.
+# Updates leave out the tensors whose names start so. They are those behind `barrier`, `all_gather` and `instep.data`.
 _INTERNAL = "instep::"
 
 
@@ -43,7 +44,17 @@ class Buffer:
 class Step(_native.Submitter):
     """What `Job.steps` yields. Any thread may submit to it."""
 
-    __slots__ = ("_callbacks", "_membership", "_records", "_refusal", "_weight", "number", "samples")
+    __slots__ = (
+        "_callbacks",
+        "_data",
+        "_membership",
+        "_records",
+        "_refusal",
+        "_report",
+        "_weight",
+        "number",
+        "samples",
+    )
 
     def __new__(cls, job: _native.Job, ticket: int, *_: object) -> "Step":
         return super().__new__(cls, job, ticket)
@@ -55,8 +66,11 @@ class Step(_native.Submitter):
         number: int,
         samples: list[int],
         callbacks: Callbacks,
+        data: DataWatch,
         records: Sequence[str] = (),
     ) -> None:
+        self._data = data
+        self._report: OwnReport | None = None
         self._callbacks = callbacks
         self._records = records
         self._membership: Membership | None = None
@@ -173,6 +187,10 @@ class Step(_native.Submitter):
         for name in records:
             self._submit(f"{_INTERNAL}record {name}", 0, "max")
 
+    def _check_has_read_samples(self) -> None:
+        if are_ignored(self.samples) and self.refusal is None:
+            raise ignored_samples_error()
+
     def advance(self) -> bool:
         """Waits until the step is agreed, and calls `apply`. The step is saved while the next one is computed.
 
@@ -180,9 +198,7 @@ class Step(_native.Submitter):
             `True` once the step is applied. That is no report that it is saved: its receipt goes to `on_commit`.
             `False` if the step is refused, and `refusal` then says why.
         """
-        check_are_read(self.samples)
-        self._submit_records()
-        is_applied = self._job.advance(self._ticket)
+        is_applied = bool(self._end(self._job.advance))
         self._callbacks.report_resizes()
         return is_applied
 
@@ -192,11 +208,23 @@ class Step(_native.Submitter):
         Returns:
             The receipt, which `on_commit` gets too. `None` if the step is refused, and `refusal` then says why.
         """
-        check_are_read(self.samples)
-        self._submit_records()
-        fields = self._job.commit(self._ticket)
+        fields = self._end(self._job.commit)
         self._callbacks.report_resizes()
         return None if fields is None else receipt_from(fields)
+
+    def _end(self, end: Callable[[int], T]) -> T | None:
+        self._check_has_read_samples()
+        self._data.end_step(self)
+        try:
+            self._report = self._report or self._data.report()
+            if self._report and self.refusal is None:
+                self._report.submit(self._job, self._ticket)
+            self._submit_records()
+            return end(self._ticket)
+        except MismatchError as error:
+            if self._data.note_refusal(error):
+                return None
+            raise
 
 
 def checked_records(records: object) -> list[str]:
