@@ -62,6 +62,8 @@ In the end, [NaN in a bias](bugs/nan-in-a-bias-of-one-element.md) and [a recorde
 The warning makes the user add a record between two runs. If a replay asked the program, it would then keep a step that the members had undone, and the log could not be replayed.
 So each step carries its records, as the names of hidden tensors. Members that name different ones get a mismatch, and a program without records submits nothing more. Keeping them in the state would have needed a step to change them.
 
+The orders of `instep.data` are in the state too, and an undone step keeps those, since its items are consumed.
+
 The old guesses are in `non_finite/released.rs`, and replay only the steps that name them. The watch for a recorded number that later ruins an array is gone. It was a guess too, which [stopped sound jobs](bugs/2602-cleared-record-is-taken-for-ruin.md), and a number that is not named can no longer stay.
 
 ## Limits

@@ -5,6 +5,8 @@ import pytest
 
 import instep
 from harness import local_rank, log
+from in_process import run_here
+from instep.data import Shards
 
 
 def skip_and_record(records, until=5, crash=None, bad=(3,)):
@@ -103,3 +105,22 @@ def test_the_arrays_of_other_libraries_are_entries_too(capfd, library, function)
             step.advance()
     assert state.value.tolist() == [-4] * 3
     assert '"inner/0/value" in the state' in capfd.readouterr().err
+
+
+def read_shards(cluster, batch, until, bad=()):
+    state, items = {"w": np.zeros(3)}, []
+    data = Shards([6] * 4, lambda shard, start: range(6 * shard + start, 6 * shard + 6), global_batch=batch)
+
+    def program():
+        with instep.join(state, lambda update: np.copyto(state["w"], update["w"]), global_batch=batch) as job:
+            for step in job.steps(until):
+                items.extend(data[position] for position in step.samples)
+                step.submit("w", np.full(3, np.nan if step.number in bad else 1.0))
+                step.commit()
+
+    run_here(cluster, program)
+    return items
+
+
+def test_an_undone_step_still_fixes_the_order_of_the_pass_that_it_has_begun(cluster):
+    assert sorted(read_shards(cluster, 4, 2, bad=(1, 2)) + read_shards(cluster, 8, 4)) == list(range(24))

@@ -124,7 +124,9 @@ impl<'a> Savepoint<'a> {
             }
         };
         let Some(entries) = spoilt else { return Ok(Effect::Harmless) };
-        state.restore(&before).map(|()| Effect::Undone(entries))
+        state.restore(&before)?;
+        state.get_mut().note_undone().map_err(Error::User)?;
+        Ok(Effect::Undone(entries))
     }
 }
 
