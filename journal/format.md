@@ -1,5 +1,7 @@
 # Format 5, and the migration from format 4
 
+Status: current.
+
 ## The problem
 Format 4 is postcard, which is positional, so a saved type could take no new field. Five commits added fields without raising the format's number, and no test
 noticed, since none opened a saved job. Each raise had refused all earlier jobs. 759261fb is released, so what it saved must now open in every later release.
@@ -80,7 +82,11 @@ at the same step. A snapshot is taken after the first new step, so that the old 
 Commit records and their updates have new fields, and the format is still 5. A format 6 was considered, in case 0.2.0 dropped those fields in silence. It does not: its types refuse a field that they don't know, and every field is always written.
 So it stops at the first record or ledger entry of a later version with "saved by another version", and changes nothing. A new number would add a migration and no safety. `tests/test_migration.py` shows this with 2a8d7e20 itself.
 
+`format/later_fields.rs` was to be deleted as a quirk of 0.2.0, and stays. No saved data need it, but it is what keeps the promise that a dry run changes nothing, and the next field in a claim or a forecast would need it for 594fb2cb too.
+A dry run on a copy of the ledger in memory would replace it. That was not built, since the dry run must also replace an older forecast in the real ledger, which would otherwise bind every later command.
+
 ## Tests
+- `tests/data/format-5` has the jobs of 2a8d7e20, and `tests/data/594fb2cb` those of that commit, with a lost store, a lower `--keep-last`, a stop and undone steps among them. [Each processor's rounding has its own set](rounding.md#the-tests-of-released-jobs) of the PyTorch jobs.
 - `tests/data/format-4` has six jobs that 759261fb saved, and `tests/test_released_jobs.py` resumes them to the bit. `tests/test_migration.py` also runs 759261fb itself, if `INSTEP_RELEASED` names its checkout.
 - `crates/sim/tests/scripts/migration.rs` plays the rules above. They failed when the wait for a worker, the wait for an old host, the standby's rule or the snapshot was taken out.
 - `crates/mangle/tests/golden` derives a sample of every variant from the types, so none can be forgotten. Every sample of format 5 is kept, and must stay readable. `make golden` updates the files.
