@@ -1,5 +1,7 @@
 # New checks refused programs that ran rightly on 0.2.0
 
+Status: open.
+
 - **Found by** independent reviews of the fixes since 0.2.0.
 - **How it showed.** Each program in the table got an error.
 
@@ -8,7 +10,7 @@
 | DiLoCo with `Embedding(max_norm=)`, or with weights that are borrowed by `load_state_dict` | Local steps got the plain loop's guard, which refuses any write to a weight. | That guard no longer compares the weights. A change during the local steps is a part of the movement, which is logged. Between the job's steps all values are compared, except those of a table with `max_norm`, and of a weight that this process has seen a forward pass change. |
 | DiLoCo with a list to `submit` | Local steps got the plain step's conversion. | Whatever NumPy turns into numbers is taken again. |
 | A `.grad` from `autograd.grad` that is zeroed before `join` | The fix of 1608 refused every zeroed view, and autograd returns views. | The program must also refer to the view's base. |
-| A loop that sets a module's extra state in each step, with compiled blocks or under DiLoCo | Since the fix of 1316, the guard reads the module that the loop changes. | The state keeps the job's values (python/instep/torch/_extra_states.py). The loop's are watched like any unsaved attribute, so a step that reads an earlier step's value is still refused. |
+| A loop that sets a module's extra state in each step, with compiled blocks or under DiLoCo | Since the fix of 1316, the guard reads the module that the loop changes. | The state kept the job's values, and the loop's were watched like any unsaved attribute. That gave wrong models, and [such a loop is refused again](../extra-state-has-one-rule.md). |
 
 - **Cost.** It was not measured. Models without extra state pay nothing.
 - **What is left.** Extra state that the loop changes inside a container or a tensor is still refused, since nothing shows whether a later step reads it. Under DiLoCo, so is a hand-written layer that first changes its weights in an evaluation between the job's steps, unless that is in `job.evaluate`. Both have expected failures.

@@ -7,6 +7,7 @@ See journal/scripts-from-ddp.md.
 import contextlib
 import functools
 import sys
+import weakref
 from collections.abc import Iterator
 from types import FrameType
 from typing import Any
@@ -89,7 +90,8 @@ class Collectives:
         library: Any = torch.library.Library("c10d", "IMPL")  # type: ignore[no-untyped-call]
         self._undo.callback(library._destroy)
         for name in _collective_operators():
-            kernel = functools.partial(self._dispatch, name)
+            # PyTorch keeps a kernel's function even after it is removed, and the model must not stay with it.
+            kernel = functools.partial(Collectives._dispatch, weakref.proxy(self), name)
             library.impl(name, kernel, "BackendSelect", with_keyset=True)
 
     def _dispatch(self, name: str, keys: Any, *args: Any, **options: Any) -> Any:
