@@ -23,7 +23,7 @@ from .._records import Receipt
 from .._replica import Update
 from .._step import Op
 from ._averages import Averages
-from ._job import Job, Step, guarded, join
+from ._job import Job, Step, guarded, join, leaving_if_wrong
 from ._local_sums import LocalSums, copy_as_tensor
 from ._local_training import LocalTraining
 from ._optimizers import parameters_of
@@ -106,6 +106,8 @@ class LocalStep:
         self._is_taken, weight = True, float(self.weight)
         if not 0 <= weight < math.inf:
             raise UsageError(f"step.weight must be finite and not negative, and it is {weight}")
+        with leaving_if_wrong(self._outer._job):
+            job._sampling.check_local_step(self._sampler)
         job._local.step(self._outer, self.number, len(self._own_samples), weight)
         if job._local.is_outdated:
             self._is_void, job._ahead = True, job._plan(self._outer)
@@ -113,7 +115,7 @@ class LocalStep:
         job._taken.append(_Planned(self.number, self._own_samples))
         job._sums.add(weight, self._submissions)
         job._sampler = self._sampler
-        job._sampling.turns.note(self._sampler)
+        job._sampling.note_local_step(self._sampler)
         if self._is_last:
             job._hand_over(self._outer)
 
