@@ -18,9 +18,9 @@ from torchmetrics.wrappers import Running
 from .._records import Membership
 from .._tensors import Array
 from .._trainers.hooks import replaced
-from .._trainers.loader import unsupported
 from .._trainers.members import Members
 from .._trainers.notes import Numbers
+from .._trainers.refusals import refusal
 
 _MOST_NUMBERS = 1 << 14
 """In one metric. Each is submitted with every step, since nothing says which of them training will update."""
@@ -128,13 +128,13 @@ class MetricStates:
             yield
         for state, before, now in zip(self._states, counts, self._update_counts(), strict=True):
             if now != before and not state.fits():
-                raise unsupported(
+                raise refusal(
                     f"updating {state.label} in training",
                     f"the job reduces a fixed number of sums, maxima and minima, up to {_MOST_NUMBERS}. Give a curve "
                     "thresholds=, or log the function from torchmetrics.functional, or use the metric in validation",
                 )
             if now < before:
-                raise unsupported(f"resetting {state.label} during a training step", "do so in on_train_epoch_end")
+                raise refusal(f"resetting {state.label} during a training step", "do so in on_train_epoch_end")
 
     @contextlib.contextmanager
     def unchanged_by(self, hook: str) -> Iterator[None]:
@@ -142,7 +142,7 @@ class MetricStates:
         yield
         for state, before, now in zip(self._states, counts, self._update_counts(), strict=True):
             if now > before:
-                raise unsupported(
+                raise refusal(
                     f"updating {state.label} in {hook}", "the step is reduced by then. Update it in training_step"
                 )
 
