@@ -104,7 +104,7 @@ def stop_from_one_worker():
         def on_step_end(self, args, state, control, **_):
             control.should_training_stop |= state.is_world_process_zero and state.global_step == 7
 
-    # A step is one batch, which is split between the workers.
+    # A step is one batch, so the second worker is idle.
     settings = {"per_device_train_batch_size": 8, "gradient_accumulation_steps": 1}
     trainer = fine_tune(
         instep.transformers.Trainer, Path(os.environ["HARNESS_DIR"], "ours"), settings, callbacks=[Stop]

@@ -1,27 +1,31 @@
-"""Two workers fine-tune a Llama under the Trainer, with its default of one batch in a step. The output layer is frozen,
-as under LoRA. There is no fault.
+"""Two workers fine-tune a Llama under the Trainer, with eight samples in a step. The output layer is frozen, as under
+LoRA. There is no fault.
 
-Today: it warns that "this loss is not known to be a mean over the samples", and one worker computes every batch while
-all others are idle. 0.2.0 split these batches.
-
-Right: a single batch is split if its loss is a mean over the labels (D190, D126).
-
-Cause: `_makes_pairs` in _trainers/mixing.py takes any product with a matrix that has no gradient for a comparison of
-samples, if a part's size divides its width. Here that is the size of the vocabulary.
+Right: workers get whole batches, whatever the loss (D190). With batches of four both work. With the default of one batch
+in a step, one of them warns that it is idle, and says what to change.
 
 Control: the output layer is trained.
 """
 
-from lib_1401 import is_refused
+from lib_4221 import finish
 
 from harness import CONTROL, expect, main
 
 
-def run(lab):
-    options = {"program": "p3501_frozen_head.py", "FROZEN": int(not CONTROL)}
-    expect(not is_refused(lab.alone("machine", "--min-workers", 2, workers=2, **options)), "the job was refused")
+def train(lab, size):
+    machine = finish(lab, "machine", "p3501_frozen_head.py", workers=2, FROZEN=int(not CONTROL), SIZE=size)
     sizes = [each["size"] for each in lab.notes("parts")]
-    expect(set(sizes) == {4}, f"the batches of 8 were not split: {sizes}")
+    expect(sizes == [size] * (24 // size), f"the batches of {size} were trained as {sizes}")
+    busy, has_warned = len(list(lab.folder.glob("parts.*"))), "smaller batch size" in machine.log()
+    expect((busy, has_warned) == (8 // size, size == 8), f"{busy} workers were busy, and the warning is {has_warned}")
 
 
-main(run)
+def two_batches(lab):
+    train(lab, 4)
+
+
+def one_batch(lab):
+    train(lab, 8)
+
+
+main(two_batches, one_batch)

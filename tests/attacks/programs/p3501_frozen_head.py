@@ -1,4 +1,4 @@
-"""Trains a small Llama for three steps of one batch under the Trainer. With FROZEN=1, its output layer is frozen."""
+"""Trains a small Llama for three steps of eight samples, in batches of SIZE. FROZEN=1 freezes its output layer."""
 
 import torch
 import transformers
@@ -21,4 +21,5 @@ class Counting(Trainer):
 
 rows = [{"input_ids": row, "labels": row} for row in torch.randint(320, (24, 12)).tolist()]
 args = transformers.TrainingArguments(str(LAB / "out"), use_cpu=True, disable_tqdm=True, max_steps=3)
-Counting(model, args, train_dataset=rows).train()
+args.per_device_train_batch_size = int(setting("SIZE"))
+Counting(model, args, train_dataset=rows, global_batch=8).train()
