@@ -1,6 +1,8 @@
 """A trainer's fork runs the old job's script, in that job's folder."""
 
+import json
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import transformers
@@ -8,8 +10,9 @@ from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger
 
 import instep.transformers
-from in_process import run_here
+from in_process import Killed, run_here
 from instep.transformers._checkpoints import make_subfolder
+from instep.transformers._run import TrainerRun
 from test_trainers_together import Line, contents, fit, fork_at, in_the_clusters_folder, out  # noqa: F401
 from test_transformers import ALONE, make_trainer
 
@@ -68,3 +71,36 @@ def test_a_lightning_forks_hooks_may_write_into_its_new_log_dir(cluster):
     fork_at(cluster, 4)
     run_here(cluster, lambda: run(2), folder="fork")
     assert [contents()[out() / f"version_{it}/began.txt"] for it in range(2)] == [b"0", b"4"]
+
+
+def test_a_fork_takes_a_subfolder_if_the_old_jobs_folder_is_unknown(cluster):
+    def without_folder(run, stock=TrainerRun.write_notes):
+        latest, history = stock(run)
+        counters = {name: it for name, it in json.loads(latest["counters"]).items() if name != "output_dir"}
+        return latest | {"counters": json.dumps(counters)}, history
+
+    def run(steps):
+        settings = {"max_steps": steps, "eval_strategy": "no", "lr_scheduler_type": "constant"}
+        settings |= {"save_strategy": "steps" if steps > 2 else "no"}
+        make_trainer(instep.transformers.Trainer, out(), settings).train()
+
+    with mock.patch.object(TrainerRun, "write_notes", without_folder):
+        run_here(cluster, lambda: run(2), env=ALONE)
+    fork_at(cluster, 2)
+    run_here(cluster, lambda: run(4), folder="fork", env=ALONE)
+    assert [path.parent.name[:6] for path in out().rglob("checkpoint-*")] == ["_fork-"]
+
+
+def test_a_fork_of_step_0_takes_a_subfolder(cluster):
+    class Kill(transformers.TrainerCallback):
+        def on_step_begin(self, args, state, control, **_):
+            raise Killed
+
+    def run(*callbacks):
+        settings = {"max_steps": 2, "eval_strategy": "no"}
+        make_trainer(instep.transformers.Trainer, out(), settings, callbacks=list(callbacks)).train()
+
+    run_here(cluster, lambda: run(Kill), env=ALONE)
+    fork_at(cluster, 0)
+    run_here(cluster, run, folder="fork", env=ALONE)
+    assert [path.parent.name[:6] for path in out().rglob("checkpoint-*")] == ["_fork-"]

@@ -15,7 +15,7 @@ from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
 from .._trainers.hooks import replaced
-from .._trainers.run import Author, Run
+from .._trainers.run import Run
 from .._trainers.saving import OF_WEIGHTS
 
 _OF_BEST = "best_metric", "best_global_step", "best_model_checkpoint"
@@ -60,12 +60,10 @@ def _times_of_checkpoints(folder: str, step: int) -> dict[Path, float]:
 def subfolder_of_fork(run: Run, folder: str, old_jobs_folder: str | None) -> str:
     """The Trainer overwrites and rotates every checkpoint in a folder, so a fork shares none with another job.
 
-    A fork that was restarted before its first step may have saved the present one. But that is taken for the old job's
-    if the notes don't name that job's folder, as those of 0.2.0 don't. The Hub is sent no `_*`.
+    A fork that was restarted before its first step may have saved the present one. The Hub is sent no `_*`.
     """
-    may_have_own = old_jobs_folder or run.author_of_notes is Author.THIS_FORK_UNDER_0_2_0
-    own = range(run.members.forked_at or 0, run.job.applied + 1) if may_have_own else ()
-    is_shared = os.path.abspath(folder) == old_jobs_folder or any(it not in own for it in saved_steps(folder))
+    own = range(run.members.forked_at or 0, run.job.applied + 1)
+    is_shared = old_jobs_folder in (None, os.path.abspath(folder)) or any(it not in own for it in saved_steps(folder))
     name = f"_fork-{run.members.job_id or 0:x}" if is_shared else ""
     make_subfolder(folder, name)
     return name
