@@ -1,7 +1,7 @@
 """A trainer's job of 0.2.0 is forked at its last step, and this version runs the fork in the same folder. Or it is only
 upgraded, beside an earlier experiment's later checkpoint. INSTEP_LAST_RELEASE names a built checkout of 2a8d7e20.
 
-Right: a fork leaves the old job's checkpoints alone (D109), and a job with its own folder goes on there (D126).
+Right: a fork leaves the old job's checkpoints alone (D109), and a job that is no fork goes on in its folder (D126).
 
 Cause of the failures: notes of 0.2.0 name no job, so a job counted as a fork exactly if it found a later checkpoint.
 
@@ -72,8 +72,10 @@ def upgrade_of_a_fork_with_its_own_folder(lab):
     fork(lab, 4, is_released=True)
     for steps in 8, 16:
         train(lab, "fork", TRAINER, steps, is_released=steps == 8, FOLDER="own", KEEPS=2)
-    names = sorted(path.name for path in (lab.folder / "own").iterdir())
-    expect(names == ["checkpoint-12", "checkpoint-16"], f"its folder has {names}")
+    names = [sorted(path.name for path in lab.folder.glob(f"own/{inner}checkpoint-*")) for inner in ("", "_fork-*/")]
+    # Its notes name no folder, so those checkpoints might be the old job's.
+    wanted = [["checkpoint-12", "checkpoint-16"], []] if CONTROL else [["checkpoint-8"], ["checkpoint-12", "checkpoint-16"]]
+    expect(names == wanted, f"its folder and its subfolder have {names}")
 
 
 main(trainers_fork, lightnings_fork, upgrade_beside_a_later_checkpoint, upgrade_of_a_fork_with_its_own_folder)
