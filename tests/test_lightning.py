@@ -216,8 +216,10 @@ class Hooked(lightning.LightningModule):
     def log_rows(self, hook):
         value = self.rows.square().mean() * self.weight.detach()
         self.log(f"{hook} mean", value, on_step=True, on_epoch=True, sync_dist=True)
-        self.log(f"{hook} sum", value, reduce_fx="sum", sync_dist=True)
-        self.log(f"{hook} max", self.rows.max(), reduce_fx="max", on_step=False, on_epoch=True, sync_dist=True)
+        # After the step, any other reduction is refused.
+        if hook != "end":
+            self.log(f"{hook} sum", value, reduce_fx="sum", sync_dist=True)
+            self.log(f"{hook} max", self.rows.max(), reduce_fx="max", on_step=False, on_epoch=True, sync_dist=True)
         if self.trainer.is_global_zero:
             self.log(f"{hook} weight", self.weight.item(), on_epoch=True, rank_zero_only=True)
 
@@ -269,7 +271,7 @@ def test_the_hooks_around_a_batch_log_as_under_ddp(cluster):
         ("on_after_backward", lambda it: it.curve(torch.rand(2), torch.arange(2)), r"self.curve \(BinaryAUROC\)"),
         ("on_train_batch_end", lambda it: it.total(1), "self.total .* in on_train_batch_end"),
         ("on_after_backward", lambda it: it.global_step and it.total.reset(), "resetting self.total"),
-        ("on_train_epoch_end", lambda it: it.all_gather(torch.ones(1)), "all_gather in training"),
+        ("on_train_epoch_end", lambda it: it.all_gather(torch.ones(1)), "all_gather outside an evaluation"),
     ],
 )
 def test_a_metric_that_would_see_one_workers_data_is_refused(cluster, hook, use, message):

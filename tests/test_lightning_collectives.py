@@ -1,9 +1,7 @@
-"""The strategy's collectives, and the members that skip a step's last `on_train_batch_end`."""
+"""The table by which the strategy answers a program's collectives, row by row."""
 
-import contextlib
 import os
 import tempfile
-import time
 from unittest import mock
 
 import lightning
@@ -12,197 +10,159 @@ import torch
 from torch.utils.data import DataLoader
 
 import instep
-from harness import first_to, flagged, log, wait_until
-from in_process import Killed, run_here
-from instep._trainers import meeting, members
-from instep.lightning import InstepStrategy, _run
+from harness import log
+from in_process import run_here
+from instep._trainers import meeting
+from instep.lightning import InstepStrategy
 from test_trainers_together import ROWS, Line, die_once, fit, in_the_clusters_folder, run_on_two  # noqa: F401
 
 pytestmark = pytest.mark.timeout(900)
 
-
-def failing_with(words):
-    return pytest.RaisesExc(AssertionError, match=words)
-
-
-def total(module, value):
-    return module.trainer.strategy.reduce(torch.tensor(value), reduce_op="sum").item()
-
-
-def sum_around_a_test():
-    class Module(Line):
-        def test_step(self, batch):
-            tested.append(len(batch))
-
-    tested = []
-    trainer = fit(module := Module(), max_steps=1)
-    sums = [total(module, 4)]
-    for is_due in trainer.is_global_zero, not trainer.is_global_zero:
-        if is_due:
-            trainer.test(module, DataLoader(ROWS, 8), verbose=False)
-        sums.append(total(module, sum(tested)))
-    with pytest.raises(instep.UsageError, match="of values that differ"):
-        total(module, trainer.global_rank)
-    log("end", sums=sums)
+CALLS = {
+    "barrier": lambda strategy: strategy.barrier(),
+    "broadcast": lambda strategy: strategy.broadcast(1),
+    "reduce_boolean_decision": lambda strategy: strategy.reduce_boolean_decision(True),
+    "reduce": lambda strategy: strategy.reduce(torch.ones(()), reduce_op="sum").item(),
+    "all_gather": lambda strategy: strategy.all_gather(torch.ones(2)).shape,
+}
+DECISIONS = {"barrier", "broadcast", "reduce_boolean_decision"}
+ALLOWED = {
+    "on_fit_start": set(CALLS),
+    "on_train_start": {"barrier"},
+    "on_train_epoch_start": {"barrier"},
+    "on_train_batch_start": set(),
+    "on_after_backward": set(),
+    "on_before_optimizer_step": set(),
+    "on_train_batch_end": set(),
+    "on_validation_epoch_end": DECISIONS | {"all_gather"},
+    "on_validation_end": DECISIONS | {"all_gather"},
+    "on_train_epoch_end": DECISIONS,
+    "on_train_end": DECISIONS,
+    "on_test_epoch_end": DECISIONS | {"all_gather"},
+}
 
 
-def test_a_sum_after_a_test_counts_its_samples_once(cluster):
-    assert [it.sums for it in run_on_two(cluster, sum_around_a_test)] == [[8, 32, 32]] * 2
+def allowed_calls(strategy):
+    allowed = set()
+    for name, call in CALLS.items():
+        try:
+            call(strategy)
+            allowed.add(name)
+        except instep.UsageError as error:
+            assert name in str(error) and "\nhint: " in str(error)
+    return allowed
 
 
-def call_as_under_ddp():
+def test_each_hook_may_make_only_the_calls_of_its_row(cluster):
+    def trying(hook):
+        return lambda self, *_: found.setdefault(hook, []).append(allowed_calls(self.trainer.strategy))
+
+    def run():
+        module = type("Module", (Line,), {hook: trying(hook) for hook in ALLOWED} | {"test_step": lambda *_: None})()
+        trainer = fit(module, max_epochs=1, strategy=InstepStrategy(gather_dim=True))
+        after_fit = allowed_calls(trainer.strategy)
+        trainer.test(module, DataLoader(ROWS, 32), verbose=False)
+        return after_fit, allowed_calls(trainer.strategy)
+
+    found = {}
+    assert run_here(cluster, run) == (DECISIONS, DECISIONS)
+    assert found == {hook: [calls] * len(found[hook]) for hook, calls in ALLOWED.items()}
+
+
+def sum_beside_an_idle_worker():
     class Module(Line):
         def on_after_backward(self):
-            before = self.line.weight.grad.clone()
-            self.trainer.strategy.reduce(self.line.weight.grad[0])
-            assert torch.equal(self.line.weight.grad, before)
+            self.global_step and CALLS["reduce"](self.trainer.strategy)
 
-        def on_train_epoch_end(self):
-            strategy, rank = self.trainer.strategy, self.trainer.global_rank
-            with torch.inference_mode():
-                inferred = torch.tensor(rank + 1.0)
-            values = [torch.tensor(rank + 1.0, requires_grad=True), inferred]
-            for value in *values, torch.tensor(rank).expand(2):
-                strategy.reduce(value, reduce_op="sum")
-            got = [*(it.item() for it in values), strategy.broadcast("second" if rank else None, src=1)]
-            with contextlib.suppress(instep.UsageError):
-                got.append(strategy.broadcast(None, src=2))
-            log("end", got=got)
-
-        on_train_end = on_train_epoch_end
-
-    fit(Module(), max_steps=1)
+    fit(Module(), size=8)
 
 
-def test_reduce_works_in_place_and_broadcast_follows_its_source(cluster):
-    assert [it.got for it in run_on_two(cluster, call_as_under_ddp)] == [[3, 3, "second"]] * 4
+def test_a_refusal_ends_an_idle_worker_too(cluster):
+    host = cluster.host(sum_beside_an_idle_worker, 2, min_workers=2, restarts=3, patience=600)
+    assert host.wait(500) == 3
+    assert "strategy.reduce is not supported" in host.output() and "self.log in training_step" in host.output()
 
 
-def die_between_two_pieces():
+@pytest.mark.parametrize("gather_dim", [None, False, True])
+def test_all_gather_has_the_dimension_that_the_program_names(cluster, gather_dim):
+    class Module(Line):
+        def on_validation_epoch_end(self):
+            shapes.append(self.all_gather({"counts": torch.ones(3)})["counts"].shape)
+
+    def run():
+        fit(Module(), max_epochs=1, strategy=InstepStrategy(gather_dim=gather_dim))
+
+    shapes = []
+    if gather_dim is None:
+        with pytest.raises(instep.UsageError, match="gather_dim=True"):
+            run_here(cluster, run)
+    else:
+        run_here(cluster, run)
+        assert shapes == [(1, 3) if gather_dim else (3,)]
+
+
+def count_samples():
+    class Module(Line):
+        def training_step(self, batch):
+            if self.global_step == 2 and self.trainer.global_rank:
+                die_once()
+            sizes.add(self.trainer.world_size)
+            self.log("trained", float(len(batch)), on_step=False, on_epoch=True, reduce_fx="sum", sync_dist=True)
+            return super().training_step(batch)
+
+        def validation_step(self, batch):
+            self.log("validated", float(len(batch)), reduce_fx="sum", sync_dist=True)
+
+        def on_validation_epoch_end(self):
+            self.log("share", 1 / self.trainer.world_size, sync_dist=True)
+            self.log("unshared", 5.0, reduce_fx="sum")
+
+    sizes = set()
+    metrics = fit(Module(), max_epochs=1).callback_metrics
+    log("end", metrics={name: value.item() for name, value in metrics.items()}, sizes=list(sizes))
+
+
+def test_logged_counts_have_each_sample_once_through_a_kill(cluster):
+    wanted = {"trained": 32, "validated": 32, "share": 1, "unshared": 5}
+    assert [(it.metrics, it.sizes) for it in run_on_two(cluster, count_samples)] == [(wanted, [1])] * 2
+
+
+@pytest.mark.parametrize("hook", ["on_train_batch_end", "on_train_epoch_end", "on_validation_epoch_end"])
+@pytest.mark.parametrize("reduction", ["sum", "max"])
+def test_only_a_mean_may_be_logged_over_the_workers_outside_a_step(cluster, hook, reduction):
+    def log_count(self, *_):
+        self.log("count", 4.0, reduce_fx=reduction, sync_dist=True)
+
+    with pytest.raises(instep.UsageError, match=r"another reduce_fx than the mean(.|\n)*in training_step"):
+        run_here(cluster, lambda: fit(type("Module", (Line,), {hook: log_count})()))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "words"), [((1, 1), "src=0"), ((torch.randn(1 << 18),), "shared file"), ((os.getcwd,), "shared file")]
+)
+def test_a_broadcast_that_cannot_be_made_is_refused(cluster, arguments, words):
     class Module(Line):
         def on_train_epoch_end(self):
-            rank, stock = self.trainer.global_rank, members.Members.gather
+            self.trainer.strategy.broadcast(*arguments)
 
-            def gather(*args):
-                values = stock(*args)
-                if rank:
-                    die_once()
-                return values
+    with pytest.raises(instep.UsageError, match=words):
+        run_here(cluster, lambda: fit(Module()))
 
-            with mock.patch.object(members.Members, "gather", gather):
-                sums = self.trainer.strategy.reduce(torch.ones(20_000), reduce_op="sum")
-            log("end", sums=sums.unique().tolist())
+
+def lose_rank_zero_before_its_broadcast():
+    class Module(Line):
+        def on_validation_end(self):
+            if self.trainer.is_global_zero and self.trainer.strategy.job.flush():
+                die_once()
+            log("end", got=self.trainer.strategy.broadcast("score" if self.trainer.is_global_zero else "placeholder"))
 
     fit(Module(), max_epochs=2)
 
 
-def test_a_worker_that_is_lost_in_a_large_reduce_counts_in_no_part_of_it(cluster):
-    assert {len(it.sums) for it in run_on_two(cluster, die_between_two_pieces)} == {1}
-
-
-def reduce_without_one(is_lost):
-    class Module(Line):
-        def on_train_batch_end(self, *_):
-            if is_lost and self.global_step == 4 and self.trainer.global_rank:
-                die_once()
-            if is_lost and self.global_step == 4:
-                wait_until(lambda: flagged("joined"), "the joiner", 500)
-            for _ in range(4 if self.global_step == 4 else is_lost):
-                total(self, 1)
-
-        def on_train_start(self):
-            if self.global_step:
-                first_to("joined")
-
-        def on_train_epoch_end(self):
-            log("end", workers=total(self, 1))
-
-    fit(Module(), max_epochs=2, limit_val_batches=0)
-
-
-@pytest.mark.parametrize("is_lost", [False, True], ids=["idle", "joiner"])
-def test_a_member_that_skips_the_hooks_collectives_is_in_the_next_ones(cluster, is_lost):
-    count = 3 - is_lost
-    host = cluster.host(reduce_without_one, count, {"is_lost": is_lost}, min_workers=count, restarts=1)
+def test_a_broadcast_never_gives_another_ranks_placeholder(cluster):
+    host = cluster.host(lose_rank_zero_before_its_broadcast, 2, min_workers=2, restarts=3)
     cluster.finish(host, timeout=600)
-    assert [it.workers for it in cluster.events("end")] == [count] * 2 * count
-
-
-class Student(Line):
-    def __init__(self):
-        super().__init__()
-        self.register_buffer("teacher", torch.zeros(2, 3))
-        self.register_buffer("is_odd", torch.tensor(False))
-
-    def training_step(self, batch):
-        return super().training_step(batch) + (1 + self.is_odd) * (self.line.weight - self.teacher).square().sum()
-
-    def on_train_batch_end(self, *_):
-        self.teacher.data.lerp_(self.line.weight.detach(), 0.2)
-        self.is_odd.logical_not_()
-
-    def numbers(self):
-        return torch.cat([self.line.weight, self.teacher]).flatten().tolist()
-
-
-def teach_and_lose_one():
-    class Module(Student):
-        def on_train_batch_end(self, *_):
-            if self.global_step == 2 and self.trainer.global_rank:
-                wait_until(lambda: flagged("computed"), "the other's next attempt", 500)
-                die_once()
-            super().on_train_batch_end()
-
-        def on_after_backward(self):
-            if self.global_step == 2:
-                first_to("computed")
-
-    fit(module := Module(), max_epochs=1)
-    log("end", numbers=module.numbers())
-
-
-def test_a_joiner_and_a_second_attempt_have_what_the_hook_did_to_the_buffers(cluster):
-    fit(stock := Student(), size=8, max_epochs=1, is_stock=True)
-    ends = run_on_two(cluster, teach_and_lose_one)
-    assert [it.numbers for it in ends] == [pytest.approx(stock.numbers(), abs=1e-6)] * 2
-
-
-@pytest.mark.xfail(reason="no process has the hook's arguments", raises=failing_with("an update is lost"), strict=True)
-def test_a_restart_keeps_what_the_hook_did_to_the_buffers(cluster):
-    class Module(Student):
-        def on_train_batch_start(self, *_):
-            if self.global_step == 2 and first_to("kill") and self.trainer.strategy.job.flush():
-                raise Killed
-
-    def run(module, **options):
-        return fit(module, size=8, max_epochs=1, **options).lightning_module.numbers()
-
-    assert run_here(cluster, lambda: run(Module())) is None
-    resumed = run_here(cluster, lambda: run(Module()))
-    assert resumed == pytest.approx(run(Student(), is_stock=True), abs=1e-6), "an update is lost"
-
-
-def sum_out_of_turn(counted):
-    class Module(Line):
-        def training_step(self, batch):
-            counts["training"] += len(batch)
-            return super().training_step(batch)
-
-        def validation_step(self, batch):
-            counts["validation"] += len(batch)
-
-    counts = {"training": 0, "validation": 0}
-    trainer = fit(module := Module(), max_epochs=1)
-    if counted == "training":
-        trainer.validate(module, DataLoader(ROWS, 32))
-    log("end", samples=total(module, counts[counted]))
-
-
-@pytest.mark.xfail(reason="a number doesn't say what it counts", raises=failing_with("the sum is wrong"), strict=True)
-@pytest.mark.parametrize("counted", ["training", "validation"])
-def test_a_sum_is_right_whichever_loop_has_ended_last(cluster, counted):
-    first, _ = run_on_two(cluster, sum_out_of_turn, counted=counted)
-    assert first.samples == len(ROWS), "the sum is wrong"
+    assert {it.got for it in cluster.events("end")} == {"score"}
 
 
 def broadcast_between_machines():
@@ -210,100 +170,16 @@ def broadcast_between_machines():
     trainer = lightning.Trainer(strategy=InstepStrategy(8), max_steps=1, logger=False, enable_checkpointing=False)
     with mock.patch.object(meeting, "Folder", lambda url, stock=meeting.Folder: stock(os.path.basename(url))):
         trainer.fit(Line(), DataLoader(ROWS, 4))
-    log("end", got=trainer.strategy.broadcast(trainer.global_rank))
+    with pytest.raises(instep.UsageError, match=r"share no folder(.|\n)*default_root_dir"):
+        trainer.strategy.broadcast(trainer.global_rank)
+    log("end")
 
 
-@pytest.mark.xfail(reason="the job is closed by then", raises=failing_with("each has its own value"), strict=True)
-def test_a_broadcast_after_fit_needs_no_shared_folder(cluster):
-    first, second = run_on_two(cluster, broadcast_between_machines)
-    assert first.got == second.got, "each has its own value"
+def test_a_broadcast_after_fit_is_refused_without_a_shared_folder(cluster):
+    assert len(run_on_two(cluster, broadcast_between_machines)) == 2
 
 
-def reduce_before_the_optimizer():
-    class Module(Line):
-        def on_before_optimizer_step(self, _):
-            log("end", workers=total(self, 1))
-
-    fit(Module(), max_steps=1)
-
-
-@pytest.mark.xfail(reason="the hook runs inside apply", raises=failing_with("nothing is reduced"), strict=True)
-def test_reduce_covers_all_workers_before_the_optimizers_step(cluster):
-    first, _ = run_on_two(cluster, reduce_before_the_optimizer)
-    assert first.workers == 2, "nothing is reduced"
-
-
-def come_late_to_a_reduce():
-    class Module(Line):
-        def on_after_backward(self):
-            deadline = time.monotonic() + 120
-            while self.trainer.global_rank and not flagged("reduced") and time.monotonic() < deadline:
-                time.sleep(0.05)
-            log("end", workers=total(self, 1))
-            first_to("reduced")
-
-    # This shortens the wait for it to 5 s.
-    with mock.patch.object(_run, "_ARRIVALS", 0):
-        fit(Module(), max_steps=1)
-
-
-@pytest.mark.xfail(reason="it looks like a hung one", raises=failing_with("a worker is missing"), strict=True)
-def test_reduce_after_a_backward_pass_waits_for_a_slow_worker(cluster):
-    assert min(it.workers for it in run_on_two(cluster, come_late_to_a_reduce)) == 2, "a worker is missing"
-
-
-def reduce_three_ranks_batches():
-    class Module(Line):
-        def on_after_backward(self):
-            log("end", batches=total(self, 1))
-
-    trainer = lightning.Trainer(strategy=InstepStrategy(12), max_steps=1, logger=False, enable_checkpointing=False)
-    trainer.fit(Module(), DataLoader(ROWS, 4))
-
-
-@pytest.mark.xfail(reason="a worker computes them in turn", raises=failing_with("a batch is missing"), strict=True)
-def test_reduce_after_a_backward_pass_covers_workers_with_more_batches(cluster):
-    assert min(it.batches for it in run_on_two(cluster, reduce_three_ranks_batches)) == 3, "a batch is missing"
-
-
-def divide_by_world_size(is_read_first=False):
-    def mean(module):
-        trainer = module.trainer
-        if is_read_first:
-            return total(module, (trainer.global_rank + 1) / trainer.world_size)
-        return total(module, trainer.global_rank + 1) / trainer.world_size
-
-    class Module(Line):
-        def training_step(self, batch):
-            sizes.add(self.trainer.world_size)
-            return super().training_step(batch)
-
-        def validation_step(self, batch):
-            sizes.add(self.trainer.world_size)
-
-        def on_train_batch_end(self, *_):
-            sizes.add(self.trainer.world_size)
-            means.add(mean(self))
-
-        def on_train_epoch_end(self):
-            means.add(mean(self))
-
-        on_train_end = on_train_epoch_end
-
-    means, sizes = set(), set()
-    trainer = fit(module := Module(), max_epochs=1)
-    means.add(mean(module))
-    trainer.validate(module, DataLoader(ROWS, 32), verbose=False)
-    sizes.add(trainer.world_size)
-    log("end", means=sorted(means), sizes=sorted(sizes), tested=total(module, 5) / trainer.world_size)
-
-
-def test_world_size_counts_the_values_of_the_hooks_last_sum(cluster):
-    ends = run_on_two(cluster, divide_by_world_size)
-    assert [(it.means, it.sizes, it.tested) for it in ends] == [([1.5], [1], 5)] * 2
-
-
-@pytest.mark.xfail(reason="the sum's members are not yet known", raises=failing_with("it is no mean"), strict=True)
-def test_world_size_may_be_read_before_the_sum(cluster):
-    first, _ = run_on_two(cluster, divide_by_world_size, is_read_first=True)
-    assert first.means == [1.5], "it is no mean"
+@pytest.mark.parametrize("options", [{"on_apply": 1}, {"validate_first": "yes"}, {"gather_dim": 0}])
+def test_a_bad_argument_is_refused_by_name(options):
+    with pytest.raises(instep.UsageError, match=f"{min(options)} must be"):
+        InstepStrategy(**options)

@@ -67,7 +67,7 @@ class Line(lightning.LightningModule):
 def fit(module, *callbacks, size=4, collate=None, is_stock=False, **options):
     """An epoch has four steps of eight samples."""
     options = {"max_epochs": 3, "logger": False, "enable_checkpointing": bool(callbacks)} | options
-    options |= {"strategy": "auto" if is_stock else InstepStrategy(), "accumulate_grad_batches": 8 // size}
+    options = {"strategy": "auto" if is_stock else InstepStrategy(), "accumulate_grad_batches": 8 // size} | options
     quiet = {"enable_progress_bar": False, "enable_model_summary": False, "num_sanity_val_steps": 0}
     trainer = lightning.Trainer(default_root_dir=out(), callbacks=list(callbacks), **quiet | options)
     trainer.fit(module, DataLoader(ROWS, size, collate_fn=collate), DataLoader(ROWS, 32))
@@ -146,9 +146,10 @@ def validate_unevenly():
             strategy, rank = self.trainer.strategy, self.trainer.global_rank
             if not rank:
                 self.trainer.save_checkpoint(Path(self.trainer.log_dir, "own.ckpt"))
-            self.log("ranks", rank + 1.0, sync_dist=True, reduce_fx="sum")
-            mean = strategy.reduce(torch.tensor(float(rank))).item()
-            log("epoch", mean=mean, got=strategy.broadcast(None if rank else {"from": 0}))
+            self.log("ranks", 2.0 * rank + 2, sync_dist=True)
+            all_are_zero = strategy.reduce_boolean_decision(rank == 0)
+            decisions = [all_are_zero, strategy.reduce_boolean_decision(rank == 1, all=False)]
+            log("epoch", decisions=decisions, got=strategy.broadcast(None if rank else {"from": 0}))
 
     trainer = fit(Module(), best := ModelCheckpoint(out() / "best", "{val:.0f}-{ranks:.0f}", "val", save_last="link"))
     log("end", best=Path(best.best_model_path).name, val=trainer.callback_metrics["val"].item())
@@ -157,7 +158,7 @@ def validate_unevenly():
 def test_workers_with_their_own_metrics_and_paces_decide_as_the_writer_does(cluster):
     assert [(it.best, it.val) for it in run_on_two(cluster, validate_unevenly)] == [("val=1-ranks=3.ckpt", 3)] * 2
     assert steps_in(out() / "best") == {"val=1-ranks=3.ckpt": 8, "last.ckpt": 8}
-    assert [(it.mean, it.got) for it in cluster.events("epoch")] == [(0.5, {"from": 0})] * 6
+    assert [(it.decisions, it.got) for it in cluster.events("epoch")] == [([False, True], {"from": 0})] * 6
 
 
 def compute_in_training_step():
@@ -480,18 +481,18 @@ def test_a_longer_job_knows_the_best_checkpoint_of_its_old_end(cluster):
 
 
 @pytest.mark.parametrize("method", ["reduce", "broadcast", "reduce_boolean_decision"])
-def test_a_collective_in_training_step_is_refused_once_the_ranks_values_differ(cluster, method):
+def test_a_collective_in_training_step_is_refused_at_its_first_call(cluster, method):
     class Module(Line):
         def training_step(self, batch):
             steps.append(self.global_step)
-            getattr(self.trainer.strategy, method)(torch.tensor(float(len(steps) == 6)))
+            getattr(self.trainer.strategy, method)(torch.ones(()))
             return super().training_step(batch)
 
     steps, strategy = [], InstepStrategy(global_batch=8)
     trainer = lightning.Trainer(strategy=strategy, max_epochs=1, logger=False, enable_checkpointing=False)
-    with pytest.raises(instep.UsageError, match=f"strategy.{method} of values that differ"):
+    with pytest.raises(instep.UsageError, match=f"strategy.{method} .*is not supported"):
         run_here(cluster, lambda: trainer.fit(Module(), DataLoader(ROWS, 4)))
-    assert steps == [0, 0, 1, 1, 2, 2]
+    assert steps == [0]
 
 
 @pytest.mark.parametrize(("interval", "epochs", "patience"), [(3, 1, 99), (3, None, 99), (1, 1, 99), (3, None, 4)])
@@ -541,22 +542,19 @@ def test_a_broadcast_after_fit_gives_the_writers_value(cluster):
 
 def die_before_a_batchs_last_hook():
     class Module(Line):
+        def on_after_backward(self):
+            self.log("batches", 1.0, on_step=False, on_epoch=True, reduce_fx="sum", sync_dist=True)
+
         def on_train_batch_end(self, _, __, index):
             if index == 3 and self.trainer.strategy.job.flush():
                 die_once()
-            self.log("batches", 1.0, on_step=False, on_epoch=True, reduce_fx="sum", sync_dist=True)
 
     trainer = fit(Module(), max_epochs=1)
     log("end", batches=float(trainer.callback_metrics["batches"]))
 
 
-@pytest.mark.xfail(
-    reason="the hook follows the step, and only the lost worker had its arguments",
-    raises=pytest.RaisesExc(AssertionError, match="a batch is missing"),
-    strict=True,
-)
-def test_on_train_batch_end_counts_the_batch_of_a_worker_that_is_lost_just_then(cluster):
-    assert run_on_two(cluster, die_before_a_batchs_last_hook)[0].batches == 8, "a batch is missing"
+def test_a_sum_has_the_batch_of_a_worker_that_is_lost_just_after_the_step(cluster):
+    assert [it.batches for it in run_on_two(cluster, die_before_a_batchs_last_hook)] == [8, 8]
 
 
 def wait_after_fit(dies):
@@ -579,24 +577,6 @@ def wait_after_fit(dies):
 def test_a_barrier_after_fit_waits_for_a_busy_writer_and_not_for_a_lost_one(cluster, dies):
     assert [it.is_exported for it in run_on_two(cluster, wait_after_fit, dies=dies)] == [True] * (2 - dies)
     assert os.listdir(out()) == ["exported"]
-
-
-def reduce_after_backward():
-    class Module(Line):
-        def on_after_backward(self):
-            strategy, rank = self.trainer.strategy, self.trainer.global_rank
-            time.sleep(7 * (rank and first_to("sleep")))
-            log("reduced", got=[strategy.reduce(torch.tensor(rank + 1.0)).item(), strategy.broadcast(rank)])
-
-        def on_train_batch_end(self, *_):
-            self.on_after_backward()
-
-    fit(Module(), size=2, max_epochs=1)
-
-
-def test_collectives_after_a_backward_pass_cover_all_workers(cluster):
-    run_on_two(cluster, reduce_after_backward)
-    assert [it.got for it in cluster.events("reduced")] == [[1.5, 0]] * 32
 
 
 def test_hooks_draw_the_same_numbers_after_a_restart(cluster):
