@@ -7,11 +7,13 @@ from unittest import mock
 import lightning
 import pytest
 from lightning.pytorch.loggers import CSVLogger
+from lightning.pytorch.utilities import rank_zero_only
 from torch.utils.data import DataLoader, DistributedSampler
 
+import instep
 from in_process import run_here
 from instep.lightning import InstepStrategy
-from test_trainers_together import ROWS, Line, in_the_clusters_folder, out  # noqa: F401
+from test_trainers_together import ROWS, Line, fit, in_the_clusters_folder, out  # noqa: F401
 
 
 def trainer_of(local_rank):
@@ -37,9 +39,6 @@ def test_a_loader_that_is_sharded_by_rank_has_all_of_the_data(cluster):
     assert (trainer.global_step, trainer.num_val_batches) == (4, [32])
 
 
-@pytest.mark.xfail(
-    reason="there the rank also says who writes", raises=pytest.RaisesExc(ValueError, match="Invalid rank"), strict=True
-)
 def test_setup_may_make_a_distributed_sampler(cluster):
     class Module(Line):
         def setup(self, stage):
@@ -59,7 +58,7 @@ def test_a_new_job_keeps_another_workers_baseline_and_no_earlier_experiment(clus
     assert run_here(cluster, lambda: run(trainer_of(0), trainer_of(1))) == ["0", "3"]
 
 
-def test_a_new_process_is_no_writer_in_its_sanity_check(cluster):
+def test_only_a_new_job_has_a_sanity_check(cluster):
     class Module(Line):
         def on_validation_end(self):
             if self.trainer.is_global_zero or self.global_rank == 0:
@@ -68,7 +67,7 @@ def test_a_new_process_is_no_writer_in_its_sanity_check(cluster):
     saved = []
     for _ in range(2):
         run_here(cluster, lambda: trainer_of(0).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
-    assert saved == [4, 4]
+    assert saved == [0, 4, 4]
 
 
 def score_on_rank_zero(cluster, local_rank, hook):
@@ -85,18 +84,64 @@ def test_the_sanity_check_has_a_rank_zero(cluster, hook):
     score_on_rank_zero(cluster, 0, hook)
 
 
-@pytest.mark.xfail(
-    reason="the rank also says who writes", raises=pytest.RaisesExc(AssertionError, match="nobody has"), strict=True
-)
 @pytest.mark.parametrize(("local_rank", "hook"), [(0, "on_validation_end"), (1, "on_validation_epoch_end")])
 def test_every_sanity_check_has_a_rank_zero_in_every_hook(cluster, local_rank, hook):
     score_on_rank_zero(cluster, local_rank, hook)
 
 
-def test_the_sanity_check_saves_no_checkpoint(cluster):
+def test_the_sanity_check_saves_a_checkpoint_as_stock_lightning_does(cluster):
     class Module(Line):
         def on_validation_epoch_end(self):
             self.trainer.save_checkpoint(out() / f"{self.global_step}.ckpt")
 
     run_here(cluster, lambda: trainer_of(0).fit(Module(), DataLoader(ROWS, 8), DataLoader(ROWS, 32)))
-    assert [path.name for path in out().glob("*.ckpt")] == ["4.ckpt"]
+    assert sorted(path.name for path in out().glob("*.ckpt")) == ["0.ckpt", "4.ckpt"]
+
+
+def test_a_script_may_make_a_distributed_sampler_before_fit_and_in_the_setup_of_a_test(cluster):
+    class Module(Line):
+        def setup(self, stage):
+            self.sampler = sampler_of(self)
+
+        def test_dataloader(self):
+            return DataLoader(ROWS, 8, sampler=self.sampler)
+
+        def test_step(self, batch):
+            self.log("rows", float(len(batch)), reduce_fx="sum")
+
+    trainer = trainer_of(1)
+    sampler = DistributedSampler(ROWS, trainer.world_size, trainer.global_rank)
+    run_here(cluster, lambda: trainer.fit(Module(), DataLoader(ROWS, 8, sampler=sampler)))
+    # As on a worker that has not ended as the writer.
+    trainer.strategy.global_rank = 1
+    assert trainer.test(Module(), verbose=False) == [{"rows": 32}]
+
+
+class Baseline(Line):
+    def __init__(self, saved):
+        super().__init__()
+        self.save = saved.append
+
+    def on_validation_end(self):
+        rank_zero_only(self.save)(self.global_step)
+
+
+@pytest.mark.parametrize("local_rank", [0, 1])
+def test_a_validation_before_fit_may_not_ask_for_its_rank(local_rank):
+    trainer = trainer_of(local_rank)
+    trainer.validate(module := Baseline([]), DataLoader(ROWS, 32), verbose=False)
+    with pytest.raises(instep.UsageError, match="validate_first=True"):
+        trainer.fit(module, DataLoader(ROWS, 8))
+
+
+def test_validate_first_validates_the_first_weights_once(cluster):
+    def run(epochs):
+        options = {"strategy": InstepStrategy(validate_first=True), "logger": CSVLogger(out(), "", "logs")}
+        fit(Baseline(saved), max_epochs=epochs, **options)
+
+    saved = []
+    for epochs in 1, 2:
+        run_here(cluster, run, {"epochs": epochs})
+    first, *_ = csv.DictReader((out() / "logs/metrics.csv").read_text().splitlines())
+    assert saved == [0, 4, 4, 8]
+    assert (first["step"], float(first["val"])) == ("0", pytest.approx(Line().training_step(ROWS).item()))
