@@ -8,7 +8,7 @@ Right: it trains as under DDP, or gets a `UsageError` as it does when the values
 Cause: `BatchCollectives` in lightning/_collectives.py gives each worker its own value back if all are equal. That is
 right for a mean, a minimum and a maximum, and `InstepStrategy.reduce` does not tell it the operation.
 
-Control: the operation is "mean".
+Control: it makes no such call.
 """
 
 from lib_1401 import await_stock, is_refused, start_stock
@@ -17,7 +17,7 @@ from harness import CONTROL, expect, main
 
 
 def run(lab):
-    op = "mean" if CONTROL else "sum"
+    op = "" if CONTROL else "sum"
     stock = start_stock(lab, "p3102_sum.py", OP=op, MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
     machine = lab.alone("machine", "--min-workers", 2, workers=2, program="p3102_sum.py", OP=op)
     await_stock(stock)

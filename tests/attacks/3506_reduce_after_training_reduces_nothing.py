@@ -8,7 +8,7 @@ Right: it is 48 as under DDP, or the call gets a `UsageError` (D105, B9).
 Cause: `InstepStrategy.reduce` in lightning/_strategy.py returns its argument once the job is closed, and never asks the
 `Meeting`.
 
-Control: `on_train_epoch_end` makes the call.
+Control: `training_step` logs the counts, as a sum over the epoch.
 """
 
 from lib_1401 import is_refused
@@ -17,7 +17,7 @@ from harness import CONTROL, expect, main
 
 
 def run(lab):
-    options = {"program": "p3504_lightning.py", "HABITS": "epoch" if CONTROL else "end"}
+    options = {"program": "p3504_lightning.py", "HABITS": "logs" if CONTROL else "end"}
     if is_refused(lab.alone("machine", "--min-workers", 2, workers=2, **options)):
         return
     totals = [each["total"] for each in lab.notes("totals")]

@@ -1,4 +1,4 @@
-"""Three workers train under Lightning, and `on_train_batch_end` averages the loss with `strategy.reduce`. None has more
+"""Three workers train under Lightning, and `on_train_batch_end` logs a mean over all of them. None has more
 than one batch in a step. One worker hangs in `training_step`, as on a stuck device.
 
 Today: the job stands still, since that worker is excused for 600 s.
@@ -15,7 +15,7 @@ from harness import CONTROL, expect, main, need, until
 
 
 def run(lab):
-    options = {"program": "p3507_teacher.py", "FAULT": "hangs", "WORKERS": 3, "REDUCES": int(not CONTROL)}
+    options = {"program": "p3507_teacher.py", "FAULT": "hangs", "WORKERS": 3, "ON_EPOCH": int(not CONTROL)}
     lab.alone("machine", "--min-workers", 2, workers=3, **options)
     need((lab.folder / "hung").exists, "the worker to hang", 200)
     has_gone_on = until(lambda: any(each["step"] > 4 for each in lab.notes("steps")), 30)

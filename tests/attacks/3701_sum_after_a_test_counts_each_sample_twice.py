@@ -8,7 +8,7 @@ Right: it is 48 as under DDP, or the call gets a `UsageError` (D105, D126, B9).
 Cause: each worker tests on all of the data. Since the fix of 3506, `InstepStrategy.reduce` in lightning/_strategy.py
 adds up all workers' values as soon as `trainer.evaluating` is false again.
 
-Control: `on_test_epoch_end` makes the call.
+Control: `test_step` logs the counts, as a sum.
 """
 
 from lib_1401 import is_refused
@@ -17,7 +17,7 @@ from harness import CONTROL, expect, main
 
 
 def run(lab):
-    options = {"program": "p3701_test_counts.py", "IN_HOOK": int(CONTROL)}
+    options = {"program": "p3701_test_counts.py", "LOGS": int(CONTROL)}
     if is_refused(lab.alone("machine", "--min-workers", 2, workers=2, **options)):
         return
     totals = [each["total"] for each in lab.notes("totals")]

@@ -8,18 +8,18 @@ Right: each gets the sum of 12 and the same broadcast, or a `UsageError` (D105, 
 Cause: the idle member skips the hook, and goes on to `Meeting.__init__` in _trainers/meeting.py. Its exchanges and the
 hook's leave each other out after 5 s each, so the members never agree on one meeting.
 
-Control: a step has three batches, so the sum is 18.
+Control: the numbers are logged instead, so nothing is refused.
 """
 
 from lib_1401 import is_refused
 
 from harness import CONTROL, expect, main
 
-BATCH = 6 if CONTROL else 4
+BATCH = 4
 
 
 def run(lab):
-    options = {"program": "p3703_idle_member.py", "BATCH": BATCH, "METRICS": 3}
+    options = {"program": "p3703_idle_member.py", "BATCH": BATCH, "METRICS": 3, "LOGS": int(CONTROL)}
     if is_refused(lab.alone("machine", "--min-workers", 3, workers=3, **options)):
         return
     totals = [each["total"] for each in lab.notes("ends")]

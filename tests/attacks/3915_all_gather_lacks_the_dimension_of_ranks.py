@@ -7,7 +7,7 @@ Right: the result is DDP's (D105, D117), or the call is refused.
 
 Cause: `InstepStrategy.all_gather` is that of a single device, which adds no first dimension. DDP's does.
 
-Control: the script reshapes the result first.
+Control: the strategy has `gather_dim=True`.
 """
 
 from lib_1401 import await_stock, is_refused, start_stock
@@ -18,7 +18,7 @@ PROGRAM = "p3915_gathers_in_validation.py"
 
 
 def run(lab):
-    settings = {"RESHAPES": 1} if CONTROL else {}
+    settings = {"GATHER_DIM": 1} if CONTROL else {}
     await_stock(stock := start_stock(lab, PROGRAM, GLOO_SOCKET_IFNAME="lo", **settings))
     job = lab.alone("job", "--min-workers", 2, workers=2, program=PROGRAM, **settings)
     if not is_refused(job):

@@ -8,7 +8,7 @@ Right: it is the loss (D105, D126), or the program is refused.
 
 Cause: `InstepStrategy.reduce` in lightning/_strategy.py adds up all workers' values, while `world_size` stays 1.
 
-Control: it asks for a mean.
+Control: it logs a mean with `sync_dist`.
 """
 
 import math

@@ -1,29 +1,33 @@
 """A Lightning script adds a count up with `strategy.reduce`, and later calls `torch.distributed` only
 `if trainer.world_size > 1`: in the same hook, or anywhere after `fit`. There are two workers and no fault.
 
-Today: the job fails with "Default process group has not been initialized". 0.2.0 runs both to the end.
+Once: `world_size` counted the workers after a sum, and the job failed with "Default process group has not been
+initialized".
 
-Right: it finishes (D105, D126).
+Right: the sum is refused, with what to write instead. `world_size` is always 1.
 
-Cause: since the fix of 4150, `world_size` in lightning/_strategy.py counts the workers after a sum. After `fit` no hook
-or step ends that.
-
-Control: it asks for a mean.
+Control: it has a barrier in place of the sum, and finishes.
 """
 
+from lib_1401 import expect_refusal
 from lib_4221 import LIGHTNING, finish
 
 from harness import CONTROL, main
 
-OPERATION = "mean" if CONTROL else "sum"
+
+def run(lab, habit):
+    if CONTROL:
+        return finish(lab, "job", LIGHTNING, workers=2, HABIT=habit, REDUCES=0)
+    job = lab.alone("job", "--min-workers", 2, workers=2, program=LIGHTNING, HABIT=habit)
+    expect_refusal(job, "strategy.reduce is not supported", "self.log")
 
 
 def in_a_hook(lab):
-    finish(lab, "job", LIGHTNING, workers=2, HABIT="guard in a hook", OPERATION=OPERATION)
+    run(lab, "guard in a hook")
 
 
 def after_fit(lab):
-    finish(lab, "job", LIGHTNING, workers=2, HABIT="guard after fit", OPERATION=OPERATION)
+    run(lab, "guard after fit")
 
 
 main(in_a_hook, after_fit)

@@ -4,7 +4,8 @@ that list, or a time that only rank 0 reaches. Of two workers, the writer is kil
 Today: on the survivor the probe never learns again, the report stays empty, and the time never comes, all in silence.
 All three go on under 0.2.0.
 
-Right: the callback goes on working on the new writer (D105, D126, D191).
+Right: the callback goes on working on the new writer (D105, D126, D191). The one with a list asks for its rank and
+keeps unexported state, so it is refused, unless the program says that the list may begin again.
 
 Cause: since the fix of 3913, `repeated` in transformers/_beginning.py puts some attributes back after the
 second `on_train_begin`, while the others refer to the objects that it throws away. Any two floats count as alike.
@@ -12,13 +13,14 @@ second `on_train_begin`, while the others refer to the objects that it throws aw
 Control: the other worker is killed.
 """
 
+from lib_1401 import expect_refusal
 from lib_4221 import TRAINER, finish
 
 from harness import CONTROL, expect, main
 
 
-def lose_a_worker(lab, habit):
-    finish(lab, "job", TRAINER, workers=2, restarts=1, HABIT=habit, VICTIM="other" if CONTROL else "writer")
+def lose_a_worker(lab, habit, **settings):
+    finish(lab, "job", TRAINER, workers=2, restarts=1, HABIT=habit, VICTIM="other" if CONTROL else "writer", **settings)
 
 
 def expect_the_last_step(lab):
@@ -33,7 +35,8 @@ def probe_and_its_optimizer(lab):
 
 
 def list_and_its_report(lab):
-    lose_a_worker(lab, "report")
+    expect_refusal(lab.alone("refused", program=TRAINER, HABIT="report"), "Reporter.lines", "ExportableState")
+    lose_a_worker(lab, "report", LOCAL="lines report")
     expect_the_last_step(lab)
 
 

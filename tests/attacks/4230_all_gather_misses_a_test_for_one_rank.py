@@ -8,7 +8,7 @@ Right: it gives 1, or an error that names the upgrade (D105, D126, D127).
 Cause: since the fix of 3915, lightning/_gathering.py adds a dimension although `world_size` is 1, unless it finds the
 comparison's words in the source.
 
-Control: it always flattens.
+Control: the strategy has `gather_dim=False`.
 """
 
 from lib_1401 import is_refused
@@ -17,7 +17,7 @@ from harness import CONTROL, expect, main
 
 
 def run(lab):
-    if not is_refused(lab.alone("job", program="p4230_gathers.py", **{"RESHAPES": 1} if CONTROL else {})):
+    if not is_refused(lab.alone("job", program="p4230_gathers.py", **{"NO_GATHER_DIM": 1} if CONTROL else {})):
         values = {each["value"] for each in lab.notes("confidences")}
         expect(values == {1}, f"the gathered confidence is {values}")
 

@@ -1,24 +1,29 @@
 """In Lightning's sanity check, rank 0 measures the untrained model's loss and broadcasts it, and the other ranks pass
-a placeholder. The training's loss is divided by the result. There is one worker and no fault.
+a placeholder. The training's loss is divided by the result. There is no fault.
 
-Today: the job trains with the placeholder, and nothing warns. 0.2.0 trains with the measured value.
+Once: the job trained with the placeholder, in silence.
 
-Right: the weights are those of a job in which every rank measures (D105, D126).
-
-Cause: `run_sanity_check` in lightning/_sanity.py gives rank 0 only to a check that raises without it.
+Right: with the result in a buffer, the weights are those of a job in which every rank measures (D105). In a plain
+attribute it is refused, since a later process has no sanity check.
 
 Control: every rank measures.
 """
 
+from lib_1401 import expect_refusal
 from lib_4241 import weights
 
 from harness import CONTROL, expect, main
 
 
-def run(lab):
-    calm = weights(lab, "calm", HABIT="calibrate", ALL_MEASURE=1)
-    found = weights(lab, "job", HABIT="calibrate", ALL_MEASURE=int(CONTROL))
+def in_a_buffer(lab):
+    calm = weights(lab, "calm", HABIT="calibrate", ALL_MEASURE=1, BUFFER=1)
+    found = weights(lab, "job", workers=2, HABIT="calibrate", ALL_MEASURE=int(CONTROL), BUFFER=1)
     expect(found == calm, "the job has trained another model")
 
 
-main(run)
+def in_an_attribute(lab):
+    job = lab.alone("job", program="p4241_sanity_check.py", HABIT="calibrate", ALL_MEASURE=int(CONTROL))
+    expect_refusal(job, "model.scale", "make it a buffer")
+
+
+main(in_a_buffer, in_an_attribute)

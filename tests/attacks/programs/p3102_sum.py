@@ -14,7 +14,9 @@ class Model(Regression):
         return DataLoader(TensorDataset(INPUTS[:32], TARGETS[:32]), 4, shuffle=True)
 
     def training_step(self, batch, index):
-        count = self.trainer.strategy.reduce(torch.tensor(float(len(batch[0]))), reduce_op=setting("OP"))
+        count = torch.tensor(float(len(batch[0])))
+        if setting("OP"):
+            count = self.trainer.strategy.reduce(count, reduce_op=setting("OP"))
         note("counts", count=count.item())
         return self.loss(*batch) * min(1, (self.global_step + 1) * count / 64)
 

@@ -31,6 +31,8 @@ class Model(Regression):
         if "agrees" in HABITS:
             assert self.trainer.strategy.reduce_boolean_decision(bool(loss.isfinite()))
         self.samples += len(batch[0])
+        if "logs" in HABITS:
+            self.log("samples", float(len(batch[0])), on_step=False, on_epoch=True, reduce_fx="sum")
         return loss
 
     def on_after_backward(self):
@@ -39,14 +41,10 @@ class Model(Regression):
         if size := int(setting("SIZE", 0)):
             self.trainer.strategy.reduce(torch.randn(size, size))
 
-    def on_train_epoch_end(self):
-        self.note_total("epoch")
-
     def on_train_end(self):
-        self.note_total("end")
-
-    def note_total(self, habit):
-        if habit in HABITS:
+        if "logs" in HABITS:
+            note("totals", total=self.trainer.callback_metrics["samples"].item())
+        if "end" in HABITS:
             note("totals", total=self.trainer.strategy.reduce(torch.tensor(self.samples), reduce_op="sum").item())
 
 

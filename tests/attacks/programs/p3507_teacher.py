@@ -1,7 +1,7 @@
-"""Trains eight steps under Lightning. `on_train_batch_end` moves a teacher towards the weights, and logs the loss.
+"""Trains eight steps under Lightning. `on_train_batch_end` logs the loss, as an epoch's mean with ON_EPOCH=1.
 
 With FAULT=dies, the worker that is not the writer is killed there after step 3. With FAULT=hangs, it hangs in
-step 4. With REDUCES=1, the hook also averages the loss by the strategy. With TEACHES=0, the teacher stays.
+step 4. TEACHES says what moves a teacher towards the weights: that `hook`, or `on_apply`.
 """
 
 import contextlib
@@ -35,11 +35,12 @@ class Model(Regression):
     def on_train_batch_end(self, outputs, batch, index):
         if self.has_fault("dies"):
             die_once()
-        if setting("TEACHES") != "0":
-            self.teacher.lerp_(self.head.weight.detach(), 0.2)
+        if setting("TEACHES") == "hook":
+            self.teach()
         self.log("loss", outputs["loss"], on_epoch=setting("ON_EPOCH") == "1")
-        if setting("REDUCES") == "1":
-            self.trainer.strategy.reduce(outputs["loss"])
+
+    def teach(self, *_):
+        self.teacher.lerp_(self.head.weight.detach(), 0.2)
 
 
 class Average(lightning.Callback):
@@ -61,7 +62,8 @@ class Average(lightning.Callback):
 
 model = Model()
 options = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "callbacks": [Average()]}
-trainer = lightning.Trainer(accelerator="cpu", strategy=InstepStrategy(8), max_epochs=2, limit_val_batches=0, **options)
+strategy = InstepStrategy(8, on_apply=model.teach if setting("TEACHES") == "on_apply" else None)
+trainer = lightning.Trainer(accelerator="cpu", strategy=strategy, max_epochs=2, limit_val_batches=0, **options)
 note("ready")
 while len(list(LAB.glob("ready.*"))) < int(setting("WORKERS", 1)):
     time.sleep(0.05)

@@ -1,6 +1,6 @@
 """Trains and then tests under Lightning. The script adds up the workers' counts of test samples, as DDP needs it to.
 
-With IN_HOOK=1, `on_test_epoch_end` does that, and otherwise the line after `trainer.test`.
+With LOGS=1, `self.log` does that, and otherwise `strategy.reduce`, in the line after `trainer.test`.
 """
 
 import lightning
@@ -20,13 +20,7 @@ class Model(Regression):
 
     def test_step(self, batch, index):
         self.tested += len(batch[0])
-
-    def on_test_epoch_end(self):
-        if setting("IN_HOOK") == "1":
-            self.note_total()
-
-    def note_total(self):
-        note("totals", total=self.trainer.strategy.reduce(torch.tensor(self.tested), reduce_op="sum").item())
+        self.log("tested", float(len(batch[0])), reduce_fx="sum", sync_dist=True)
 
 
 options = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "limit_val_batches": 0}
@@ -38,5 +32,7 @@ trainer, model, data = (
 )
 trainer.fit(model, DataLoader(data, 4, shuffle=True))
 trainer.test(model, DataLoader(data, 4))
-if setting("IN_HOOK") != "1":
-    model.note_total()
+if setting("LOGS") == "1":
+    note("totals", total=trainer.callback_metrics["tested"].item())
+else:
+    note("totals", total=trainer.strategy.reduce(torch.tensor(model.tested), reduce_op="sum").item())

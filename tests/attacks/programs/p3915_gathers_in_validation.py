@@ -27,15 +27,14 @@ class AlwaysZero(lightning.LightningModule):
 
     def on_validation_epoch_end(self):
         right, seen = self.all_gather(self.right), self.all_gather(self.seen)
-        if setting("RESHAPES"):
-            right, seen = right.view(-1, 2), seen.view(-1, 2)
         note("accuracies", value=(right.sum(0) / seen.sum(0)).mean().item())
 
     def configure_optimizers(self):
         return torch.optim.SGD(self.parameters(), 0.01)
 
 
-options = {"strategy": "ddp", "devices": 2} if setting("STOCK") else {"strategy": InstepStrategy(global_batch=8)}
+strategy = InstepStrategy(global_batch=8, gather_dim=True if setting("GATHER_DIM") else None)
+options = {"strategy": "ddp", "devices": 2} if setting("STOCK") else {"strategy": strategy}
 trainer = lightning.Trainer(
     accelerator="cpu", max_epochs=1, num_sanity_val_steps=0, logger=False, enable_checkpointing=False, **options
 )

@@ -34,11 +34,16 @@ class Overfitting(lightning.LightningModule):
         if HABIT in ("sum by world_size", "mean"):
             own, strategy = torch.stack(self.losses).mean(), self.trainer.strategy
             if HABIT == "mean":
-                loss = strategy.reduce(own.clone(), reduce_op="mean")
+                self.log("mean", own, sync_dist=True)
+                self.last_loss = own
             else:
                 loss = strategy.reduce(own.clone(), reduce_op="sum") / self.trainer.world_size
-            note("epochs", own=own.item(), mean=loss.item())
+                note("epochs", own=own.item(), mean=loss.item())
         self.losses.clear()
+
+    def on_train_end(self):
+        if HABIT == "mean":
+            note("epochs", own=self.last_loss.item(), mean=self.trainer.callback_metrics["mean"].item())
 
     def validation_step(self, _):
         self.log("error", VALIDATION_ERRORS[self.global_step])

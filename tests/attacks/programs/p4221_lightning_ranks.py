@@ -41,15 +41,24 @@ class Model(lightning.LightningModule):
             note(
                 "means", values=[reduce(torch.ones(()) / self.trainer.world_size, reduce_op="sum").item() for _ in "ab"]
             )
+        if HABIT == "log a mean":
+            self.log("mean", 1 / self.trainer.world_size, sync_dist=True)
         if HABIT == "guard in a hook":
             sum_and_wait(self.trainer)
+
+    def on_train_end(self):
+        if HABIT == "log a mean":
+            note("means", values=[self.trainer.callback_metrics["mean"].item()])
 
     def configure_optimizers(self):
         return torch.optim.SGD(self.parameters(), 0.05)
 
 
 def sum_and_wait(trainer):
-    trainer.strategy.reduce(torch.ones(()), reduce_op=setting("OPERATION", "sum"))
+    if setting("REDUCES") == "0":
+        trainer.strategy.barrier()
+    else:
+        trainer.strategy.reduce(torch.ones(()), reduce_op="sum")
     if trainer.world_size > 1:
         torch.distributed.barrier()
 

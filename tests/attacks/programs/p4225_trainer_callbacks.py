@@ -125,5 +125,5 @@ kinds = {"preview": [Preview], "probe": [Probe], "report": [Reporter], "timer": 
 kinds["unfreeze"] = [Unfreeze]
 callbacks = [kind() for kind in kinds[setting("HABIT")] + [Kill] * bool(setting("VICTIM"))]
 kind = Wrapping if setting("OWN_STEP") else instep.transformers.Trainer
-kind(model, args, train_dataset=rows, callbacks=callbacks).train()
+kind(model, args, train_dataset=rows, callbacks=callbacks, local=setting("LOCAL", "").split()).train()
 note("results", weights=torch.nn.utils.parameters_to_vector(model.parameters()).tolist())

@@ -18,7 +18,7 @@ class Confident(lightning.LightningModule):
 
     def validation_step(self, labels):
         scores, ranks = self.all_gather(self.scores.expand(len(labels), 2)), self.trainer.world_size
-        if ranks > 1 or setting("RESHAPES"):
+        if ranks > 1:
             scores = scores.reshape(-1, 2)
         note("confidences", value=scores.softmax(1).amax(1).mean().item())
 
@@ -26,7 +26,8 @@ class Confident(lightning.LightningModule):
         return torch.optim.SGD(self.parameters(), 0.01)
 
 
+strategy = InstepStrategy(gather_dim=False if setting("NO_GATHER_DIM") else None)
 trainer = lightning.Trainer(
-    strategy=InstepStrategy(), accelerator="cpu", max_epochs=1, logger=False, enable_checkpointing=False
+    strategy=strategy, accelerator="cpu", max_epochs=1, logger=False, enable_checkpointing=False
 )
 trainer.fit(Confident(), DataLoader([0] * 8, 4), DataLoader([0] * 8, 4))

@@ -15,7 +15,10 @@ class Model(lightning.LightningModule):
     def __init__(self):
         super().__init__()
         self.body, self.head = torch.nn.Linear(4, 4), torch.nn.Linear(4, 1)
-        self.scale = 1.0
+        if setting("BUFFER"):
+            self.register_buffer("scale", torch.ones(()))
+        else:
+            self.scale = 1.0
 
     def forward(self, items):
         return (self.head(self.body(INPUTS[items])) - INPUTS[items].sum(1, keepdim=True)).square().mean()
@@ -70,7 +73,11 @@ class Calibration(lightning.Callback):
     def on_validation_epoch_end(self, trainer, module):
         if trainer.sanity_checking:
             is_measuring = trainer.is_global_zero or setting("ALL_MEASURE") == "1"
-            module.scale = trainer.strategy.broadcast(module(range(48)).item() if is_measuring else 1.0)
+            scale = trainer.strategy.broadcast(module(range(48)).item() if is_measuring else 1.0)
+            if setting("BUFFER"):
+                module.scale.fill_(scale)
+            else:
+                module.scale = scale
 
 
 lightning.seed_everything(0)
