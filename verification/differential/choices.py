@@ -26,6 +26,7 @@ _LOOPS = _COMMON | {
     "ending": "advance commit",
 }
 _TRAINERS = _COMMON | {
+    # Under "split" a step has a single batch, so all workers but one are idle.
     "sizes": "accumulated split ranks",
     "last_batch": "whole short",
     "loss": "mean class_weights ignored_labels sum",

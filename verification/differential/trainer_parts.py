@@ -145,7 +145,7 @@ class Classifier(torch.nn.Module):
         logits = self.head(self.body(INPUTS[items] + shift[:, None] / 10).tanh())
         weight = torch.tensor([1.0, 4.0], dtype=torch.float64) if self._case["loss"] == "class_weights" else None
         if self._case["loss"] == "ignored_labels":
-            # Too few to fill a batch, but enough for one worker's part of a split one.
+            # Too few to fill a batch.
             labels = labels.masked_fill(items < 3, -100)
         reduction = "sum" if self._case["loss"] == "sum" else "mean"
         loss = torch.nn.functional.cross_entropy(logits, labels, weight, reduction=reduction)
