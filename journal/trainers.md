@@ -1,10 +1,12 @@
 # Trainer, Lightning, Accelerate and JAX
 
+Status: current.
+
 ## The problem
 Trainer and Accelerate crashed at their start, on `LOCAL_RANK` without `RANK`. Lightning trained a separate copy in each worker. All three assume a fixed group of ranks that run the same code from the first step on,
 and keep counters, logs and callbacks outside the model. A worker that catches up by replay has run none of that.
 
-This entry was written after the code, from the code and its tests. Only the options that name a commit or a figure were built.
+This entry was written after the code, from the code and its tests. Only the options that name a commit or a figure were built. What a program may ask of its ranks is in [the trainers' contract](trainers-contract.md).
 
 ## Where to attach
 | option | verdict |

@@ -1,5 +1,7 @@
 # The sanity check had no rank zero
 
+Status: fixed.
+
 - **Found by** an independent review of the newest fixes to the trainers.
 - **How it showed.** A Lightning validation computes a score on rank 0 and broadcasts it, or makes a folder there. Every start failed in the sanity check, even with one worker. 0.2.0 finished.
 - **Cause.** The fix of [3911](3911-sanity-check-overwrites-the-best-model.md) took rank 0 from every worker for all of the check.
@@ -9,3 +11,4 @@
 - **Cost.** A hook other than `on_validation_end` that saves the best model by itself may overwrite it after a restart, as under 0.2.0, unless it asks for `trainer.sanity_checking`.
 - **What is left.** Each worker does the check alone. So a broadcast of rank 0's result gives nothing in `on_validation_end`, or on a host's other workers. The review also showed the lost best model (4221), the failure in `on_validation_end` (4222), and a checkpoint that rank 0 lacks (4229). All have expected failures.
 - **Test.** Scenarios 4144 and 4241 to 4243 in tests/attacks, and tests/test_lightning_before_fit.py.
+- **Under [the trainers' contract](../trainers-contract.md),** the check runs inside the job, with its writer as rank 0, and only before step 1. That also ends 4221, 4222 and 4229.

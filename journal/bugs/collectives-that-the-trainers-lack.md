@@ -1,5 +1,7 @@
 # Some of Lightning's calls did not cover all workers
 
+Status: refused.
+
 An independent review of the trainers found these. Their tests are in tests/test_trainers_together.py. [Accelerate's `gather`](accelerates-gather.md) is still open.
 
 ## `barrier` and `broadcast` after `fit`
@@ -20,3 +22,4 @@ An independent review of the trainers found these. Their tests are in tests/test
 - **How it showed.** An epoch's sum lacked the batch of a worker that was lost just after a step. A restart lost those of all workers.
 - **Cause.** A step's last call follows the optimizer, and only that worker had its arguments. Calling it before the step would show it the old weights.
 - **Attempt.** The members shared their last batches' positions and outputs, and one of them called the hook for a lost worker. The logs were then right, but the hook's other effects happened twice (3512). So that is undone, and this part is open, with an expected failure.
+- **Under [the trainers' contract](../trainers-contract.md),** `reduce`, a collective in a batch's hook, a sum that `on_train_batch_end` logs, and a call after `fit` without a shared folder are all refused. Only the hidden folder remains of these fixes.

@@ -1,5 +1,7 @@
 # Lightning's `reduce` and `broadcast` differed from DDP's
 
+Status: refused.
+
 An independent review of the trainers suspected these. Their tests are in tests/test_lightning_collectives.py.
 
 | how it showed | cause | fix |
@@ -9,3 +11,5 @@ An independent review of the trainers suspected these. Their tests are in tests/
 | `broadcast(value, src=1)` gave rank 0's value. | `src` was ignored. | A worker whose `global_rank` is `src` gives it. If none has that rank, rank 0 still does, and a `None` is refused. |
 
 **Cost.** A `reduce` holds all members' values at once, and looks at each parameter's address.
+
+**Under [the trainers' contract](../trainers-contract.md),** these calls are refused, so that fix and what it left are gone.
