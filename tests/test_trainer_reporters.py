@@ -30,6 +30,8 @@ class Reported(History):
 
 
 class Exported(Reported, ExportableState):
+    steps = ()
+
     def state(self):
         return {"args": {}, "attributes": {"steps": self.steps}}
 
