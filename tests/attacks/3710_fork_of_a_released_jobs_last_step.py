@@ -74,7 +74,8 @@ def upgrade_of_a_fork_with_its_own_folder(lab):
         train(lab, "fork", TRAINER, steps, is_released=steps == 8, FOLDER="own", KEEPS=2)
     names = [sorted(path.name for path in lab.folder.glob(f"own/{inner}checkpoint-*")) for inner in ("", "_fork-*/")]
     # Its notes name no folder, so those checkpoints might be the old job's.
-    wanted = [["checkpoint-12", "checkpoint-16"], []] if CONTROL else [["checkpoint-8"], ["checkpoint-12", "checkpoint-16"]]
+    old, new = ["checkpoint-4", "checkpoint-8"], ["checkpoint-12", "checkpoint-16"]
+    wanted = [new, []] if CONTROL else [old, new]
     expect(names == wanted, f"its folder and its subfolder have {names}")
 
 
