@@ -75,7 +75,10 @@ A Trainer's reporter opens its output in `on_train_begin`, on rank 0 alone, so a
 
 The first version noted a comparison of the rank, and so missed a hook that only stores it. A read counts now. The repeated hook also sees the attributes as they were before its first call, since the stock integrations note on any rank that they are set up.
 
-## One more wrong answer
+## Two more wrong answers
+The test of a new writer showed that a joiner's `on_train_begin` froze a layer again, which the job had long thawed, and the next step spread that to all. A buffer that `on_train_start` sets was overwritten likewise.
+Both are the job's state, so whatever a later process's first hooks do to them is now undone.
+
 If the writer died just before a program's `broadcast`, another worker's value took its place, and that is usually a placeholder. The survivors now fail, and their next processes repeat the step's end with a writer. It costs a restart in a rare moment.
 
 ## What is left

@@ -102,6 +102,27 @@ def test_on_apply_moves_a_buffer_as_on_train_batch_end_does_through_a_restart(cl
     assert run_here(cluster, lambda: teach_in_on_apply(Module("on_apply"))) == stock_numbers("on_train_batch_end")
 
 
+@pytest.mark.parametrize("hook", ["on_train_start", "on_train_epoch_start"])
+def test_a_restart_does_not_set_a_buffer_or_freeze_a_layer_again(cluster, hook):
+    class Module(Student):
+        def begin(self):
+            self.teacher.copy_(self.line.weight.detach())
+            self.line.bias.requires_grad_(False)
+
+        def on_train_batch_start(self, *_):
+            if self.global_step % 4 == 1:
+                self.line.bias.requires_grad_(True)
+            if self.hook == "dies" and self.global_step == 3 and self.trainer.strategy.job.flush():
+                raise Killed
+
+    def run(fate, **options):
+        return fit(Module(fate), size=8, max_epochs=2, **options).lightning_module.state_dict()
+
+    setattr(Module, hook, Module.begin)
+    assert run_here(cluster, lambda: run("dies")) is None
+    torch.testing.assert_close(run_here(cluster, lambda: run("lives")), run("lives", is_stock=True))
+
+
 def teach_and_lose_the_idle_one():
     class Module(Student):
         def on_train_epoch_end(self):

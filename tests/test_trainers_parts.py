@@ -21,7 +21,7 @@ from instep._trainers.hooks import HookChanges
 
 def test_a_buffer_that_a_repeated_hook_sets_to_none_is_put_back():
     model = torch.nn.BatchNorm1d(2)
-    with HookChanges(model, Local(())).keeping_buffers():
+    with HookChanges(model, Local(())).undone():
         model.running_var = None
     assert model.running_var.tolist() == [1, 1]
 

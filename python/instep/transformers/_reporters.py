@@ -99,10 +99,9 @@ class Reporters:
 
     @contextlib.contextmanager
     def beginning_again(self) -> Iterator[None]:
-        """Meanwhile they are the only callbacks. The model's flags and their exported state stay as they are."""
+        """Meanwhile they are the only callbacks. Their exported state stays as it is."""
         self._check()
         callbacks = [each.callback for each in self._found]
-        flags = [(parameter, parameter.requires_grad) for parameter in self._trainer.model.parameters()]
         states = [
             copy.deepcopy({name: vars(it)[name] for name in _exported(it) if name in vars(it)}) for it in callbacks
         ]
@@ -113,8 +112,6 @@ class Reporters:
             yield
         for callback, state in zip(callbacks, states, strict=True):
             vars(callback).update(state)
-        for parameter, flag in flags:
-            parameter.requires_grad_(flag)
         self._note_states()
 
 
