@@ -66,7 +66,7 @@ class Reporters:
 
     def _note_states(self) -> None:
         for each in self._found:
-            if not is_library(getattr(each.callback.on_train_begin, "__module__", None) or "__main__"):
+            if _is_programs(each.callback.on_train_begin):
                 each.outlines = self._outlines(each.callback)
 
     def _outlines(self, callback: Any) -> dict[str, object]:
@@ -115,6 +115,12 @@ class Reporters:
         self._note_states()
 
 
+def _is_programs(code: object) -> bool:
+    """transformers is a library also if it is run from a checkout."""
+    module = getattr(code, "__module__", None) or "__main__"
+    return not (is_library(module) or module.startswith("transformers."))
+
+
 def _exported(callback: Any) -> list[str]:
     return list(callback.state().get("attributes", ())) if isinstance(callback, ExportableState) else []
 
@@ -152,5 +158,5 @@ def _outline(value: Any, seen: set[int]) -> object:
         return [_outline(each, seen) for pair in value.items() for each in pair]
     if isinstance(value, list | tuple | set | collections.deque):
         return [_outline(each, seen) for each in value]
-    is_own = isinstance(value, torch.nn.Module) or not is_library(type(value).__module__)
+    is_own = isinstance(value, torch.nn.Module) or _is_programs(type(value))
     return _outline(vars(value), seen) if is_own and hasattr(value, "__dict__") else id(value)
