@@ -3,6 +3,7 @@
 The saved hashes depend on every line here that touches a state, so none of those may change.
 """
 
+import inspect
 import os
 import sys
 import time
@@ -49,13 +50,18 @@ def with_positions(item_at: Callable[[int], int], until: int, hang: bool, **opti
     train(instep.join(state, apply, global_batch=BATCH, micro_batch=2, **options), compute, until, hang)
 
 
+def hinted() -> dict[str, int]:
+    """The argument that a refusal has named, such as `shards=10`."""
+    name, _, value = os.environ.get("HINTED", "").partition("=")
+    return {name: int(value)} if name else {}
+
+
 def shards(until: int, hang: bool = False, integer: Callable = int) -> None:
     items = [range(9), range(100, 114), range(200, 207)]
-    data = Shards(
-        list(map(len, items)), lambda shard, start: items[shard][start:], global_batch=BATCH, micro_batch=2, window=4
-    )
+    options = {"global_batch": BATCH, "micro_batch": 2, "window": 4} | hinted()
+    data = Shards(list(map(len, items)), lambda shard, start: items[shard][start:], **options)
     with_positions(lambda position: data[integer(position)], until, hang)
-    log("items", items=[data[integer(position)] for position in range(len(data))])
+    log("items", items=[data[integer(options.get("begins_at", 0) + position)] for position in range(len(data))])
 
 
 def numpy_positions(until: int, hang: bool = False) -> None:
@@ -75,7 +81,7 @@ def packed(until: int, hang: bool = False) -> None:
         }
 
     stream = IterableDataset.from_generator(rows, gen_kwargs={"files": list(range(10))})
-    data = from_huggingface(stream.map(pack, batched=True))
+    data = from_huggingface(stream.map(pack, batched=True), **hinted())
     with_positions(lambda position: data[position]["token"], until, hang, samples=7 * len(data) + 4)
 
 
@@ -140,6 +146,10 @@ def with_a_loader(
         options["outer_optimizer"] = torch.optim.SGD(model.parameters(), 0.8, momentum=0.5, nesterov=True)
     if freezes:
         options["on_apply"] = lambda update: update.step == 2 and model[0].requires_grad_(False)
+        # The releases lack this argument. By default it says what 2a8d7e20 assumed.
+        if "frozen" in inspect.signature(instep.torch.join).parameters:
+            answers = {"nothing": [], "the first layer": model[0].parameters(), "untold": None}
+            options["frozen"] = answers[os.environ.get("FROZEN", "nothing")]
     with instep.torch.join(model, optimizer, global_batch=BATCH, **options) as job:
         loader = make_loader(job)
         for step, batch in loader.batch_sampler.steps(loader, (until + hang) * (local_steps or 1)):
