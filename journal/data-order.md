@@ -28,6 +28,8 @@ A sampler is compared by a fingerprint that has the sizes. That now has the job'
 
 A pool may be forked before the state is loaded, and a loader's process may make the data set itself. So a copy of the order at the fork is not enough, and the processes share two memory files (python/instep/_data_board.py).
 
+A sampler that takes over begins a whole pass, so other data may enter with it.
+
 ## How members agree
 Members must submit the same names, but one may have read a set that another has not. So the sets can't be named in tensors, as samplers are. Each member submits one tensor whose shape depends only on the state, and the step takes the maximum.
 A list of new sets has its rank in the upper half of every number, so the maximum is one member's whole list. A second copy with the negated rank shows any rival.
@@ -36,7 +38,7 @@ A member waits for the result only if it would change an order. So a conflict is
 Jobs without `instep.data` send no such tensor. If only some members have a data set, the first attempt is a mismatch, which all members see, and from then on all send it.
 
 ## Cost
-- The tensor has 1,544 bytes, and 56 for each data set.
+- The tensor has 1,544 bytes, and 56 for each data set. On a busy machine, a step that does nothing else took 0.84 to 0.89 ms of processor time in place of 0.52 to 0.59, and reading an item at best 11 µs in place of 7.
 - A held-out set that is read inside a step counts as the job's, and can't be replaced without `begins_at`.
 - A loader that fetches ahead may begin a pass before the job does. New sizes then take effect one pass later.
 
