@@ -1,5 +1,9 @@
 # How long the tests take
 
+Status: current.
+
+The last section, [One pool](#one-pool), describes how the tests run now. The others tell how they ran before it.
+
 ## The problem
 `make test` took about 30 minutes on 32 cores, so it was run too seldom. Its stages ran one after another, and the Python
 tests eight at a time. It must also pass on two cores and 24 GiB within 90 minutes, builds included.
@@ -97,3 +101,42 @@ CI failed three times while the hypervisor took about half of the time. In the l
 | Every wait leaves out stolen time | A second reader found it looser, since it has no cap and excuses idle hangs. It was not taken. |
 
 The commits between 2a8d7e20 and a44a96c9 were made again from their final files, one for each area. So the hashes from that time that this journal names no longer exist.
+
+## One pool
+On 594fb2cb, `.ci/run` took 49 minutes on 32 cores. Six stages ran one after another, each with a fixed number of tests at a time, and the first that failed hid all later ones.
+The aim is 20 minutes. **No whole run on a quiet machine has been timed yet.** Everything below was measured while other work held the machine's load between 80 and 135.
+
+| change | what it gains by itself |
+| --- | --- |
+| Workers are forks of a server that has imported PyTorch and the trainers | An independent review measured its prototype: 20 scenarios took 356 s of processor time in place of 621 s, and 200 tests 622 s in place of 746 s. The final version starts more tests cold, and was not measured again. |
+| Pytest, the scenarios, the judge, the oldest trainers, MinIO and the recipes share one pool | All but the tests marked `alone` took 16 min 9 s at that load. As stages they had taken an estimated 31 minutes. A replay of the records through the rule of admission gives 11 minutes for a quiet machine. |
+| A test marked `own_cores` gets twice the cores that it uses, three at least, beside the other tests | Their stage of about 6 minutes is gone. They hold 12 cores for the first 6 minutes of the replay. |
+| Third-party crates are copied from an archive | The copy of 4 GB takes 8 s. Only PyO3 and the NumPy crate were seen to compile again. The same review measured the release build at 20 processor minutes in place of 38. |
+| uv links the Python packages from its cache | A new clone no longer unpacks 7 GB. The oldest trainers, MinIO, Kubernetes and the validators were ready in 12 s. pip was not timed. |
+| Clippy has a target folder of its own | It no longer waits for the build of the tests. It needs 150 s of processor time. |
+
+The tests need about 13,000 s of processor time, and the builds and the simulator about 7,500 s. That makes an estimate of 6 minutes for the builds, 11 for the pool and 3 for what runs alone.
+In the replay, a density of 0.9 in place of 0.75 saves a minute and a half. It was not taken, since most refusals had come from tests that were starved.
+
+Two passes ran every test but those marked `alone`, and none failed for the load. The second found a real regression, in which a closed job kept its model.
+Both kept a core dump of a child of `instep drill`, which had aborted in `Command::spawn` before its `exec`. A test that kills the drill is the likely cause, since the child then has nobody to report to.
+
+The durations in tests/usage.json come from those passes. They were shortened for the load, by half of each test's processor time and by a third at most, so they are estimates until `--record` runs on a quiet machine.
+
+### Options that were not taken
+- **A scheduler for pytest-xdist.** Each of its 40 workers would collect every test, which takes 20 s, and a worker must be given its next test before it runs the present one. A batch imports only its own file.
+- **Cgroups with a high weight for `own_cores`.** They need root, and differ between their two versions. Affinity needs neither.
+- **The simulator beside the tests.** It would use the slack that keeps them from starving.
+- **sccache.** It needs a daemon, and caches neither build scripts nor procedural macros.
+- **One target folder for all checkouts.** Cargo judges a workspace's own crates by their files' times, so one checkout could get another's build.
+
+### What the fork servers must get right
+- A server dies with the run that started it, and a fork with its client. Each reads a pipe whose other end only its owner holds, and the kernel sends SIGKILL when that closes.
+- A fork can't enter its client's namespaces or become another user. Such a client starts a new interpreter.
+- Forks share the seed of `hash` and their addresses, which would hide an order that depends on them. So a test's workers take turns between two servers.
+- A host signals both its child and the worker, so a fork gets a notice twice. Tests of signals start cold.
+
+### Wrong guesses
+- uv was expected to choose what pip chooses. It left out rich, which changes how Lightning draws its progress, so the group now names it.
+- Cargo was expected to put a hash in the name of each crate's files. Those of a `cdylib` have none, and without them crc-fast and all that depends on it compiled again.
+- The first meter counted a worker twice if its host ended within the same sample. It showed 20 cores for one short test.
