@@ -88,6 +88,10 @@ class WrongProgram(UsageError):
     """Tells an adapter to drop out of the job before it passes the error on. See `wrong_program`."""
 
 
+def unsupported(what: str, hint: str) -> UsageError:
+    return UsageError(f"{what} is not supported on instep\nhint: {hint}")
+
+
 def changed_state(message: str) -> UsageError:
     """The error for a loop that has changed the state, or for another mistake that shows only after a step.
 

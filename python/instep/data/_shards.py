@@ -42,6 +42,19 @@ class _Reader:
     last_position: int = 0
 
 
+class InOrder:
+    """What `Shards.in_order` returns."""
+
+    def __init__(self, positions: range) -> None:
+        self._positions = positions
+
+    def __len__(self) -> int:
+        return len(self._positions)
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self._positions)
+
+
 class Shards:
     """A data set that is indexed by the job's positions: `[data[position] for position in step.samples]`.
 
@@ -119,6 +132,12 @@ class Shards:
         from ._sampler import ShardsSampler
 
         return ShardsSampler(job, self, begins_at, missed)
+
+    def in_order(self, count: int) -> "InOrder":
+        """A `sampler` for a trainer's loader. Each epoch has the first `count` items of a pass of its own."""
+        if whole_number("count", count, 1) > self._size:
+            raise UsageError(f"count is {count}, but the data set has {self._size} items")
+        return InOrder(range(count))
 
     def locate(self, position: int) -> tuple[int, int]:
         """The shard of a position's item, and its index there."""

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Literal
 
 from .._errors import UsageError, whole_number
-from ._turns import SamplerArguments, Stated
+from ._turns import EpochOrder, SamplerArguments, Stated
 
 Beginning = int | Literal["next"] | None
 
@@ -20,6 +20,7 @@ class Claim:
         self._describe = describe
         self.has_beginning = begins_at is not None
         self.stated: Stated | None = None
+        self.order: EpochOrder | None = None
         self.remedy = remedy
         """The hint if the job has trained with another sampler."""
         if begins_at is not None and begins_at != "next":

@@ -15,13 +15,14 @@ from .._native import note_wrong_arguments
 from .._replica import Update
 from .._step import Step
 from ._claims import Claim
-from ._turns import Place, Places, SamplerArguments, Stated, Turns
+from ._turns import EpochOrder, Place, Places, SamplerArguments, Stated, Turns
 
 _ARGUMENTS = "torch/sampler"
 _TURNS = "torch/turns"
 """The end of the step's positions, and which samplers have yielded it. Steps of 0.2.0 lack it."""
 _CONTENTS = "torch/sampler's data"
 _STATED = "torch/sampler's beginnings"
+_EPOCH = "torch/sampler's epoch"
 _FROM_A_CHECKPOINT = "torch/samplers need beginnings"
 _PLACES = "torch/samplers before start_step"
 """Only a first step that 594fb2cb has saved may have it."""
@@ -42,8 +43,9 @@ class Sampling:
     """
 
     def __init__(self) -> None:
-        self._of_job: list[SamplerArguments] = []
+        self.of_job: list[SamplerArguments] = []
         self._places = Places()
+        self.order: EpochOrder | None = None
         self._needs_beginnings = False
         """Whether the job began from a checkpoint, and so has not seen where its samplers stood."""
         self._made: set[SamplerArguments] = set()
@@ -60,7 +62,7 @@ class Sampling:
 
     def begin_step(self, number: int, *, has_trained: bool) -> None:
         """A job that exists ignores `start_step`, even if that is the number of its last step."""
-        self._is_first_step = not (has_trained or self._of_job) and 0 < self.checkpoints_step == number - 1
+        self._is_first_step = not (has_trained or self.of_job) and 0 < self.checkpoints_step == number - 1
         self._settle()
 
     def _settle(self) -> None:
@@ -97,7 +99,7 @@ class Sampling:
         arguments = claim.arguments
         is_yielding = is_yielding or arguments in self._turns.yielders
         if is_yielding or any(each.arguments == arguments for _, each in self._group):
-            was_in_use = arguments in self._of_job
+            was_in_use = arguments in self.of_job
             place = self._places.next(
                 arguments, self._turns, claim.stated, is_yielding=is_yielding, was_in_use=was_in_use
             )
@@ -139,14 +141,27 @@ class Sampling:
         for arguments, claim in in_use.items():
             stated = " with begins_at={}, missed={}".format(*claim.stated) if claim.stated else ""
             step.submit(f"torch/{arguments}{stated}", np.empty(0, np.int64), "max")
+        if yielder and yielder.order:
+            self._submit_order(step, yielder.order)
         turns = self._turns if self._turns.count > 1 else Turns()
         turns.note(yielder.arguments if yielder else None)
         step.submit(_TURNS, turns.to_array(max(step.samples, default=-1) + 1), "max")
 
+    def _submit_order(self, step: Step, order: EpochOrder) -> None:
+        if self.order and self.order.epoch == order.epoch and self.order != order:
+            note_wrong_arguments()
+            raise StateMismatch(
+                f"this worker's sampler gives epoch {order.epoch} another order than the job has begun it in, {_HARM}\n"
+                "hint: seed the sampler alike on every worker and in every run, and let it depend on nothing that "
+                "changes during an epoch"
+            )
+        step.submit(_EPOCH, np.array(order, np.int64), "max")
+        step.submit(f"{_EPOCH} {order.epoch} in the order {order.digest:08x}", np.empty(0, np.int64), "max")
+
     def _check_is_the_jobs(self, in_use: dict[SamplerArguments, Claim], step: Step) -> None:
         """A change is meant if the program has made the job's samplers too, or says where the new ones begin."""
-        lacking = [each for each in self._of_job if not any(map(each.may_be, self._made))]
-        others = [claim for arguments, claim in in_use.items() if not any(map(arguments.may_be, self._of_job))]
+        lacking = [each for each in self.of_job if not any(map(each.may_be, self._made))]
+        others = [claim for arguments, claim in in_use.items() if not any(map(arguments.may_be, self.of_job))]
         is_meant = others and all(
             claim.stated and claim.stated.first >= self._places.end and not self._places.has(claim.arguments)
             for claim in others
@@ -186,32 +201,36 @@ class Sampling:
             return
         contents = update[_CONTENTS].tolist() if _CONTENTS in update else []
         in_use = _from_numbers(update[_ARGUMENTS].tolist(), contents)
+        self.order = EpochOrder(*update[_EPOCH].tolist()) if _EPOCH in update else None
         if _PLACES in update:
             before, *places = json.loads(update[_PLACES].astype(np.uint8).tobytes())
-            self._places, self._of_job = Places(*places), [SamplerArguments(*each) for each in before]
+            self._places, self.of_job = Places(*places), [SamplerArguments(*each) for each in before]
         if _TURNS in update:
             rows = update[_STATED].tolist() if _STATED in update else [_NOT_STATED] * len(in_use)
             stated = {each: Stated(*row) if row[0] >= 0 else None for each, row in zip(in_use, rows, strict=True)}
-            self._places.apply(*Turns.from_array(update[_TURNS]), stated, self._of_job)
+            self._places.apply(*Turns.from_array(update[_TURNS]), stated, self.of_job)
         self._turns = Turns(self._turns.count)
-        self._of_job = in_use
+        self.of_job = in_use
 
     def state_entries(self) -> dict[str, Any]:
         """A job that has used no sampler, and began at step 0, has no entry."""
-        lists = {"sampler": _to_numbers(self._of_job), "sampler_data": [each.content for each in self._of_job]}
+        lists = {"sampler": _to_numbers(self.of_job), "sampler_data": [each.content for each in self.of_job]}
         entries: dict[str, Any] = {name: numbers for name, numbers in lists.items() if any(numbers)}
         if self._places.end:
             entries["places"] = self._places.to_state()
         if len(self._places.past.rows):
             entries["past_turns"] = self._places.past.rows
+        if self.order:
+            entries["sampler_epoch"] = list(self.order)
         if self._needs_beginnings:
             entries["samplers_need_beginnings"] = True
         return entries
 
     def load_entries(self, state: dict[str, Any]) -> None:
-        self._of_job = _from_numbers(state.get("sampler", []), state.get("sampler_data", []))
+        self.of_job = _from_numbers(state.get("sampler", []), state.get("sampler_data", []))
         end, rows = state.get("places", (0, ()))
         self._places = Places(end, rows, state.get("past_turns", ()))
+        self.order = EpochOrder(*state["sampler_epoch"]) if "sampler_epoch" in state else None
         self._needs_beginnings = state.get("samplers_need_beginnings", False)
 
 

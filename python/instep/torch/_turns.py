@@ -35,6 +35,13 @@ class SamplerArguments(NamedTuple):
         return self == other or (self.call() == other.call() and not (self.content and other.content))
 
 
+class EpochOrder(NamedTuple):
+    """What a trainer has drawn from a sampler of the program's own."""
+
+    epoch: int
+    digest: int
+
+
 _NOBODY = SamplerArguments(0, 0, False)
 
 

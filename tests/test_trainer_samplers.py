@@ -1,0 +1,98 @@
+"""A trainer asks a sampler of the program's own once for each epoch, and the job compares what it gives."""
+
+import itertools
+import random
+
+import lightning
+import pytest
+import torch
+from torch.utils.data import DataLoader, Sampler
+
+import instep
+from in_process import run_here
+from instep._trainers.draws import FIRST_PIECE
+from instep._trainers.epochs import Epochs
+from instep.lightning import InstepStrategy
+from test_trainers_together import ROWS, Line, in_the_clusters_folder  # noqa: F401
+
+pytestmark = pytest.mark.timeout(900)
+
+
+class Own(Sampler):
+    def __init__(self, draw, length=8):
+        self.draw, self.length = draw, length
+
+    def __len__(self):
+        return self.length
+
+    def __iter__(self):
+        return iter(self.draw())
+
+
+def fit(strategy, sampler, steps, on_epoch=int):
+    class Module(Line):
+        def on_train_epoch_start(self):
+            on_epoch(self.current_epoch)
+
+        def training_step(self, batch):
+            seen.extend(batch.tolist())
+            return super().training_step(ROWS[batch])
+
+    seen = []
+    trainer = lightning.Trainer(strategy=strategy, max_steps=steps, barebones=True, limit_val_batches=0)
+    trainer.fit(Module(), DataLoader(range(32), 4, sampler=sampler))
+    return seen
+
+
+def test_a_sampler_that_counts_its_epochs_outside_itself_gives_each_its_own_order(cluster):
+    def train(strategy, steps):
+        starts = itertools.count(0, 8)
+        return fit(strategy, Own(lambda: range(start := next(starts), start + 8)), steps)
+
+    first, second = (run_here(cluster, lambda steps=steps: train(InstepStrategy(), steps)) for steps in (3, 6))
+    assert first + second == list(range(24))
+
+
+def test_a_sampler_that_the_first_hooks_set_goes_on_after_a_restart(cluster):
+    def train(steps):
+        sampler = Own(None)
+
+        def on_epoch(epoch):
+            sampler.draw = lambda: range(8 * epoch, 8 * epoch + 8)
+
+        return fit(InstepStrategy(), sampler, steps, on_epoch)
+
+    assert [item for steps in (3, 4, 8) for item in run_here(cluster, train, {"steps": steps})] == list(range(32))
+
+
+def test_another_order_is_refused_inside_an_epoch(cluster):
+    def train(steps, later):
+        orders = iter([range(8), later])
+        return fit(InstepStrategy(), Own(lambda: next(orders)), steps)
+
+    run_here(cluster, lambda: train(3, range(8)))
+    with pytest.raises(instep.StateMismatch, match="gives epoch 1 another order"):
+        run_here(cluster, lambda: train(4, range(8)[::-1]))
+    assert run_here(cluster, lambda: train(4, range(8))) == [4, 5, 6, 7]
+
+
+def test_a_sampler_that_gives_a_batch_less_than_its_length_is_refused(cluster):
+    with pytest.raises(instep.UsageError, match="epoch 0 has 8 samples, and not 12"):
+        run_here(cluster, lambda: fit(InstepStrategy(), Own(lambda: range(8), 12), 1))
+
+
+def test_the_pieces_of_a_long_epoch_do_not_depend_on_what_is_drawn_between_them():
+    def endless():
+        yield from itertools.repeat(0, FIRST_PIECE)
+        while True:
+            yield random.randrange(1000) + int(torch.randint(1000, ()))
+
+    def items(between):
+        epochs, found = Epochs(DataLoader(range(2000), 4, sampler=Own(endless, 10**10)), 4, 10**10 // 4, 0), []
+        for place in range(FIRST_PIECE, FIRST_PIECE + 10_000, 1000):
+            found.append(epochs.index(0, place))
+            between()
+        return found
+
+    assert items(lambda: (random.random(), torch.rand(1))) == items(int)
+    assert len(set(items(int))) > 1
