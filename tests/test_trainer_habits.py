@@ -9,8 +9,11 @@ from torch.utils.data import DataLoader, DistributedSampler, RandomSampler, Subs
 
 import instep.transformers
 from in_process import run_here
+from instep._trainers.draws import fingerprint_of
+from instep._trainers.epochs import Epochs
 from instep._trainers.loader import StepLoader
 from instep.data import Shards
+from instep.torch._turns import SamplerArguments
 from test_transformers import ALONE, llama, make_trainer
 
 pytestmark = pytest.mark.timeout(900)
@@ -20,7 +23,8 @@ SHARDS = Shards([22], lambda _, start: range(start, 22), shuffle=False)
 
 def second_epoch(sampler, **options):
     loader = StepLoader(DataLoader(SHARDS, 4, sampler=sampler, drop_last=True), 8, 0, **options)
-    return list(loader._order(1))
+    begin = 8 * loader.steps_in_epoch
+    return [index for position in range(begin, 2 * begin) for _, index in loader._keys(position)]
 
 
 @pytest.mark.parametrize("sampler", [None, RandomSampler(SHARDS), DistributedSampler(SHARDS, 1, 0), range(22)[::-1]])
@@ -64,17 +68,14 @@ def train_on_shards(cluster, steps, sampler):
     return [item for step in items.values() for item in step]
 
 
-def test_a_job_that_0_2_0_has_begun_keeps_its_order_through_restarts(cluster):
-    def open_as_released(loader, job, stock=StepLoader._open):
-        loader._ignores_sampler = True
-        stock(loader, job)
-
-    sampler = SubsetRandomSampler(range(12, 22))
-    with mock.patch.multiple(StepLoader, _draws_all_items=lambda _: True, _open=open_as_released):
-        items = train_on_shards(cluster, 1, sampler)
+def test_a_job_that_0_2_0_has_begun_keeps_its_order_by_the_hint(cluster):
+    as_released = SamplerArguments(12, fingerprint_of(range(12)), True)
+    with mock.patch.object(Epochs, "arguments", return_value=as_released):
+        items = train_on_shards(cluster, 1, SHARDS.in_order(12))
+    with pytest.raises(instep.StateMismatch, match=r"sampler=data.in_order\(12\)"):
+        train_on_shards(cluster, 3, SubsetRandomSampler(range(12, 22)))
     for steps in 3, 4:
-        with pytest.warns(UserWarning, match="goes on without its loader's sampler"):
-            items += train_on_shards(cluster, steps, sampler)
+        items += train_on_shards(cluster, steps, SHARDS.in_order(12))
     assert items == list(range(12)) * 2
 
 

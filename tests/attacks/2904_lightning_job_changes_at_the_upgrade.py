@@ -4,6 +4,7 @@ factor is a part's size. In the last case it is forked instead, with the same `d
 built checkout of 2a8d7e20.
 
 Right: it ends with the weights that 0.2.0 gives after three epochs (D105), and a fork leaves its files alone (D109).
+With the loader process, it is first refused, and follows the hint.
 
 Cause of the failures: the preview of the first epoch drew from the global generator, and the fork counted as the same
 job. The other cases guard what must not change.
@@ -37,6 +38,9 @@ def upgrade(lab, habit, workers=1):
     run_released(lab, "job", habit, 2, workers)
     settings = {"program": PROGRAM, "HABIT": habit, "EPOCHS": 3, "FOLDER": "job-out"}
     machine = lab.alone("job", "--min-workers", workers, workers=workers, **settings)
+    if habit == "process" and is_refused(machine):
+        expect("call next(iter(loader)) once" in machine.log(), "the job was refused without a hint")
+        machine = lab.alone("job", OPENS=1, **settings)
     expect(not is_refused(machine), "the job was refused")
     distance = max(abs(a - b) for a, b in zip(lab.notes("ends", [machine])[-1]["weights"], wanted, strict=True))
     expect(distance < 1e-5, f"the weights differ by {distance:.2g}")

@@ -3,7 +3,7 @@ last batch of 4. It is killed in step 7 and upgraded. INSTEP_LAST_RELEASE names 
 
 Today: it gets `StateMismatch` at every start.
 
-Right: it goes on in its old order, as the changelog says of a sampler with no more batches than the data set (D125).
+Right: it goes on in its old order, once it has followed the hint of its refusal (D125).
 
 Cause: since the fix of 4151 such a sampler makes a long epoch, for which `_keep_released_order` in
 _trainers/loader.py returns at once.
@@ -12,11 +12,13 @@ Control: the sampler draws 45 items.
 """
 
 import os
+import re
 from pathlib import Path
 
 from lib_4221 import finish
 
-from harness import CONTROL, PROGRAMS, NotSetUp, main, need
+from harness import CONTROL, PROGRAMS, NotSetUp, expect, main, need
+from instep.data import Shards
 
 PROGRAM, DRAWS = "p4246_padded_sampler.py", 45 if CONTROL else 48
 
@@ -29,7 +31,14 @@ def run(lab):
     command = released / "instep", "run", *flags, "--", released / "python", PROGRAMS / PROGRAM
     need(lab.spawn("old", command, DRAWS=DRAWS, KILL_AT=6).ended, "the old job to end", 280)
     need((lab.folder / "flag.killed").exists, "the kill", 0)
-    finish(lab, "job", PROGRAM, DRAWS=DRAWS)
+    refused = lab.alone("job", "--restarts", 0, program=PROGRAM, DRAWS=DRAWS)
+    need(refused.ended, "the upgraded job to end", 280)
+    hint = re.search(r"sampler=data.in_order\((\d+)\)", refused.log())
+    expect(hint, "the job was not refused with a hint")
+    finish(lab, "job", PROGRAM, DRAWS=DRAWS, IN_ORDER=hint[1])
+    batches, data = {each["step"]: each["items"] for each in lab.notes("batches")}, Shards([46], lambda _, at: range(at, 46))
+    items = [item for _, batch in sorted(batches.items()) for item in batch]
+    expect(items == [data[position] for position in range(2 * 46)], "the job has gone on in another order")
 
 
 main(run)

@@ -1,4 +1,7 @@
-"""Trains EPOCHS epochs of four steps under Lightning, with one HABIT. Each step is a single batch."""
+"""Trains EPOCHS epochs of four steps under Lightning, with one HABIT. Each step is a single batch.
+
+With OPENS=1 it opens its loader once, as 0.2.0 did.
+"""
 
 import random
 
@@ -33,7 +36,10 @@ class Model(Regression):
 
     def train_dataloader(self):
         data = TensorDataset(INPUTS[:32], TARGETS[:32])
-        return DataLoader(data, batch_size=8, sampler=Shuffler(), num_workers=int(HABIT == "process"))
+        loader = DataLoader(data, batch_size=8, sampler=Shuffler(), num_workers=int(HABIT == "process"))
+        if setting("OPENS") == "1":
+            next(iter(loader))
+        return loader
 
     def training_step(self, batch):
         return self.loss(*batch) * (4 if HABIT == "factor" else 1)

@@ -1,6 +1,7 @@
 """Trains three epochs under Lightning, with two batches in a step, and notes its best checkpoint.
 
 The first process to reach step AT sends itself SIGNAL. With HELD_OUT, a sampler leaves out so many of the 64 items.
+With IN_ORDER, an epoch has that many in their own order.
 """
 
 import os
@@ -56,5 +57,6 @@ trainer = lightning.Trainer(
 )
 sampler = SubsetRandomSampler(range(int(setting("HELD_OUT")), 64)) if setting("HELD_OUT") else None
 items = Shards([64], lambda _, start: range(start, 64), shuffle=False)
+sampler = items.in_order(int(setting("IN_ORDER"))) if setting("IN_ORDER") else sampler
 trainer.fit(Overfitting(), DataLoader(items, 4, sampler=sampler), DataLoader(range(4), 4))
 note("results", steps=trainer.global_step, best=checkpoints.best_model_path)

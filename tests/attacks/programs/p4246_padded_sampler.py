@@ -1,6 +1,6 @@
 """Trains two epochs under Lightning, with a sampler that draws DRAWS of 46 items, and notes each batch.
 
-The first process to reach step KILL_AT is killed.
+The first process to reach step KILL_AT is killed. With IN_ORDER, an epoch has that many items in their own order.
 """
 
 import os
@@ -36,6 +36,7 @@ class Model(lightning.LightningModule):
 lightning.seed_everything(0)
 items = Shards([46], lambda _, start: range(start, 46))
 sampler = RandomSampler(items, replacement=True, num_samples=int(setting("DRAWS")))
+sampler = items.in_order(int(setting("IN_ORDER"))) if setting("IN_ORDER") else sampler
 trainer = lightning.Trainer(
     strategy=InstepStrategy(),
     accelerator="cpu",
