@@ -28,6 +28,8 @@ A sampler is compared by a fingerprint that has the sizes. That now has the job'
 
 A pool may be forked before the state is loaded, and a loader's process may make the data set itself. So a copy of the order at the fork is not enough, and the processes share two memory files (python/instep/_data_board.py).
 
+A sampler that takes over begins a whole pass, so other data may enter with it.
+
 ## How members agree
 Members must submit the same names, but one may have read a set that another has not. So the sets can't be named in tensors, as samplers are. Each member submits one tensor whose shape depends only on the state, and the step takes the maximum.
 A list of new sets has its rank in the upper half of every number, so the maximum is one member's whole list. A second copy with the negated rank shows any rival.

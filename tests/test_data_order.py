@@ -155,6 +155,46 @@ def test_members_with_other_data_commit_no_step(cluster, other):
     assert not cluster.events("items") and "restart 1 of" not in host.output()
 
 
+def endless(count):
+    data = shards(4, count)
+    with instep.join({}, id, batch=2) as job:
+        for step in job.steps():
+            items = [data[position] for position in step.samples]
+            if step.commit():
+                log("items", count=count, items=list(zip(step.samples, items, strict=True)))
+
+
+def test_a_joiner_with_other_shards_is_refused_and_one_with_the_jobs_takes_part(cluster):
+    cluster.coordinator(store=cluster.store(), patience=600)
+    first = cluster.host(endless, args={"count": 4})
+    cluster.wait_committed(2, 120)
+    wrong = cluster.host(endless, args={"count": 5})
+    assert wrong.wait(120) != 0 and "StateMismatch: this worker reads the data set" in wrong.output()
+    right = cluster.host(endless, args={"count": 4})
+    cluster.wait_events("items", host=right.name, timeout=120)
+    assert first.running and not cluster.events("items", count=5)
+    data = shards(4)
+    assert all(data[position] == item for each in cluster.events("items") for position, item in each.items)
+
+
+def test_other_shards_may_enter_with_a_new_sampler(cluster):
+    import torch
+
+    import instep.torch
+
+    def program(count, until, **place):
+        data, model = shards(4, count), torch.nn.Linear(1, 1)
+        with instep.torch.join(model, torch.optim.SGD(model.parameters()), global_batch=4) as job:
+            sampler = instep.torch.Sampler(job, len(data), **place)
+            loader = torch.utils.data.DataLoader(data, batch_sampler=sampler, collate_fn=list)
+            return [item for step, batch in sampler.steps(loader, until) if step.commit() for item in batch]
+
+    run_here(cluster, lambda: program(1, 3))
+    with pytest.raises(instep.StateMismatch, match="pass begins_at=12 to the new sampler"):
+        run_here(cluster, lambda: program(2, 15))
+    assert sorted(run_here(cluster, lambda: program(2, 15, begins_at=12))) == list(range(2 * SHARD))
+
+
 def with_sizes_by_rank(batches):
     data = shards(batches[local_rank()])
     with instep.join({}, id, global_batch=8, micro_batch=2) as job:

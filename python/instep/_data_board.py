@@ -78,7 +78,7 @@ class Board:
         owner, *files = map(int, numbers.split())
         table, text = (f"/proc/{owner}/fd/{file}" for file in files)
         # The worker may have ended, and another process may have its number.
-        with contextlib.suppress(FileNotFoundError):
+        with contextlib.suppress(FileNotFoundError, PermissionError):
             if _NAME in os.readlink(table):
                 return cls(owner, os.open(table, os.O_RDWR | os.O_APPEND), os.open(text, os.O_RDWR))
         return None
@@ -105,10 +105,11 @@ class Board:
         return self._rows[index]
 
     def publish(self, orders: DataOrders) -> None:
-        if orders != self.orders():
+        if orders is not self._orders:
             with self._locked(fcntl.LOCK_EX):
                 os.ftruncate(self._text, os.pwrite(self._text, orders.json.encode(), 0))
                 self.header["version"] += 1
+                self._version, self._orders = int(self.header["version"]), orders
 
     def orders(self) -> DataOrders:
         if self._version != self.header["version"]:
@@ -167,6 +168,7 @@ class Entry:
         self.key = key
         self.shards_before_joining = shards_before_joining
         self._board, self._index = _board, _board.index_of(key)
+        self._stages: tuple[DataOrders | None, tuple[Stage, ...]] = None, ()
         _entries.add(self)
         if not self._row()["made_in"]:
             self.note_made()
@@ -196,5 +198,7 @@ class Entry:
 
     def stages(self) -> tuple[Stage, ...]:
         """The job's, and the program's own sizes from the first pass that the job has not begun."""
-        order = _board.orders().find(self.key.identity, self.key.sizes)
-        return (Stage(0, self.key.sizes),) if order is None else order.stages_with(self.key.sizes)
+        if (orders := _board.orders()) is not self._stages[0]:
+            order = orders.find(self.key.identity, sizes := self.key.sizes)
+            self._stages = orders, (Stage(0, sizes),) if order is None else order.stages_with(sizes)
+        return self._stages[1]

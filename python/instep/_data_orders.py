@@ -60,7 +60,11 @@ class DataOrders:
         return DataOrders(tuple(each for each in orders if each not in unused))
 
     @functools.cached_property
-    def _by_identity(self) -> dict[int, list[DataOrder]]:
+    def indexes(self) -> dict[DataOrder, int]:
+        return {order: index for index, order in enumerate(self.all)}
+
+    @functools.cached_property
+    def by_identity(self) -> dict[int, list[DataOrder]]:
         found: dict[int, list[DataOrder]] = {}
         for order in self.all:
             found.setdefault(order.identity, []).append(order)
@@ -68,7 +72,7 @@ class DataOrders:
 
     def find(self, identity: int, sizes: Sizes) -> DataOrder | None:
         """There are several if one step has been the first to read the same data with different sizes."""
-        orders = self._by_identity.get(identity, [])
+        orders = self.by_identity.get(identity, [])
         alike = [order for order in orders if any(stage.sizes == sizes for stage in order.stages)]
         return next(iter(alike or orders), None)
 

@@ -3,6 +3,7 @@
 Members may have read different data sets, or none. So its shape depends only on the job's state.
 """
 
+import functools
 import zlib
 from typing import Any, NamedTuple
 
@@ -30,6 +31,13 @@ _USE = np.dtype(
 _NEW_NUMBERS = len(Key._fields) + 1
 
 
+@functools.cache
+def _layout(orders: int) -> np.dtype[Any]:
+    offer = np.int64, 2 * MOST_NEW * _NEW_NUMBERS
+    fields: list[Any] = [("negated_first", np.int64), ("uses", _USE, (orders,)), ("best", *offer), ("worst", *offer)]
+    return np.dtype(fields)
+
+
 class New(NamedTuple):
     """A data set of which the job has no order."""
 
@@ -39,9 +47,7 @@ class New(NamedTuple):
 
 class Report:
     def __init__(self, orders: DataOrders, numbers: Array | None = None) -> None:
-        offer = np.int64, 2 * MOST_NEW * _NEW_NUMBERS
-        fields: list[Any] = [("negated_first", np.int64), ("uses", _USE, (len(orders.all),))]
-        layout = np.dtype([*fields, ("best", *offer), ("worst", *offer)])
+        layout = _layout(len(orders.all))
         self.numbers = np.full(layout.itemsize // 8, _NOTHING) if numbers is None else numbers
         self._orders = orders
         self._fields: Any = self.numbers.view(layout)[0]
@@ -74,7 +80,7 @@ class Report:
 
     def orders_after(self) -> DataOrders:
         """When a data set enters, the job has gone on from those that are neither read nor made beside it."""
-        new, orders = self.offers()[0], []
+        new, orders = _new_sets(self._fields["best"]), []
         for order, use in zip(self._orders.all, self.uses, strict=True):
             if use["passes"] > order.passes:
                 stages = order.stages_with(Sizes(*use["sizes"].tolist()))
@@ -88,5 +94,7 @@ class Report:
 
 
 def _new_sets(numbers: Array) -> list[New]:
+    if numbers[0] == _NOTHING:
+        return []
     rows = (numbers & 0xFFFFFFFF).astype("<u4").view("<i8").reshape(MOST_NEW, _NEW_NUMBERS).tolist()
     return [New(key, passes) for *fields, passes in rows if (key := Key(*fields)).size]

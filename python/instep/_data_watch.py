@@ -5,6 +5,7 @@
 | a set that the job is using | It has got the job's order, whatever its batch sizes are. |
 | another, and the program has made all that the job is using | It enters the job. |
 | another, whose `begins_at` is not before this step | It enters the job. |
+| another, and a new sampler begins a pass with this step | It enters the job. |
 | another | `StateMismatch`. |
 | another than a second member, and neither has made the other's | `StateMismatch`. |
 """
@@ -32,6 +33,8 @@ class DataWatch:
         self._has_had_a_step = False
         self._step: object = None
         self._first_positions: list[int] = []
+        self.has_new_sampler = False
+        """Whether one takes over from the job's in this step, which shows that other data are meant."""
         self._reports = False
         """Whether its steps have a `Report`. Those of a job without `instep.data` are spared it."""
 
@@ -44,7 +47,7 @@ class DataWatch:
         self._reports |= bool(self.board.rows()["made_in"].any())
 
     def begin_step(self, step: object, samples: list[int]) -> None:
-        self._first_positions = samples[:1]
+        self._first_positions, self.has_new_sampler = samples[:1], False
         self.board.publish(self._structure.data)
         header, self._step = self.board.header, step
         if not self._has_had_a_step:
@@ -67,17 +70,18 @@ class DataWatch:
         rows = self.board.rows()
         if not (self._reports or self._structure.data.all or rows["is_read_in_a_step"].any()):
             return None
-        return OwnReport(self._structure, rows, self._first_positions)
+        return OwnReport(self._structure, rows, self._first_positions, has_new_sampler=self.has_new_sampler)
 
 
 class OwnReport:
     """This worker's report to one step."""
 
-    def __init__(self, structure: Structure, rows: Any, samples: list[int]) -> None:
+    def __init__(self, structure: Structure, rows: Any, samples: list[int], *, has_new_sampler: bool) -> None:
         self._structure = structure
+        self._rows = rows
+        self._has_new_sampler = has_new_sampler
         self._orders = structure.data
         self._report = Report(self._orders)
-        self._made: list[Key] = []
         self._entering: dict[Key, Any] = {}
         """The sets that the step has read and the job is not using, with their rows."""
         self._resized: list[int] = []
@@ -87,14 +91,15 @@ class OwnReport:
         if samples:
             self._report.set_first_position(min(samples))
         newest = rows["made_in"].max(initial=0)
-        for index in np.flatnonzero(rows["made_in"]):
-            self._note(rows[index], is_among_newest=rows[index]["made_in"] == newest)
+        columns = rows["key"][:, 0].tolist(), rows["made_in"].tolist(), rows["is_read_in_a_step"].tolist()
+        for index, (identity, made_in, is_read) in enumerate(zip(*columns, strict=True)):
+            if made_in and (is_read or identity in self._orders.by_identity):
+                self._note(rows[index], is_among_newest=made_in == newest)
         if self._new:
             self._report.offer(sorted(self._new)[:MOST_NEW])
 
     def _note(self, row: Any, *, is_among_newest: bool) -> None:
         key, is_read, passes = Key(*row["key"].tolist()), bool(row["is_read_in_a_step"]), int(row["passes"])
-        self._made.append(key)
         order = self._orders.find(key.identity, key.sizes)
         if order and order.is_in_use:
             row["is_read_in_a_step"] = 0
@@ -103,7 +108,7 @@ class OwnReport:
         if order is None:
             self._new += [New(key, passes)] * is_read
             return
-        index = self._orders.all.index(order)
+        index = self._orders.indexes[order]
         use = self._report.uses[index]
         use["is_read"] = max(use["is_read"], is_read)
         use["is_among_newest"] = max(use["is_among_newest"], is_among_newest)
@@ -121,16 +126,17 @@ class OwnReport:
             self._entering, self._resized = {}, []
 
     def _check(self, result: Report) -> None:
-        identities = {key.identity for key in self._made}
+        made = set(map(Key._make, self._rows["key"][self._rows["made_in"] > 0].tolist()))
+        identities = {key.identity for key in made}
         lacking = [order for order in self._orders.all if order.is_in_use and order.identity not in identities]
         for key, row in self._entering.items():
-            if lacking and key.begins_at < result.first_position:
+            if lacking and not self._has_new_sampler and key.begins_at < result.first_position:
                 _refuse(_other_data(key, lacking[0], result.first_position))
             if self._structure.began_earlier and self._orders.find(key.identity, key.sizes) is None:
                 _check_is_read_as_ever(key, row, result.first_position)
         for offer in result.offers():
             theirs = [each.key for each in offer]
-            only_theirs = [key for key in theirs if key not in self._made]
+            only_theirs = [key for key in theirs if key not in made]
             only_own = [each.key for each in self._new if each.key not in theirs]
             if only_theirs and only_own:
                 _refuse(

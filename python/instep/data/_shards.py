@@ -150,7 +150,8 @@ class Shards:
             if own < self.begins_at:
                 raise UsageError(
                     f"position {own} comes before this data set, which has begins_at={self.begins_at}\n"
-                    "hint: read the earlier positions from the data set that the job had before"
+                    "hint: read the earlier positions from the data set that the job had before. Under an "
+                    "instep.torch.Sampler, give begins_at= and a new seed to that, and not to the data set"
                 )
             own += offset_of_passes(self.begins_at, self._size)
         lap = own // self._size

@@ -129,6 +129,7 @@ class Sampling:
         if in_use:
             self._check_is_the_jobs(in_use, step)
             self._check_beginnings(in_use, yielder, step)
+            step._data.has_new_sampler = bool(self._places.end) and not all(map(self._places.has, in_use))
         if self._is_first_step:
             step.submit(_FROM_A_CHECKPOINT, np.empty(0, np.int64), "max")
         if not in_use:
