@@ -12,7 +12,7 @@ from ._callbacks import Callbacks
 from ._data_watch import DataWatch, OwnReport
 from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
-from ._rank import check_are_read
+from ._rank import are_ignored, ignored_samples_error
 from ._records import Membership, Receipt, receipt_from
 from ._tensors import Array, numpy_dtype, to_numpy
 
@@ -162,6 +162,10 @@ class Step(_native.Submitter):
         _check_text(name=name)
         self._submit(f"{_INTERNAL}barrier {name}", 0, "sum").wait()
 
+    def _check_has_read_samples(self) -> None:
+        if are_ignored(self.samples) and self.refusal is None:
+            raise ignored_samples_error()
+
     def advance(self) -> bool:
         """Waits until the step is agreed, and calls `apply`. The step is saved while the next one is computed.
 
@@ -184,7 +188,7 @@ class Step(_native.Submitter):
         return None if fields is None else receipt_from(fields)
 
     def _end(self, end: Callable[[int], T]) -> T | None:
-        check_are_read(self.samples)
+        self._check_has_read_samples()
         self._data.end_step(self)
         try:
             self._report = self._report or self._data.report()
