@@ -38,7 +38,7 @@ A member waits for the result only if it would change an order. So a conflict is
 Jobs without `instep.data` send no such tensor. If only some members have a data set, the first attempt is a mismatch, which all members see, and from then on all send it.
 
 ## Cost
-- The tensor has 1,544 bytes, and 56 for each data set.
+- The tensor has 1,544 bytes, and 56 for each data set. On a busy machine, a step that does nothing else took 0.84 to 0.89 ms of processor time in place of 0.52 to 0.59, and reading an item at best 11 µs in place of 7.
 - A held-out set that is read inside a step counts as the job's, and can't be replaced without `begins_at`.
 - A loader that fetches ahead may begin a pass before the job does. New sizes then take effect one pass later.
 

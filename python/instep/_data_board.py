@@ -17,7 +17,7 @@ from ._data_orders import DataOrders, Sizes, Stage
 
 _VARIABLE = "INSTEP_DATA_BOARD"
 """Tells a child that is not forked where the board is."""
-_NAME = "instep-data"
+_NAME = "data-board-of-instep"
 
 
 class Key(NamedTuple):
