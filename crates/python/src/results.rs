@@ -7,7 +7,7 @@ use numpy::PyUntypedArray;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use pyo3::exceptions::PyKeyError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyString};
+use pyo3::types::PyString;
 use rustc_hash::FxHashMap;
 
 use crate::array::{self, Element};
@@ -101,12 +101,6 @@ impl Results {
         // SAFETY: the view is read-only, and `lend` reclaims it while the data is still there.
         let view = unsafe { array::view(py, Element::of(*dtype), shape, *data, false) }?;
         Ok(loan.views[place].insert(view.unbind()).clone_ref(py))
-    }
-
-    /// A copy of the bytes of a tensor whose name starts with [`INTERNAL`], if the step has it.
-    fn _internal<'py>(&self, py: Python<'py>, name: &str) -> PyResult<Option<Bound<'py, PyBytes>>> {
-        let loan = self.loan()?;
-        Ok(loan.tensors.iter().find(|tensor| tensor.name == name).map(|tensor| PyBytes::new(py, tensor.data)))
     }
 
     /// Sorted, because an `apply` that loops over the update must do the same on every worker and in every replay.
