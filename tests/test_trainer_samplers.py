@@ -44,7 +44,38 @@ def fit(strategy, sampler, steps, on_epoch=int):
     return seen
 
 
-def test_a_sampler_that_counts_its_epochs_outside_itself_gives_each_its_own_order(cluster):
+@pytest.mark.parametrize("case", ["own count", "count outside"])
+def test_a_sampler_that_counts_its_epochs_gives_each_its_own_order(cluster, case):
+    def train(strategy):
+        outside, seen = [], []
+
+        class Curriculum(Sampler):
+            def __init__(self):
+                self.own = []
+
+            def __len__(self):
+                return 8
+
+            def __iter__(self):
+                drawn = outside if case == "count outside" else self.own
+                drawn.append(start := 8 * len(drawn))
+                yield from range(start, start + 8)
+
+        class Module(Line):
+            def training_step(self, batch):
+                seen.extend(batch.tolist())
+                return super().training_step(ROWS[batch])
+
+        trainer = lightning.Trainer(strategy=strategy, max_epochs=2, barebones=True, limit_val_batches=0)
+        trainer.fit(Module(), DataLoader(range(32), 4, sampler=Curriculum()))
+        return seen
+
+    assert train("auto") == list(range(16))
+    seen = run_here(cluster, lambda: train(InstepStrategy()))
+    assert seen == list(range(16)), "the epochs have another order"
+
+
+def test_such_a_sampler_goes_on_after_a_restart(cluster):
     def train(strategy, steps):
         starts = itertools.count(0, 8)
         return fit(strategy, Own(lambda: range(start := next(starts), start + 8)), steps)
