@@ -44,17 +44,35 @@ class Buffer:
 class Step(_native.Submitter):
     """What `Job.steps` yields. Any thread may submit to it."""
 
-    __slots__ = ("_callbacks", "_data", "_membership", "_refusal", "_report", "_weight", "number", "samples")
+    __slots__ = (
+        "_callbacks",
+        "_data",
+        "_membership",
+        "_records",
+        "_refusal",
+        "_report",
+        "_weight",
+        "number",
+        "samples",
+    )
 
     def __new__(cls, job: _native.Job, ticket: int, *_: object) -> "Step":
         return super().__new__(cls, job, ticket)
 
     def __init__(
-        self, job: _native.Job, ticket: int, number: int, samples: list[int], callbacks: Callbacks, data: DataWatch
+        self,
+        job: _native.Job,
+        ticket: int,
+        number: int,
+        samples: list[int],
+        callbacks: Callbacks,
+        data: DataWatch,
+        records: Sequence[str] = (),
     ) -> None:
         self._data = data
         self._report: OwnReport | None = None
         self._callbacks = callbacks
+        self._records = records
         self._membership: Membership | None = None
         self._refusal: Refused | MismatchError | None = None
         self._weight: float = len(samples)
@@ -162,6 +180,13 @@ class Step(_native.Submitter):
         _check_text(name=name)
         self._submit(f"{_INTERNAL}barrier {name}", 0, "sum").wait()
 
+    def _submit_records(self) -> None:
+        """They are part of the step, so that a replay undoes what the members undid."""
+        # After a timeout, `advance` or `commit` may be called again.
+        records, self._records = self._records, ()
+        for name in records:
+            self._submit(f"{_INTERNAL}record {name}", 0, "max")
+
     def _check_has_read_samples(self) -> None:
         if are_ignored(self.samples) and self.refusal is None:
             raise ignored_samples_error()
@@ -194,11 +219,29 @@ class Step(_native.Submitter):
             self._report = self._report or self._data.report()
             if self._report and self.refusal is None:
                 self._report.submit(self._job, self._ticket)
+            self._submit_records()
             return end(self._ticket)
         except MismatchError as error:
             if self._data.note_refusal(error):
                 return None
             raise
+
+
+def checked_records(records: object) -> list[str]:
+    """The argument `records=` of `join`."""
+    if not isinstance(records, list | tuple | set | frozenset):
+        raise UnsupportedType(
+            f"records must be a list of names, not a {type(records).__name__}\n"
+            'hint: put it in brackets, as in records=["norm"]'
+        )
+    for name in records:
+        if not isinstance(name, str):
+            raise UnsupportedType(
+                f"records has a {type(name).__name__}, where it takes the names of the state's entries\n"
+                'hint: join the keys with slashes, as in records=["history/norms"]'
+            )
+        _check_text(records=name)
+    return sorted(set(records))
 
 
 def _real_number(name: str, value: Any) -> float:
