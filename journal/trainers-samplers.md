@@ -31,4 +31,5 @@ Two habits of that version gave other orders, and the loader used to imitate the
 
 ## Cost
 - A sampler whose `len` counts a batch more than it gives is refused in its first epoch. Before, its epochs were as short as the first.
-- A sampler whose weights are computed from the model at an epoch's start is refused after a restart inside that epoch, where it used to repeat and miss items.
+- A sampler whose weights are computed from the model at an epoch's start is refused after a restart inside that epoch, where it used to repeat and miss items. So is one whose generator is used up differently under each epoch's hooks, since a new process draws the missed epochs without them.
+  Mending such a sampler gives yet another order, so the job could never have gone on. `--adopt-settings` therefore takes the new order for the rest of that epoch.

@@ -107,6 +107,17 @@ def test_another_order_is_refused_inside_an_epoch(cluster):
     assert run_here(cluster, lambda: train(4, range(8))) == [4, 5, 6, 7]
 
 
+def test_the_hint_finishes_an_epoch_in_another_order(cluster):
+    def train(steps, order):
+        return fit(InstepStrategy(), Own(lambda: order, 12), steps)
+
+    run_here(cluster, lambda: train(1, range(12)))
+    with pytest.raises(instep.StateMismatch, match="--adopt-settings 1`"):
+        run_here(cluster, lambda: train(2, range(12, 24)))
+    assert run_here(cluster, lambda: train(2, range(12, 24)), env={"INSTEP_ADOPT_SETTINGS": "1"}) == [16, 17, 18, 19]
+    assert run_here(cluster, lambda: train(3, range(12, 24))) == [20, 21, 22, 23]
+
+
 def test_a_sampler_that_gives_a_batch_less_than_its_length_is_refused(cluster):
     with pytest.raises(instep.UsageError, match="epoch 0 has 8 samples, and not 12"):
         run_here(cluster, lambda: fit(InstepStrategy(), Own(lambda: range(8), 12), 1))

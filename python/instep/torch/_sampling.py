@@ -58,11 +58,12 @@ class Sampling:
         """Those that have named an item of the present step."""
         self.checkpoints_step = 0
         """The program's `start_step`, unless it has begun the data anew."""
-        self._is_first_step = False
+        self._is_first_step = self._adopts = False
 
-    def begin_step(self, number: int, *, has_trained: bool) -> None:
+    def begin_step(self, number: int, *, has_trained: bool, adopts: bool) -> None:
         """A job that exists ignores `start_step`, even if that is the number of its last step."""
         self._is_first_step = not (has_trained or self.of_job) and 0 < self.checkpoints_step == number - 1
+        self._adopts = adopts
         self._settle()
 
     def _settle(self) -> None:
@@ -149,12 +150,13 @@ class Sampling:
         step.submit(_TURNS, turns.to_array(max(step.samples, default=-1) + 1), "max")
 
     def _submit_order(self, step: Step, order: EpochOrder) -> None:
-        if self.order and self.order.epoch == order.epoch and self.order != order:
+        if self.order and self.order.epoch == order.epoch and self.order != order and not self._adopts:
             note_wrong_arguments()
             raise StateMismatch(
                 f"this worker's sampler gives epoch {order.epoch} another order than the job has begun it in, {_HARM}\n"
-                "hint: seed the sampler alike on every worker and in every run, and let it depend on nothing that "
-                "changes during an epoch"
+                "hint: seed the sampler alike on every worker and in every run, and let its order depend only on the "
+                "epoch. To finish this epoch in the new order all the same, use "
+                f"`instep run --adopt-settings {step.number - 1}`"
             )
         step.submit(_EPOCH, np.array(order, np.int64), "max")
         step.submit(f"{_EPOCH} {order.epoch} in the order {order.digest:08x}", np.empty(0, np.int64), "max")
