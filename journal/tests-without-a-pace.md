@@ -27,7 +27,7 @@ A step that takes 45 s fails the test too. crates/sim/tests/scripts/paces.rs has
 | mismatches after 2,000 steps | 100 ms | 9; 70 | 0.9; 20 | 6.1; 10 |
 | the long log | 1.9 s on eight cores | 1,030; 3,000 | 12; 200 | 40; 80 |
 
-Those are from one run of four at a time, at a load of about 50 on 32 cores.
+Those are from one run of four at a time, at a load of about 50 on 32 cores. With a sleep of 100 ms put into each step, the idle time was 93 ms even at a load of 100.
 
 | other option | why not |
 | --- | --- |
@@ -45,5 +45,7 @@ Those are from one run of four at a time, at a load of about 50 on 32 cores.
 | a takeover among commits by snapshot | 37.8 s between commits, through a proxy that a busy machine slows | the same 37.8 s on the line's clock, where an upload counts by its bytes and all other time in full; and in the simulator |
 | the links | proxies that never stall, as threads of one interpreter | the same, with a process for each proxy |
 | 56 hosts on one core | one particular core, and was excused if a quarter of it was stolen | a quota of one core over four, with no excuse; and the agent's wake-ups, which a busy machine only lowers |
+| the transformer's example | 280 s in all, of which it needed 111 | 450 s of processor time, of which it needs 177, and 70 s of idle time; and the example's own limit for each stage |
+| scenario 4190 | that a starved shell meets a race | the race itself, with ptrace |
 
 A deadline that the manual promises can't be proved on a stalled machine. Those tests keep their limits, and get cores of their own.

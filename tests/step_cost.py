@@ -10,7 +10,7 @@ import re
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -69,6 +69,30 @@ class Meter:
     def _syncs(self) -> float:
         """etcd uses no C library, but keeps a count of its own. Its members sync at the same time, so one counts."""
         return self._sync_count.stat().st_size + sum(map(_etcd_syncs, self._cluster.etcd_members[:1]))
+
+
+def run_to_end(process, processor_s: float, idle_s: float) -> int:
+    """Returns its exit code. It and its descendants may use so much processor time, and all be idle for so long."""
+    used, idle, sampled = {}, 0.0, time.monotonic()
+    while process.running:
+        time.sleep(4 * SAMPLE_EVERY_S)
+        now, is_busy = time.monotonic(), False
+        for pid in _with_descendants(process.pid):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                used[pid] = _processor_s(pid)
+                is_busy = is_busy or _is_busy(pid)
+        idle, sampled = idle + (0 if is_busy else now - sampled), now
+        assert sum(used.values()) <= processor_s and idle <= idle_s, f"used {used}, and was idle for {idle} s"
+    print(f"{sum(used.values()):.0f} s of processor time, and {idle:.0f} s idle")
+    return process.wait()
+
+
+def _with_descendants(pid: int) -> Iterator[int]:
+    yield pid
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            for child in Path(f"/proc/{pid}/task/{thread}/children").read_text().split():
+                yield from _with_descendants(int(child))
 
 
 def _etcd_syncs(member) -> float:
