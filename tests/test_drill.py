@@ -38,7 +38,7 @@ def fault(do, target, at_s, back_after_s=None, **more):
 class Drill:
     """One workload file, and what running it leaves behind."""
 
-    def __init__(self, folder: Path, duration_s, faults=(), **fleet):
+    def __init__(self, folder: Path, duration_s, faults=(), waits=(), **fleet):
         self.folder, self.out, self.file, self.faults = folder, folder / "out", folder / "workload.toml", faults
         self.wrapper = []
         tables = [
@@ -47,6 +47,7 @@ class Drill:
             ("[model]", {"tensors": 40, "bytes": 65536, "dtypes": ["f32", "bf16", "i64"]}),
             ("[step]", {"compute_ms": 60, "jitter": 0.1, "order": "nearby", "samples_per_worker": 4}),
             *(("[[fault]]", keys) for keys in faults),
+            *(("[[wait]]", keys) for keys in waits),
         ]
         lines = [[title, *(f"{key} = {json.dumps(value)}" for key, value in keys.items())] for title, keys in tables]
         self.file.write_text("\n".join(line for table in lines for line in table))
@@ -490,6 +491,20 @@ def test_a_healthy_worker_that_is_never_admitted_fails_however_short_the_drill(t
     assert process.returncode == 1, output
     assert [violation["promise"] for violation in drill.report["violations"]] == ["progress"]
     assert "it got no step for" in drill.report["violations"][0]["message"]
+
+
+def test_the_schedule_stands_still_in_a_wait_and_one_that_lasts_too_long_is_an_error(tmp_path):
+    faults, waits = [fault("join", "worker", 1.5)], [{"at_s": 1, "members": 3, "within_s": 3}]
+    drill = Drill(tmp_path, 2, faults, waits, hosts=2, workers_per_host=1).run(code=2)
+    assert drill.report["errors"] == ["the wait at 1 s did not see 3 members within 3 s"]
+    assert drill.events("fault")[0]["t_us"] > drill.events("start")[0]["t_us"] + 4.4e6
+
+
+def test_a_bad_wait_is_refused(tmp_path):
+    drill = Drill(tmp_path, 2, waits=[{"at_s": 1, "members": 3, "within_s": 3}])
+    assert "`wait[0].within_s`" in drill.run("--set", "wait.0.within_s=-1", code=2).stderr
+    many = "--machines", "127.0.0.1", "--index", 0, "--start-at", time.time() + 600
+    assert "no `[[wait]]` can stop" in drill.run(*many, code=2).stderr
 
 
 def test_a_bad_file_names_its_key(tmp_path):

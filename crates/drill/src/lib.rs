@@ -20,6 +20,7 @@ mod setup;
 mod status_samples;
 mod store;
 mod unused_store;
+mod waits;
 mod watch;
 
 use std::io::{Write, stderr, stdout};

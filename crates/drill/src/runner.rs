@@ -18,6 +18,7 @@ use crate::rig::Rig;
 use crate::settle::Vigil;
 use crate::status_samples::StatusSamples;
 use crate::store::Store;
+use crate::waits::{Ended, Waits};
 use crate::watch;
 use crate::watch::Wish;
 
@@ -185,12 +186,18 @@ impl Runner<'_> {
         !self.state.awaits_fleet || status.members.len() + spares >= self.agenda.healthy_workers().len()
     }
 
-    fn play(&mut self, clock: Clock) -> Ending {
-        let mut moments = Vec::new();
+    fn play(&mut self, mut clock: Clock) -> Ending {
+        let (mut moments, mut members) = (Vec::new(), None);
+        let mut waits = Waits::new(&self.workload.waits, self.workload.duration_s);
         loop {
             // What fell due before the end is applied, however late this thread was woken.
-            let now = clock.now().min(self.workload.duration_s);
+            let now = waits.time(clock.now()).min(self.workload.duration_s);
             self.advance(now, &std::mem::take(&mut moments));
+            if let Some(Ended { at_s, error }) = waits.poll(clock.now(), members.take()) {
+                error.into_iter().for_each(|message| self.fail(message));
+                clock = Clock::reading(at_s);
+                self.clock = Some(clock);
+            }
             if now == self.workload.duration_s {
                 break;
             }
@@ -204,11 +211,12 @@ impl Runner<'_> {
             }
             self.watch_as_needed(now);
             let next = self.agenda.next_due(now).unwrap_or(f64::MAX).min(self.workload.duration_s);
-            let wait = Duration::from_secs_f64((next - clock.now()).clamp(0.0, GLANCE.as_secs_f64()));
+            let wait = Duration::from_secs_f64((next - waits.time(clock.now())).clamp(0.0, GLANCE.as_secs_f64()));
             match self.news.recv_timeout(wait) {
                 Ok(News::Status(leader, status)) => {
                     moments = watch::moments(&status);
-                    self.observe(leader, status, clock.now());
+                    members = Some(status.members.len());
+                    self.observe(leader, status, waits.time(clock.now()));
                 }
                 Ok(News::Voting(control)) => self.agenda.saw_voting(control),
                 Ok(News::Exited(what)) => self.progress.warn(Some(now), &what),

@@ -30,6 +30,9 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     }
     let clock = start_at.map(|start_at| Clock::reading(now_us() as f64 / 1e6 - start_at));
     let late_by = clock.map(Clock::now).filter(|&now| now > 0.0);
+    if clock.is_some() && !workload.waits.is_empty() {
+        return Err("many machines follow one clock, which no `[[wait]]` can stop\nhint: remove them".to_owned());
+    }
     if clock.is_some_and(|clock| !(-1e6..workload.duration_s).contains(&clock.now())) {
         return Err(
             "--start-at is too far off, or the drill is already over\nhint: it is in seconds since 1970".to_owned()

@@ -28,6 +28,18 @@ pub struct Workload {
     pub step: Pace,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(default, rename = "wait", skip_serializing_if = "Vec::is_empty")]
+    pub waits: Vec<Wait>,
+}
+
+/// One `[[wait]]`: the schedule stands still at `at_s` until the job has exactly so many members.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wait {
+    pub at_s: f64,
+    pub members: u32,
+    /// A longer wait is an error.
+    pub within_s: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -98,6 +98,12 @@ impl Workload {
                 return Err(wrong(format!("fault[{index}].{key}"), why));
             }
         }
+        for (index, wait) in self.waits.iter().enumerate() {
+            let times = [("at_s", wait.at_s), ("within_s", wait.within_s)];
+            if let Some((key, _)) = times.iter().find(|(_, seconds)| !(0.0..=1e7).contains(seconds)) {
+                return Err(wrong(format!("wait[{index}].{key}"), "must be from 0 to 10,000,000"));
+            }
+        }
         Ok(())
     }
 }
