@@ -46,6 +46,7 @@ Those are from one run of four at a time, at a load of about 50 on 32 cores. Wit
 | the links | proxies that never stall, as threads of one interpreter | the same, with a process for each proxy |
 | 56 hosts on one core | one particular core, and was excused if a quarter of it was stolen | a quota of one core over four, with no excuse; and the agent's wake-ups, which a busy machine only lowers |
 | the transformer's example | 280 s in all, of which it needed 111 | 450 s of processor time, of which it needs 177, and 70 s of idle time; and the example's own limit for each stage |
+| the drills of a trace and of faults on workers | joiners within the 2 s for which they stay | a `[[wait]]` stops the schedule until they are members, for 30 s at most; and the 2 s in the simulator |
 | scenario 4190 | that a starved shell meets a race | the race itself, with ptrace |
 
 A deadline that the manual promises can't be proved on a stalled machine. Those tests keep their limits, and get cores of their own.

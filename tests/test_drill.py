@@ -114,8 +114,9 @@ def test_faults_on_workers(tmp_path, finish):
         fault("notice", "worker", 5.5, 1),
         fault("join", "worker", 6, 2, count=2),
     ]
-    members = Drill(tmp_path, 10, faults).passes("--set", f"step.finish={finish}").members()
-    assert (max(members) > EVERYONE, members[-1]) == (True, EVERYONE)
+    waits = [{"at_s": 7.9, "members": EVERYONE + 2, "within_s": 30}]
+    members = Drill(tmp_path, 10, faults, waits).passes("--set", f"step.finish={finish}").members()
+    assert (max(members) >= EVERYONE + 2, members[-1]) == (True, EVERYONE)
 
 
 @finishing_both_ways
@@ -235,12 +236,11 @@ def test_faults_held_for_their_moment(tmp_path, finish):
     Drill(tmp_path, 8, faults).passes("--set", f"step.finish={finish}", "--set", "model.bytes=2097152")
 
 
-# The hosts that make the peak have only 2 s to join.
-@pytest.mark.own_cores
 def test_a_trace_sizes_the_fleet(tmp_path):
     (tmp_path / "fleet.csv").write_text("seconds,hosts\n0,20\n60,40\n180,10\n240,30\n")
     faults = [{"do": "trace", "target": "host", "file": "fleet.csv", "speedup": 60}]
-    members = Drill(tmp_path, 6, faults, hosts=4, workers_per_host=2, store=True).passes().members()
+    waits = [{"at_s": 2.9, "members": 8, "within_s": 30}]
+    members = Drill(tmp_path, 6, faults, waits, hosts=4, workers_per_host=2, store=True).passes().members()
     assert (max(members), members[-1]) == (8, 6)
 
 
