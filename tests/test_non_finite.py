@@ -80,7 +80,7 @@ def descend(until=None, samples=None, bad=(), faulty=(0, 1), kind="array", crash
         else:
             state["w"] -= float(update["w"][0]) if kind == "scalar" else update["w"]
 
-    with instep.join(state, apply, batch=1, samples=samples) as job:
+    with instep.join(state, apply, batch=1, samples=samples, records=["norm"]) as job:
         for step in job.steps(until):
             step.submit("w", np.full(3, np.nan if step.number in bad and local_rank() in faulty else 1.0))
             step.advance()
@@ -264,18 +264,13 @@ def scale_by_a_running_norm(is_mended=False):
     log("ended", w=state["w"].tolist())
 
 
-def test_a_number_that_looked_like_a_record_is_an_error_once_it_ruins_the_model(cluster):
-    for _ in range(2):
-        host = cluster.host(scale_by_a_running_norm, dir=cluster.dir / "job", restarts=3)
-        assert host.wait() != 0 and 'no finite element in "w" in step 4' in host.output()
-    cluster.finish(cluster.host(scale_by_a_running_norm, args={"is_mended": True}, dir=cluster.dir / "job"))
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_number_that_looks_like_a_record_never_ruins_the_model(cluster, is_mended):
+    cluster.finish(host := cluster.host(scale_by_a_running_norm, args={"is_mended": is_mended}))
+    assert 'has let them into "norm" in the state' in host.output()
     assert [event.w for event in cluster.events("ended")] == [[-4] * 3]
 
 
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(AssertionError, match="was not undone"),
-    reason="journal/bugs/2005-nan-in-scalars-and-unusual-arrays.md",
-)
 def test_nan_in_a_number_is_undone_although_a_counter_changes_too(cluster):
     host = cluster.host(scale_by_a_running_norm)
     code = host.wait()
@@ -300,10 +295,6 @@ def clear_a_record_beside_another():
     return state["w"].tolist()
 
 
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(match='no finite element in "recent"'),
-    reason="journal/bugs/2602-cleared-record-is-taken-for-ruin.md",
-)
 def test_a_record_may_be_cleared_to_nan_although_another_has_noted_a_skipped_step():
     assert clear_a_record_beside_another() == [-4] * 3
 
@@ -322,7 +313,7 @@ def divide_a_flat_gradient(bias, bad, skips=False, **more):
         state["w"] -= gradient[:4]
         state["bias"] = state["bias"] - float(gradient[4])
 
-    with instep.join(state, apply, batch=1) as job:
+    with instep.join(state, apply, batch=1, records=["norm"]) as job:
         for step in job.steps(5):
             gradient = np.ones(5)
             gradient[bad] = np.nan if step.number == 3 else 1
@@ -337,19 +328,11 @@ def test_nan_in_a_bias_of_one_element_is_undone(bias, bad):
     assert divide_a_flat_gradient(bias, bad) == ([-4] * 5, 8)
 
 
-@pytest.mark.xfail(
-    reason="see journal/bugs/nan-in-a-bias-of-one-element.md", raises=pytest.RaisesExc(AssertionError, match="nan")
-)
 def test_also_beside_an_unchanged_copy_of_the_weights():
     model, _ = divide_a_flat_gradient(0.0, [4], best=np.zeros(4))
     assert model[-1] == -4
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="see journal/bugs/3305-lower-loss-scale-is-undone.md",
-    raises=pytest.RaisesExc(AssertionError, match="the lower scale was undone"),
-)
 def test_a_skip_is_kept_if_flat_weights_have_an_average_for_each_layer():
     state = {"flat": np.zeros(6), "averages": [np.zeros(4), np.zeros(2)], "norm": 0.0, "scale": 8.0}
 
@@ -362,7 +345,7 @@ def test_a_skip_is_kept_if_flat_weights_have_an_average_for_each_layer():
         for average, layer in zip(state["averages"], np.split(state["flat"], [4]), strict=True):
             average += 0.1 * (layer - average)
 
-    with instep.join(state, apply, batch=1) as job:
+    with instep.join(state, apply, batch=1, records=["norm"]) as job:
         for step in job.steps(5):
             step.submit("grad/flat", np.array([np.inf if step.number == 3 else 1.0, *[1] * 5]))
             step.advance()
