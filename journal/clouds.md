@@ -1,5 +1,7 @@
 # Stores on three clouds, and what their services really do
 
+Status: current.
+
 **The problem.** An independent review compared the code's assumptions with the services. Two of three clouds had no store, a versioned bucket freed nothing (4.7 MB visible and 378 MB kept, on MinIO), AWS profiles were ignored,
 a host without `s3:ListBucket` got 403 for a missing object, and recent etcd lets only root compact.
 
@@ -26,7 +28,7 @@ The client speaks Google's XML API. These were looked for in Debian, conda-forge
 | Refuse every such bucket | A job that 759261fb saved in a versioned S3 bucket must go on. Chosen for Google and Azure, where nothing can delete a soft-deleted object early. |
 | Save each object's version in the commit record | A hedged put makes two versions, and a dead host's objects are in no record. |
 | Delete as usual, and then sweep the versions that are not current | A crash between the two leaves versions that no listing of objects shows. |
-| List the folder's versions, and delete each by its id, the latest last (chosen for S3) | An object stays visible until it is all gone, so a crash leaves nothing hidden. It costs a listing for each deletion, and a request for each object. |
+| List each object's versions, and delete each by its id, the latest last (chosen for S3) | An object stays visible until it is all gone, so a crash leaves nothing hidden. It costs two requests for each object. Listing the whole folder once [grew with the kept steps](long-listings.md). |
 
 A bucket is known to be versioned when a put returns a version, which takes no permission and notices a change in mid-run. A bucket whose versioning is suspended returns none: new objects are freed there, but their delete markers stay.
 Azure's answers to one put and one delete show both of its settings. Google's must be read from the bucket.

@@ -1,5 +1,7 @@
 # Keeping exactly every Nth step
 
+Status: current.
+
 **The problem.** Only the newest state existed, so a loss spike ended a run. A checkpoint that the loop saved by hand took so long that its worker was removed.
 
 ## Where the list is
@@ -78,4 +80,4 @@ Since steps overtake a kept one, 39,000 seeds from 7,000,000 on have run on five
 | `overtaking` 7300639; `overtaking,ending` 7414144 | [Open](bugs/open-seeds-of-the-overtaking-sweep.md). Both are waits in recovery. |
 
 ## What is left
-The scrub lists the whole store every two seconds, and a new leader commits nothing before its first listing. Each kept step of 15.8 GB adds 942 objects, or one more page of an S3 listing. A folder of their own would end that.
+The scrub lists the whole store, with a pause of two seconds. Each kept step of 15.8 GB adds 942 objects, or one more page of an S3 listing. [A takeover no longer waits for that](long-listings.md).

@@ -7,15 +7,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use instep_protocol::transfer::FailureKind;
+use instep_protocol::transfer::{FailureKind, Retries};
 use md5::{Digest, Md5};
+use object_store::list::{PaginatedListOptions, PaginatedListResult};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
 use tokio::sync::Mutex;
 use url::Url;
 
-use super::backend::{Answer, AnyError, Created, Listed, Unsuitable, cut_short};
+use super::backend::{Answer, AnyError, Created, Listed, Unsuitable, classify, cut_short};
 use super::cloud::{Client, Settings, Signing};
+use crate::files;
 
 /// Keys that are refused are fetched again at most this often.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(1);
@@ -168,22 +170,45 @@ impl Bucket {
     /// All three list in ascending order, and a new record sorts after all others. So however long the pages take, the
     /// listing ends with a record that was the newest at some time after it began.
     pub async fn list(&self, folder: &str) -> Answer<Option<Vec<Listed>>> {
-        let folder = &self.path(folder);
-        let list = |client: Arc<Client>| async move { client.objects().list_with_delimiter(Some(folder)).await };
-        let listing = match self.call(list).await {
+        let prefix = format!("{}/", self.path(folder));
+        let mut page = match self.list_page(&prefix, None).await {
             Err(error) if has_code(&error, &MISSING_BUCKET) => return Ok(None),
             other => other?,
         };
         let listed =
             |object: &ObjectMeta| Some(Listed { name: object.location.filename()?.into(), bytes: object.size });
-        Ok(Some(listing.objects.iter().filter_map(listed).collect()))
+        let mut all = Vec::new();
+        loop {
+            all.extend(page.result.objects.iter().filter_map(listed));
+            let Some(token) = page.page_token.filter(|token| !token.is_empty()) else { return Ok(Some(all)) };
+            page = self.list_later_page(&prefix, &token).await?;
+        }
+    }
+
+    async fn list_page(&self, prefix: &str, token: Option<&str>) -> Answer<PaginatedListResult> {
+        let page_token = token.map(String::from);
+        let options = &PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
+        self.call(|client| async move { client.pages().list_paginated(Some(prefix), options.clone()).await }).await
+    }
+
+    /// Repeats a page that fails. Among a hundred, some always do, so beginning again with the first would never end.
+    async fn list_later_page(&self, prefix: &str, token: &str) -> Answer<PaginatedListResult> {
+        let mut retries = Retries::default();
+        loop {
+            let failure = match self.list_page(prefix, Some(token)).await {
+                Ok(page) => return Ok(page),
+                Err(error) => classify(error),
+            };
+            let Some(pause) = retries.pause_after(failure.kind, files::random()) else { return Err(failure.into()) };
+            tokio::time::sleep(pause).await;
+        }
     }
 
     pub async fn delete(&self, folder: &str, names: Vec<String>) -> Answer<()> {
         let (folder, client) = (self.path(folder), self.client().await?);
         let paths: Vec<_> = names.iter().map(|name| folder.clone().join(name.as_str())).collect();
         let is_s3 = match &*client {
-            Client::Aws(s3) if s3.is_versioned() => return s3.delete_all_versions(&folder, &paths).await,
+            Client::Aws(s3) if s3.is_versioned() => return s3.delete_all_versions(paths).await,
             Client::Azure(azure) => return azure.delete_all(paths).await,
             client => matches!(client, Client::Aws(_)),
         };

@@ -11,6 +11,7 @@ mod etcd;
 mod etcd_security;
 mod full_disk;
 mod ledger;
+mod long_listings;
 mod measure;
 mod ownership;
 mod proxy;

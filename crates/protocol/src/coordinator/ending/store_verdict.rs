@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::durability::store::verification::Depth;
+use crate::coordinator::durability::store::verification::{Depth, time_to_list_kept_steps};
 use crate::coordinator::durability::{Durability, Snapshots};
 use crate::coordinator::shared::members;
 use crate::departure::{KeepReason, LINGER, Verdict};
@@ -56,7 +56,7 @@ pub fn judge(cx: &Context, durability: &Durability, snapshots: &Snapshots, host:
     let (verification, depth) = (durability.verification(), Depth::of(cx));
     let has_faults = cx.store_health.has_faults();
     let bytes_under_way = if cx.store_calls.is_failing(cx.now) { 0 } else { verification.bytes_under_way() };
-    let patience = STANDSTILL + ms(bytes_under_way / SLOWEST_READ);
+    let patience = STANDSTILL + ms(bytes_under_way / SLOWEST_READ) + time_to_list_kept_steps(cx);
     let has_notice = cx.fleet.get(host).and_then(|peer| peer.roster.as_ref()).is_some_and(|roster| roster.has_notice);
     let is_preempted = has_notice && !cx.job.is_run_complete();
     let facts = Facts {

@@ -17,6 +17,8 @@ const SLOW: Duration = ms(1_000);
 const LOOKUP_RETRIES: Duration = ms(5_000);
 /// It is given up after [`SLOW`] already if the store has answered other requests in between so many of its errors.
 const LONE_ERRORS: u32 = 2;
+/// A listing that is going to fail at its first page has done so by then.
+const FIRST_PAGE: Duration = ms(2_000);
 /// A store that asks to slow down is working, so it gets this long before an operator may give it up.
 const LONGEST_SLOW_DOWN: Duration = ms(60_000);
 
@@ -34,6 +36,8 @@ struct Call {
     url: String,
     request: StoreRequest,
     since: Time,
+    /// When its last try was sent.
+    tried: Time,
     /// When it was sent, or its store has since given bytes or an answer that shows it to be working.
     heard: Time,
     /// Its last error, and when it is sent again. `None` there means that it has been.
@@ -70,6 +74,15 @@ impl Call {
             *errors.end() > *errors.start() + longest_failure(failure.kind) && now <= *errors.end() + STALL
         });
         keeps_failing || now.saturating_sub(self.heard) > STALL
+    }
+
+    /// A listing of many kept steps takes long. While the store answers, that time is neither a delay nor part of a failure.
+    fn note_long_listing(&mut self, now: Time) {
+        let is_under_way = self.failure.as_ref().is_none_or(|(_, due)| due.is_none());
+        let is_going_on = is_under_way && now >= self.tried + FIRST_PAGE && now <= self.heard + SLOW;
+        if self.request == StoreRequest::ListObjects && is_going_on {
+            (self.since, self.failure) = (now, None);
+        }
     }
 
     fn note_error(&mut self, now: Time, kind: FailureKind) {
@@ -153,6 +166,7 @@ impl StoreCalls {
                 url: url.into(),
                 request: request.clone(),
                 since: now,
+                tried: now,
                 heard: now,
                 failure: None,
                 on_failure,
@@ -211,8 +225,10 @@ impl StoreCalls {
             if let Some((_, due)) = &mut call.failure
                 && due.take_if(|due| *due <= now).is_some()
             {
+                call.tried = now;
                 out.push_back(Action::Store { id, url: call.url.clone(), request: call.request.clone() });
             }
+            call.note_long_listing(now);
         }
     }
 
@@ -367,6 +383,24 @@ mod tests {
                 }
                 assert_eq!(calls.is_lost(second * at, "s3://bucket"), at > 300 + seconds, "{kind:?} at {at} s");
             }
+        }
+    }
+
+    #[test]
+    fn one_error_of_a_long_listing_is_no_trouble_for_the_rest_of_it_but_errors_that_last_are() {
+        let mut calls = StoreCalls::default();
+        calls.start(Time::ZERO, "s3://b", StoreRequest::ListObjects, OnFailure::Retry);
+        for tenth in 0..700 {
+            let now = ms(100) * tenth;
+            calls.handle_heard(now, "s3://b");
+            if tenth == 150 || tenth >= 500 {
+                calls.handle(now, 1, StoreAnswer::Failed("".into()));
+            }
+            calls.retry(now, &mut VecDeque::new());
+            if !(150..175).contains(&tenth) {
+                assert_eq!(calls.trouble(now).is_some(), tenth >= 510, "at {now:?}");
+            }
+            assert_eq!(calls.is_lost(now, "s3://b"), tenth >= 600, "at {now:?}");
         }
     }
 

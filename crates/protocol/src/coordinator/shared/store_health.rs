@@ -2,7 +2,7 @@
 //!
 //! | an object's fault | ends with | a later leader learns of it from |
 //! | --- | --- | --- |
-//! | [`Fault::Lost`] | a repair, or a sound read | its own first listing, before which it commits nothing |
+//! | [`Fault::Lost`] | a repair, or a sound read | its own first listing or lookup, before which it commits nothing |
 //! | [`Fault::Damaged`] | a repair | the ledger, or a commit record if the ledger is lost |
 //! | [`Fault::Unreadable`], [`Fault::Inherited`] | a repair, or a sound read | the same |
 
@@ -63,6 +63,9 @@ struct Finding {
 #[derive(Clone, Debug, Default)]
 pub struct StoreHealth {
     last_listing: Option<ListingStart>,
+    last_listing_took: Duration,
+    /// This term has looked up every object that its fence needs.
+    is_looked_up: bool,
     faults: BTreeMap<ObjectName, Finding>,
     suspect: Option<Suspect>,
     /// Lines for the log about new faults.
@@ -86,8 +89,13 @@ impl StoreHealth {
         self.last_listing
     }
 
+    pub fn last_listing_took(&self) -> Duration {
+        self.last_listing_took
+    }
+
+    /// Whether this term knows which of the needed objects are there, from a listing of all objects or of those alone.
     pub fn is_listed(&self) -> bool {
-        self.last_listing.is_some()
+        self.is_looked_up || self.last_listing.is_some()
     }
 
     pub fn is_sound(&self) -> bool {
@@ -122,8 +130,13 @@ impl StoreHealth {
         std::mem::take(&mut self.news)
     }
 
-    pub fn handle_listed(&mut self, start: ListingStart) {
+    pub fn handle_listed(&mut self, now: Time, start: ListingStart) {
         self.last_listing = Some(start);
+        self.last_listing_took = now.saturating_sub(start.at);
+    }
+
+    pub fn handle_looked_up(&mut self) {
+        self.is_looked_up = true;
     }
 
     /// No further step is committed until these objects are repaired or replaced.

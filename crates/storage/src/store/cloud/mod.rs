@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::Response;
 use object_store::client::{HttpClient, HttpConnector, HttpRequest};
+use object_store::list::PaginatedListStore;
 use object_store::path::Path;
 use object_store::{BackoffConfig, ClientConfigKey, ClientOptions, ObjectStore, PutResult, RetryConfig};
 pub use signing::Signing;
@@ -72,6 +73,14 @@ impl Settings {
 
 impl Client {
     pub fn objects(&self) -> &dyn ObjectStore {
+        match self {
+            Self::Aws(client) => &client.objects,
+            Self::Google(client) => &client.objects,
+            Self::Azure(client) => &client.objects,
+        }
+    }
+
+    pub fn pages(&self) -> &dyn PaginatedListStore {
         match self {
             Self::Aws(client) => &client.objects,
             Self::Google(client) => &client.objects,

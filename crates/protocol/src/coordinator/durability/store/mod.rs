@@ -3,6 +3,7 @@
 pub mod change;
 pub mod checks;
 pub mod copy;
+mod first_lookup;
 pub mod gathering;
 pub mod read_back;
 pub mod restoring;

@@ -2,12 +2,13 @@
 //!
 //! A listing finds objects that are lost or cut short, and slow reading finds damaged ones ([`super::scrub_reads`]). The
 //! repair is a new snapshot, and until that is committed no further step is. After the loops' end, see
-//! [`super::restoring`].
+//! [`super::restoring`]. A term's first commit doesn't wait for a listing: see [`super::first_lookup`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::first_lookup::FirstLookup;
 use super::restoring::Restoring;
 use super::scrub_reads::ScrubReads;
 use super::verification::{self, Verification};
@@ -33,6 +34,7 @@ pub struct Scrub {
     /// The listing in progress, with the record that was committed when it began.
     listing: Option<(ListingStart, Arc<CommitRecord>)>,
     next_listing: Time,
+    first_lookup: FirstLookup,
     reads: ScrubReads,
     pub restoring: Restoring,
     pub kept: KeptScrub,
@@ -52,6 +54,7 @@ impl Scrub {
             fence: cx.job.commit.clone(),
             listing: None,
             next_listing: cx.now,
+            first_lookup: FirstLookup::new(&cx.job.commit),
             reads: ScrubReads::default(),
             restoring: Restoring::default(),
             kept: KeptScrub::new(cx),
@@ -91,6 +94,7 @@ impl Scrub {
             // Only once, so that a fence that gives errors does not hold up the next listing.
             cx.call_store_once(&url, read_fence);
         }
+        self.first_lookup.advance(cx, &url);
         if !is_congested || cx.store_health.doubtful_object().is_some() {
             self.reads.handle_tick(cx, &url);
         }
@@ -104,6 +108,7 @@ impl Scrub {
             (_, answer) if self.verification.has_asked(id) => {
                 self.wants_record |= self.verification.handle_answer(cx, &url, id, answer);
             }
+            (_, answer) if self.first_lookup.has_asked(id) => self.first_lookup.handle_answer(cx, &url, &answer),
             (_, answer) if self.kept.has_asked(id) => self.kept.handle_read(cx, &answer),
             (StoreRequest::ListObjects, StoreAnswer::Objects(sizes)) => self.compare(cx, &sizes),
             (StoreRequest::ListObjects, _) => self.compare(cx, &BTreeMap::new()),
@@ -147,7 +152,7 @@ impl Scrub {
     fn compare(&mut self, cx: &mut Context, sizes: &BTreeMap<ObjectName, u64>) {
         let Some((start, before)) = self.listing.take() else { return };
         self.next_listing = cx.now + LIST_EVERY;
-        cx.store_health.handle_listed(start);
+        cx.store_health.handle_listed(cx.now, start);
         // The listing may lack objects that were committed, or deleted, while it ran.
         let missing: BTreeSet<_> = before.needed().filter(|it| !it.is_listed(sizes)).map(|it| it.object).collect();
         self.wants_record |= self.restoring.handle_listed(cx, |object| missing.contains(object));

@@ -16,6 +16,7 @@ use super::scrub_reads::{Outcome, Read};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::RecordId;
+use crate::coordinator::durability::kept;
 use crate::coordinator::shared::store_health::Fault;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::piece::ObjectName;
@@ -59,6 +60,12 @@ fn is_listed_since(cx: &Context, since: Time) -> bool {
 /// Whether a departing host waits for another listing.
 pub fn awaits_listing(cx: &Context) -> bool {
     Depth::of(cx).is_some() && last_goodbye(cx).is_some_and(|goodbye| !is_listed_since(cx, goodbye))
+}
+
+/// How long that may take for the kept steps' sake: the rest of the listing under way, and then a whole one.
+pub fn time_to_list_kept_steps(cx: &Context) -> Duration {
+    let has_kept_steps = kept::older(&cx.committed).next().is_some();
+    if has_kept_steps && awaits_listing(cx) { 2 * cx.store_health.last_listing_took() } else { Duration::ZERO }
 }
 
 /// A read of the newest commit record.
