@@ -1,5 +1,7 @@
 # The rules in detail
 
+Status: current.
+
 The manual says what a user can act on. These are the cases and timings behind it, which were moved here from it ([why](manual.md)).
 
 ## How the state is checked
@@ -74,7 +76,7 @@ A link between two hosts that stalls is bypassed through a relay host. If that f
 more failed links. It stays out until it can dial the other end, and for 1 s, then 8 s, then 64 s. `instep status` shows whom a host can't reach.
 When four or more unrelated links fail, none is blamed. If they stay dead for 10 s, the job keeps the connected part with the most workers.
 
-**An overloaded job gets slower, and removes nobody.** While many hosts are late, or the leader is behind, the time limits grow by three times the recent delay, and by 10 s at most.
+**An overloaded job gets slower, and removes nobody.** While many hosts are late, or the leader is behind, the time limits grow by three times the recent delay, and by 10 s at most. Two seconds after the last delay, [1.6 s are left](waits-that-feed-themselves.md).
 A starting job waits while hosts keep arriving, for up to 30 s. They pass the state on to each other, so the store serves it about once.
 
 ## Workers and loops

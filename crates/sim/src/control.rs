@@ -207,9 +207,9 @@ impl Control {
                     world.count("messages through delegates");
                     self.machine.handle_message(world.now - self.clock_lag, host, message);
                 }
-                Dispatch::Rerouted(host) => {
+                Dispatch::Rerouted(rerouted) => {
                     world.count("hosts that lost their delegates");
-                    self.machine.handle_rerouted(host);
+                    self.machine.handle_rerouted(rerouted);
                 }
             }
             self.perform_actions(world);

@@ -25,7 +25,7 @@ mod stream;
 mod tests;
 mod uplink;
 
-pub use self::dispatcher::{Dispatch, Dispatcher, Grouping};
+pub use self::dispatcher::{Dispatch, Dispatcher, Grouping, Rerouted};
 pub use self::message::{Down, PeerMessage, Up};
 pub use self::uplink::{Uplink, UplinkAction};
 

@@ -126,7 +126,10 @@ impl EarlyLeavers {
         let mut proposal = Proposal { changes: job.epoch(), ..Proposal::default() };
         for (_, worker) in others() {
             let (whereabouts, waited) = (job.membership.whereabouts(worker), cx.since(desertion.since).as_secs());
-            proposal.because(format!("{whereabouts} was still in its loop {waited} s after the others had left"));
+            let limit = desertion.wait.as_secs();
+            proposal.because(format!(
+                "{whereabouts} was still in its loop {waited} s after the others had left (limit {limit} s)"
+            ));
             proposal.remove(worker, RemovalCause::Late);
         }
         if job.can_step() && !proposal.is_empty() {

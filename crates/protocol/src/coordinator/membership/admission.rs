@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::failure_detector::FailureDetector;
-use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
+use super::first_step::ADMIT_AFTER;
 use super::gathering::has_gathered;
 use crate::clock::ms;
 use crate::coordinator::Context;
@@ -12,6 +12,7 @@ use crate::coordinator::durability::Snapshots;
 use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::changed_state;
 use crate::coordinator::shared::lateness::lateness;
+use crate::coordinator::shared::limits::{MOST_SWAP_DOUBLINGS, SWAP_AFTER};
 use crate::cursor::Pace;
 use crate::demand::{Change, Demand, NewLimits};
 use crate::membership::{HostInfo, HostMembers, Limits, Proposal};
@@ -218,12 +219,17 @@ impl Admission {
         let membership = &cx.job.membership;
         let is_full = membership.len() >= cx.job.max_members();
         let wait = if is_full { SWAP_AFTER } else { ADMIT_AFTER };
-        if stall.lasted < wait.max(lateness(cx)) * (1 << self.swaps.min(8)) {
+        let limit = wait.max(lateness(cx)) * (1 << self.swaps.min(MOST_SWAP_DOUBLINGS));
+        if stall.lasted < limit {
             return None;
         }
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         let step = if cx.job.newcomers.len() == membership.len() { "its first step" } else { "the step" };
-        proposal.because(format!("no member finished {step} in {} s", stall.lasted.as_secs()));
+        proposal.because(format!(
+            "no member finished {step} in {} s (limit {} s)",
+            stall.lasted.as_secs(),
+            limit.as_secs()
+        ));
         if is_full {
             proposal.because(format!("{} made room", membership.whereabouts(stall.slowest)));
             proposal.remove(stall.slowest, RemovalCause::Late);

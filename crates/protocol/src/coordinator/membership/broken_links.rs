@@ -12,6 +12,7 @@ use super::failure_detector::FailureDetector;
 use super::link_reports::LinkReports;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::shared::limits::SPLIT;
 use crate::job_state::{Cause, JobState};
 use crate::membership::{HostMembers, Proposal};
 use crate::message::ToHost;
@@ -184,7 +185,9 @@ impl BrokenLinks {
         outside: &BTreeSet<HostId>,
     ) -> Proposal {
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
-        proposal.because(format!("the fleet is split, and {} hosts are outside its largest part", outside.len()));
+        let (count, limit) = (outside.len(), SPLIT.usual.as_secs());
+        proposal
+            .because(format!("the fleet is split, and {count} hosts are outside its largest part (limit {limit} s)"));
         let any_inside = cx.job.membership.hosts.iter().map(|it| it.host.id).find(|host| !outside.contains(host));
         let ends = self.failing.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]);
         let unreached: BTreeMap<HostId, HostId> = ends.filter(|(_, other)| !outside.contains(other)).collect();

@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::shared::limits::SILENCE;
 use crate::message::Cadence;
 use crate::{HostId, Time, WorkerId};
 
-/// Silence that is tolerated beyond one heartbeat, once others are waiting.
-pub const PATIENCE: Duration = ms(250);
-/// A host that is heard again after longer than this was not just standing still.
-pub const MOST_PATIENCE: Duration = ms(2_000);
+/// A silence that ends after this long has nearly had its host removed.
+pub const FALSE_SUSPICION: Duration = ms(250);
 /// How long false suspicions make a fleet noisy, and how many hosts must have had one.
 const NOISE: (Duration, usize) = (ms(10_000), 4);
 /// After a confirmed host loss, the fast timeout is used for this long. A silence that ended counts for as long.
@@ -42,10 +41,11 @@ pub struct FailureTimeout {
 impl FailureTimeout {
     /// `as_member` is how much of the silence could have had a member removed.
     pub fn handle_heard(&mut self, now: Time, who: WorkerId, silence: Duration, as_member: Duration) {
-        if silence >= MOST_PATIENCE {
+        // Such a host was not just standing still.
+        if silence >= SILENCE.cap {
             return;
         }
-        if silence >= PATIENCE && who.serial == 0 {
+        if silence >= FALSE_SUSPICION && who.serial == 0 {
             self.false_suspicions.insert(who.host, (now, silence));
         }
         let silence = if self.vanished.remove(&who).is_some() { silence } else { as_member };
@@ -65,8 +65,7 @@ impl FailureTimeout {
         let mut false_suspicions: Vec<Duration> = self.false_suspicions.values().map(|(_, silence)| *silence).collect();
         false_suspicions.sort_unstable();
         let noise = false_suspicions.iter().rev().nth(NOISE.1 - 1).map_or(Duration::ZERO, |silence| *silence * 3 / 2);
-        let usual = PATIENCE + heartbeat(cx) * 3 / 2 - ms(25);
-        usual.max(noise.min(MOST_PATIENCE)).max(cx.config.patience.unwrap_or_default())
+        in_calm_fleet(cx).max(noise.min(SILENCE.cap))
     }
 
     /// For one that is silent while others are vanishing, even if nobody waits yet: the sooner it goes, the more of the
@@ -83,6 +82,16 @@ impl FailureTimeout {
         let longest = hiccups.first().map_or(Duration::ZERO, |(_, silence)| *silence);
         (!self.vanished.is_empty()).then_some(longest * FAST.1)
     }
+}
+
+fn in_calm_fleet(cx: &Context) -> Duration {
+    let longer_heartbeat = heartbeat(cx) - Cadence::of(1).heartbeat;
+    (SILENCE.usual + longer_heartbeat * 3 / 2).max(cx.config.patience.unwrap_or_default())
+}
+
+/// The cap on any silence, with the slack. One stall makes the fleet both noisy and overloaded, and must not count twice.
+pub fn longest_silence(cx: &Context) -> Duration {
+    (in_calm_fleet(cx) + cx.fleet.slack()).max(SILENCE.cap)
 }
 
 fn heartbeat(cx: &Context) -> Duration {

@@ -21,17 +21,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::clock::ms;
+use crate::coordinator::shared::limits::{GRACE_OF_MAJORITY, GRACE_OF_MINORITY, SWAP_AFTER};
 use crate::{Step, Time, WorkerId};
 
 /// A member may take this many times the others' time on top of it.
 const GRACE_FACTOR: u32 = 3;
-/// The least grace when at least half of the members have finished, and when fewer have.
-const GRACE_OF_MAJORITY: Duration = ms(5_000);
-const GRACE_OF_MINORITY: Duration = ms(30_000);
 /// How long a job in which nobody has finished waits before it admits learners. That aborts the attempt.
 pub const ADMIT_AFTER: Duration = ms(5_000);
-/// How long it waits before it first removes a member, who may well be healthy, to make room for a spare.
-pub const SWAP_AFTER: Duration = ms(60_000);
 
 /// A later step is overdue after this many typical steps, and at least this long.
 pub const OVERDUE: (u32, Duration) = (20, ms(30_000));

@@ -5,12 +5,13 @@
 //! | all have one of a few hosts at an end | Those links are [at fault](super::broken_links) |
 //! | many are unrelated | The fleet may be overloaded. Wait, since a host withdraws its report when the link answers |
 //! | the same, and one stays dead for [`REDIAL_AFTER`] | Run the attempt again, once, so that the dead links are dialled anew |
-//! | the same again, and no step for [`SPLIT_AFTER`] | The fleet is split. Keep its largest connected part |
+//! | the same again, and no step for the limit for a [`SPLIT`] | The fleet is split. Keep its largest connected part |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::clock::ms;
+use crate::coordinator::shared::limits::SPLIT;
 use crate::membership::Membership;
 use crate::message::LinkReport;
 use crate::{HostId, Time};
@@ -22,10 +23,8 @@ const MANY_LINKS: usize = 4;
 /// A link that has answered again still counts among them for this long.
 const MEMORY: Duration = ms(10_000);
 const REDIAL_AFTER: Duration = ms(3_000);
-const SPLIT_AFTER: Duration = ms(10_000);
 /// While reports change, links are still answering, so the picture is incomplete. That is waited for, but not for ever.
 const SETTLED_AFTER: Duration = ms(1_000);
-const LONGEST_STALL: Duration = ms(30_000);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -129,7 +128,7 @@ impl LinkReports {
         }
         let is_surveyed = 2 * self.working.len() > membership.hosts.len();
         let is_settled = is_surveyed && now >= self.last_change + SETTLED_AFTER + slack;
-        let is_due = now >= stall.since + if is_settled { SPLIT_AFTER } else { LONGEST_STALL + slack };
+        let is_due = now >= stall.since + if is_settled { SPLIT.usual } else { SPLIT.cap + slack };
         is_due
             .then(|| Verdict::Split(if is_surveyed { self.outside_largest_part(membership) } else { BTreeSet::new() }))
     }

@@ -152,6 +152,16 @@ impl Fleet {
         self.overload.slack() + self.slack_for_handshakes
     }
 
+    /// See [`Overload::coming_slack`].
+    pub fn coming_slack(&self) -> Duration {
+        self.overload.coming_slack() + self.slack_for_handshakes
+    }
+
+    pub fn review_overload(&mut self, now: Time) {
+        self.overload.handle_silences(now, |host| Some(now.saturating_sub(self.peers.get(&host)?.heard)));
+        self.overload.handle_tick(now, self.peers.len());
+    }
+
     /// See [`super::new_links`].
     pub fn allow_for_handshakes(&mut self, now: Time, membership: &Membership) {
         let limit = crate::message::Cadence::of(membership.hosts.len()).heartbeat * 5 / 2;

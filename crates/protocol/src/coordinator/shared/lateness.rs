@@ -2,13 +2,9 @@
 
 use std::time::Duration;
 
+use super::limits::{AT_THE_END, LATE};
 use crate::clock::ms;
 use crate::coordinator::Context;
-
-/// A member is late when most have waited this many typical steps, and at least this long.
-const LATE: (u32, Duration) = (3, ms(1_000));
-/// The least time that members whose loops have ended wait for the others.
-const LEAST_WAIT_AFTER_STOP: Duration = ms(10_000);
 
 /// How long most members may wait for one that is awake.
 pub fn lateness(cx: &Context) -> Duration {
@@ -22,5 +18,5 @@ pub fn usual_lateness(cx: &Context) -> Duration {
 
 /// How long members whose loops have ended wait for the others to end theirs.
 pub fn wait_at_end(cx: &Context) -> Duration {
-    lateness(cx).max(LEAST_WAIT_AFTER_STOP)
+    lateness(cx).max(AT_THE_END)
 }

@@ -7,6 +7,7 @@ pub mod failed_copies;
 pub mod fleet;
 pub mod holds;
 pub mod lateness;
+pub mod limits;
 pub mod lone_disk;
 pub mod members;
 pub mod migration;

@@ -7,13 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::clock::ms;
+use super::limits::FOR_A_NEW_LINK;
 use crate::grid::{Grid, Shape};
 use crate::membership::Membership;
 use crate::{Epoch, HostId};
 
-/// A hundred times what a link's handshakes take on an idle core.
-const TIME_FOR_A_LINK: Duration = ms(300);
 /// More silent hosts than this are a wave of losses, or an overload that has its slack.
 const MOST_EXCUSED: usize = 8;
 /// After more losses than this, a silent host is probably the next. Many have handshakes to do, and so earn slack if they need it.
@@ -44,7 +42,7 @@ impl NewLinks {
                 return Duration::ZERO;
             }
             let links = silent.iter().filter_map(|host| self.count(membership, *host)).max().unwrap_or(0);
-            self.slack.1 = self.slack.1.max(TIME_FOR_A_LINK * links as u32);
+            self.slack.1 = self.slack.1.max(FOR_A_NEW_LINK * links as u32);
         }
         self.slack.1
     }

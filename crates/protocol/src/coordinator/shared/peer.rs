@@ -20,6 +20,8 @@ pub struct Peer {
     pub hello: Hello,
     pub connected: Time,
     pub heard: Time,
+    /// When the leader last gave it a way round a quiet delegate.
+    way_restored: Time,
     /// Since when it has been heard, and has heard the leader, without a gap.
     pub in_touch_since: Time,
     pub beat: Heartbeat,
@@ -124,6 +126,7 @@ impl PeerEntry {
             hello,
             connected: now,
             heard: now,
+            way_restored: Time::ZERO,
             in_touch_since: now,
             beat: Heartbeat::default(),
             beaten: now,
@@ -152,12 +155,17 @@ impl PeerEntry {
         (peer.store, peer.reachable) = (StoreAccess::Unchecked, None);
     }
 
-    /// Returns how long the silence before this sign of life was.
+    /// Returns how long the silence before this sign of life was, as far as it was the host's own.
     pub(super) fn hear(&mut self, now: Time, was_silent: bool) -> Duration {
         if was_silent || self.beat.misses_leader {
             self.0.in_touch_since = now;
         }
-        now.saturating_sub(std::mem::replace(&mut self.0.heard, now))
+        now.saturating_sub(std::mem::replace(&mut self.0.heard, now).max(self.way_restored))
+    }
+
+    /// Its silence so far was the leader's wait for its delegate. If that counted as a delay, it would lengthen the next such wait.
+    pub fn handle_way_restored(&mut self, now: Time) {
+        self.0.way_restored = now;
     }
 
     /// Its silence is counted from then on, unless it has been heard since.

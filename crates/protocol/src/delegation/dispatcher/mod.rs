@@ -29,6 +29,8 @@ use crate::{HostId, Time};
 const GRACE: Duration = ms(100);
 /// The further time for an acknowledgement, since its message first has to reach the host.
 const WAY_DOWN: Duration = ms(100);
+/// A delegate has then missed a heartbeat, even in the widest job.
+const QUIET_DELEGATE: Duration = ms(150);
 /// The time for a host to reach its delegate.
 const DIAL: Duration = ms(10_000);
 const FIRST_WAIT: Duration = ms(1_000);
@@ -58,7 +60,15 @@ pub enum Dispatch {
     /// Hand this to the coordinator, as a message of that host.
     Deliver(HostId, ToLeader),
     /// Call [`crate::coordinator::Coordinator::handle_rerouted`].
-    Rerouted(HostId),
+    Rerouted(Rerouted),
+}
+
+/// A host that has been told to do without its delegate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rerouted {
+    pub host: HostId,
+    /// Its delegate is gone or overdue too, so the host's silence says nothing about the host.
+    pub was_delegate_quiet: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -265,7 +275,9 @@ impl Dispatcher {
         let (delegate, stage) = (session.delegate, std::mem::replace(&mut session.stage, Stage::Closing));
         self.out.push_back(direct(host, Down::Close(session.stream.kept())));
         if stage == Stage::Open && delegate != host {
-            self.out.push_back(Dispatch::Rerouted(host));
+            let is_heard = |it: &Session| it.stage == Stage::Open && self.now <= it.heard + QUIET_DELEGATE;
+            let was_delegate_quiet = !self.session(delegate).is_some_and(is_heard);
+            self.out.push_back(Dispatch::Rerouted(Rerouted { host, was_delegate_quiet }));
         }
         self.leave_group(host, delegate, stage);
     }

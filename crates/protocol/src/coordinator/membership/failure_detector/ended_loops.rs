@@ -1,6 +1,7 @@
 //! Members whose loops have ended while others go on, and members that go on after the others' loops have ended.
 
 use super::lateness::{LateMembers, hashing_time};
+use super::verdict::Verdict;
 use crate::Time;
 use crate::coordinator::Context;
 use crate::coordinator::ending::finish;
@@ -37,9 +38,15 @@ impl EndedLoops {
         for crew in &job.membership.hosts {
             for worker in crew.workers().filter(|worker| members::resting(cx, crew).all(|(other, _)| other != *worker))
             {
-                if waited >= limit + hashing_time(cx, worker) && proposal.remove(worker, RemovalCause::Late) {
+                if let Some(verdict) = Verdict::of(RemovalCause::Late, waited, limit + hashing_time(cx, worker))
+                    && !proposal.leave.contains(&worker)
+                {
                     let whereabouts = job.membership.whereabouts(worker);
-                    proposal.because(format!("{whereabouts} was still in its loop {} s after {end}", waited.as_secs()));
+                    verdict.carry_out(
+                        proposal,
+                        [worker],
+                        format_args!("{whereabouts} was still in its loop after {end}"),
+                    );
                 }
             }
         }

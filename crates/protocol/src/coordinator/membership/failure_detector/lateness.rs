@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::reputation::{Reputation, Reputations};
+use super::verdict::Verdict;
 use crate::audit::{Duty, time_to_hash};
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::membership::first_step::{Activity, FirstStep, OVERDUE, Stall};
-use crate::coordinator::membership::stragglers::{LEAST_LAG, Runner, Stragglers};
+use crate::coordinator::membership::first_step::{Activity, FirstStep, OVERDUE, Stall, Straggler};
+use crate::coordinator::membership::stragglers::{GAIN, LEAST_LAG, Runner, Stragglers};
 use crate::coordinator::shared::lateness::lateness;
+use crate::coordinator::shared::limits::{MOST_DOUBLINGS, RETURNING};
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::members::Census;
 use crate::cursor::Samples;
@@ -19,7 +21,6 @@ use crate::{Step, Time, WorkerId, notice};
 
 /// Whoever is dealt the samples of a late member gets this many more doublings of its limit, since they may be the cause.
 const DOUBLINGS_FOR_SAMPLES: u32 = 2;
-const MOST_DOUBLINGS: u32 = 16;
 /// The longest that the job waits for its last veteran to replay a disputed step.
 const LONGEST_REPLAY: Duration = ms(300_000);
 /// How long before its `timeout` a member without samples takes over, unless that is over a quarter of it.
@@ -108,9 +109,12 @@ impl LateMembers {
 
     /// How long a member may keep the others waiting, given the usual limit and the doublings that its own past has earned.
     fn allowed(&self, cx: &Context, worker: WorkerId, limit: Duration, doublings: u32) -> Duration {
-        let doublings = doublings.max(self.doublings_for_samples(cx, worker)).max(self.removals.count);
+        // A worker that needs ever longer looks like one that needs a little more. A single long task, such as a compilation,
+        // ends while it is out.
+        let for_its_past = (limit * (1 << doublings)).min((lateness(cx) * RETURNING.0).max(RETURNING.1));
+        let for_its_work = limit * (1 << self.doublings_for_samples(cx, worker).max(self.removals.count));
         let for_its_rank = if is_rank_0(cx, worker) { 2 * self.work_of_rank_0 } else { Duration::ZERO };
-        limit * (1 << doublings) + for_its_rank + hashing_time(cx, worker)
+        for_its_past.max(for_its_work) + for_its_rank + hashing_time(cx, worker)
     }
 
     fn doublings_for_samples(&self, cx: &Context, worker: WorkerId) -> u32 {
@@ -139,7 +143,8 @@ impl LateMembers {
             |(slow, _): &(Vec<WorkerId>, _)| slow.len() <= spare && cx.config.patience.is_none() && !began_apart;
         let Some((slow, absence)) = self.stragglers.judge(&members, most, job.pace).filter(may_go) else { return };
         let first = job.membership.whereabouts(slow[0]);
-        proposal.because(format!("{} cost more time than they were worth, among them {first}", slow.len()));
+        let limit = format!("limit: the job is {GAIN} times as quick without them");
+        proposal.because(format!("{} cost more time than they were worth, among them {first} ({limit})", slow.len()));
         for worker in slow {
             reputations.bar_straggler(cx, worker, absence);
             proposal.remove(worker, RemovalCause::Straggler);
@@ -201,18 +206,19 @@ impl LateMembers {
             if self.removals.has_hit_rank_0 && is_rank_0(cx, worker) && self.doublings_for_samples(cx, worker) == 0 {
                 self.removals.wait_for_successor = waited;
             }
-            if waited >= self.allowed(cx, worker, limit, doublings) && !proposal.leave.contains(&worker) {
-                late.push((worker, waited));
+            if let Some(verdict) = Verdict::of(RemovalCause::Late, waited, self.allowed(cx, worker, limit, doublings))
+                && !proposal.leave.contains(&worker)
+            {
+                late.push((worker, verdict));
             }
         }
         if late.is_empty() || !can_spare(cx, reputations, proposal, late.len(), waited) {
             return;
         }
-        for (worker, waited) in late {
-            reputations.handle_late(cx, worker);
+        for (worker, verdict) in late {
+            reputations.handle_late(cx, worker, verdict.waited);
             let whereabouts = cx.job.membership.whereabouts(worker);
-            proposal.because(format!("{whereabouts} kept the rest waiting for {} ms", waited.as_millis()));
-            proposal.remove(worker, RemovalCause::Late);
+            verdict.carry_out(proposal, [worker], format_args!("{whereabouts} kept the rest waiting"));
             blamed.push(worker);
         }
     }
@@ -221,7 +227,7 @@ impl LateMembers {
     pub fn add_stuck(
         &mut self,
         cx: &Context,
-        reputations: &Reputations,
+        reputations: &mut Reputations,
         proposal: &mut Proposal,
         blamed: &mut Vec<WorkerId>,
     ) {
@@ -238,24 +244,28 @@ impl LateMembers {
         }
         self.first_step.update(cx.now, job.agreed, activities(cx));
 
-        let mut stuck = self.first_step.stragglers();
-        stuck.retain(|straggler| {
-            let strikes = reputations.get(straggler.worker).map_or(0, |reputation| reputation.strikes);
-            let grace = self.allowed(cx, straggler.worker, straggler.grace.max(lateness(cx)), strikes.min(8));
-            let is_first_step = !pace_is_known || job.newcomers.contains(&straggler.worker);
-            (is_first_step || is_overdue) && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
-        });
-        let Some(waited) = stuck.iter().map(|straggler| straggler.excess).max() else { return };
+        let is_in_first_step = |worker| !pace_is_known || job.newcomers.contains(&worker);
+        let mut stuck = Vec::new();
+        for Straggler { worker, excess, grace } in self.first_step.stragglers() {
+            let strikes = reputations.get(worker).map_or(0, |reputation| reputation.strikes);
+            let limit = self.allowed(cx, worker, grace.max(lateness(cx)), strikes.min(8));
+            if let Some(verdict) = Verdict::of(RemovalCause::Late, excess, limit)
+                && (is_in_first_step(worker) || is_overdue)
+                && !proposal.leave.contains(&worker)
+            {
+                stuck.push((worker, verdict));
+            }
+        }
+        let Some(waited) = stuck.iter().map(|(_, verdict)| verdict.waited).max() else { return };
         if !can_spare(cx, reputations, proposal, stuck.len(), waited) {
             return;
         }
-        for straggler in stuck {
-            let (whereabouts, excess) = (job.membership.whereabouts(straggler.worker), straggler.excess.as_millis());
-            let is_first_step = !pace_is_known || job.newcomers.contains(&straggler.worker);
-            let step = if is_first_step { "its first step" } else { "its step" };
-            proposal.because(format!("{whereabouts} was still in {step} {excess} ms after the others"));
-            proposal.remove(straggler.worker, RemovalCause::Late);
-            blamed.push(straggler.worker);
+        for (worker, verdict) in stuck {
+            reputations.handle_long_wait(cx, worker, verdict.waited);
+            let whereabouts = job.membership.whereabouts(worker);
+            let step = if is_in_first_step(worker) { "its first step" } else { "its step" };
+            verdict.carry_out(proposal, [worker], format_args!("{whereabouts} was still in {step} after the others"));
+            blamed.push(worker);
         }
     }
 
@@ -279,15 +289,15 @@ impl LateMembers {
         if waited < limit || those(Activity::Waiting).next().is_some() || self.awaits_replay(cx) {
             return;
         }
-        let is_late = |it: &WorkerId| waited >= self.allowed(cx, *it, limit, 0) && !proposal.leave.contains(it);
-        let late = Vec::from_iter(those(Activity::Computing).filter(is_late));
+        let judge = |it| Some((it, Verdict::of(RemovalCause::Late, waited, self.allowed(cx, it, limit, 0))?));
+        let late =
+            Vec::from_iter(those(Activity::Computing).filter(|it| !proposal.leave.contains(it)).filter_map(judge));
         if !can_spare(cx, reputations, proposal, late.len(), waited) {
             return;
         }
-        for worker in late {
+        for (worker, verdict) in late {
             let whereabouts = cx.job.membership.whereabouts(worker);
-            proposal.because(format!("{whereabouts} kept members without samples waiting for most of their timeout"));
-            proposal.remove(worker, RemovalCause::Late);
+            verdict.carry_out(proposal, [worker], format_args!("{whereabouts} kept members without samples waiting"));
             blamed.push(worker);
         }
     }

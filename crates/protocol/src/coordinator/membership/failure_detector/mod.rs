@@ -6,6 +6,7 @@ mod ended_loops;
 mod lateness;
 mod reputation;
 mod silence;
+mod verdict;
 
 use std::time::Duration;
 
@@ -141,7 +142,7 @@ impl FailureDetector {
             self.ended_loops = EndedLoops::default();
         }
         self.late.add_late(cx, &mut self.reputations, census, &mut proposal, &mut blamed);
-        self.late.add_stuck(cx, &self.reputations, &mut proposal, &mut blamed);
+        self.late.add_stuck(cx, &mut self.reputations, &mut proposal, &mut blamed);
         self.late.add_outlasting_idle(cx, &self.reputations, &mut proposal, &mut blamed);
         self.ended_loops.add_stuck_after_stop(cx, &self.late, census, &mut proposal);
         add_resting(cx, census, &mut proposal);

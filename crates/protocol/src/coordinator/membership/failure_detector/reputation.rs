@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::shared::lateness::lateness;
+use crate::coordinator::shared::limits::{ABSENCE, ABSENCE_AFTER_LONG_WAITS};
 use crate::{HostId, Time, WorkerId};
 
 /// How long removals are held against anyone.
@@ -26,12 +27,17 @@ pub struct Reputation {
     steps_served: u32,
     /// How often it was removed for a slow first step since it was found slow.
     slow_returns: u32,
+    /// The longest that the others have waited in vain for a first step of its.
+    longest_wait: Duration,
 }
 
 impl Reputation {
-    /// Two removals are bad luck. After that, each doubles the wait.
+    /// Two removals are bad luck. After that, each doubles the wait, until its tries cost the others little of their time.
     fn barred_until(&self) -> Time {
-        self.last + self.strikes.checked_sub(3).map_or(Duration::ZERO, |more| ms(1_000) * (1 << more.min(6)))
+        let Some(doublings) = self.strikes.checked_sub(3) else { return self.last };
+        let (factor, most) = ABSENCE_AFTER_LONG_WAITS;
+        let cap = (self.longest_wait * factor).clamp(ABSENCE.cap, most);
+        self.last + ABSENCE.usual.saturating_mul(2u32.saturating_pow(doublings)).min(cap)
     }
 
     /// Keeps a slow worker out for about `absence`, and in any case for longer than the last time.
@@ -41,7 +47,7 @@ impl Reputation {
         *self = Self { strikes, last: now, slow: true, served: Duration::ZERO, steps_served: 0, ..*self };
     }
 
-    /// A first step may be slow for good reason, and would be as slow the next time. So each try gets twice as long.
+    /// A first step may be slow for good reason, and would be as slow the next time. So each try gets twice as long, up to a cap.
     /// The strikes of a slow worker don't count here, since they also measure what its slowness has cost.
     pub fn first_step_doublings(&self) -> u32 {
         (if self.slow { 1 + self.slow_returns } else { self.strikes }).min(8)
@@ -93,9 +99,17 @@ impl Reputations {
     }
 
     /// A member keeps the others waiting for too long.
-    pub fn handle_late(&mut self, cx: &Context, worker: WorkerId) {
+    pub fn handle_late(&mut self, cx: &Context, worker: WorkerId, waited: Duration) {
         let reputation = self.0.entry(worker).or_insert(Reputation { last: cx.now, ..Reputation::default() });
         reputation.slow |= !cx.job.newcomers.contains(&worker);
+        self.handle_long_wait(cx, worker, waited);
+    }
+
+    /// Only a wait that its reputation may have made longer is held against it.
+    pub fn handle_long_wait(&mut self, cx: &Context, worker: WorkerId, waited: Duration) {
+        if let Some(reputation) = self.0.get_mut(&worker).filter(|_| cx.job.newcomers.contains(&worker)) {
+            reputation.longest_wait = reputation.longest_wait.max(waited);
+        }
     }
 
     pub fn handle_removed_as_late(&mut self, cx: &Context, worker: WorkerId) {

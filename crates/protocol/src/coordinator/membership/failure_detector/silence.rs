@@ -3,22 +3,19 @@
 use std::time::Duration;
 
 use super::reputation::{Reputations, whole};
+use super::verdict::Verdict;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::membership::failure_timeout::{FailureTimeout, PATIENCE, Subject};
+use crate::coordinator::membership::failure_timeout::{FALSE_SUSPICION, FailureTimeout, Subject, longest_silence};
+use crate::coordinator::shared::limits::{OWN_SILENCE, SELF_DOUBT};
 use crate::coordinator::shared::members::Census;
 use crate::membership::{Membership, Proposal};
 use crate::message::{Cadence, Heartbeat};
 use crate::removal::RemovalCause;
 use crate::{HostId, Serial, Time, WorkerId};
 
-/// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
-/// out anything longer costs more than removing it again.
-const HICCUP: Duration = ms(800);
-/// A member's host that is heard again after this long gets more patience too, since it has come halfway to its removal.
+/// A member's host that is heard again after this long gets more patience, since it has come halfway to its removal.
 const LONG_SILENCE: Duration = ms(175);
-/// The extra wait of a leader that finds most of the fleet silent.
-const SELF_DOUBT: Duration = ms(700);
 
 #[derive(Clone, Debug, Default)]
 pub struct Silences {
@@ -38,12 +35,12 @@ impl Silences {
         // A wide fleet's rarer heartbeats, and an overload such as that of its first step, say nothing about this host.
         let longer_heartbeat = Cadence::of(cx.job.membership.hosts.len()).heartbeat - Cadence::of(1).heartbeat;
         let earned = match seen.map(|seen| seen.saturating_sub(longer_heartbeat + cx.fleet.slack() / 2)) {
-            _ if silence >= HICCUP => None,
+            _ if silence >= OWN_SILENCE => None,
             Some(seen) if seen >= LONG_SILENCE => Some(3 * seen),
-            _ => (silence >= PATIENCE && reputations.get(whole(host)).is_some()).then_some(2 * silence),
+            _ => (silence >= FALSE_SUSPICION && reputations.get(whole(host)).is_some()).then_some(2 * silence),
         };
         if let Some(earned) = earned {
-            reputations.raise_patience(cx.now, host, earned.min(HICCUP));
+            reputations.raise_patience(cx.now, host, earned.min(OWN_SILENCE));
         }
     }
 
@@ -86,10 +83,10 @@ impl Silences {
     ) -> bool {
         self.last_look = cx.now;
         let needed = census.waiting > 0 || census.resting > 0 || census.is_broken || census.relief;
-        let usual = self.patience.usual(cx);
+        let (usual, longest) = (self.patience.usual(cx), longest_silence(cx));
         let [(usual, judges_hosts), (for_workers, judges_workers)] = [Subject::Host, Subject::Worker].map(|subject| {
             let fast = self.patience.fast(cx, subject).filter(|fast| *fast < usual);
-            (fast.unwrap_or(usual) + cx.fleet.slack(), needed || fast.is_some())
+            (longest.min(fast.unwrap_or(usual) + cx.fleet.slack()), needed || fast.is_some())
         });
         let crews = &cx.job.membership.hosts;
         let peers = || crews.iter().filter_map(|crew| Some((crew, cx.fleet.get(crew.host.id)?)));
@@ -110,24 +107,23 @@ impl Silences {
         let mut is_any_suspected = false;
         for (crew, peer) in peers() {
             let earned = reputations.get(whole(crew.host.id)).map(|reputation| reputation.patience);
-            let patience = usual.max(earned.unwrap_or_default() + cx.fleet.slack());
+            let patience = usual.max(earned.unwrap_or_default() + cx.fleet.slack()).min(longest);
             let silence = cx.since(peer.heard);
-            if judges_hosts && silence > patience {
-                proposal.remove_all(crew.workers(), RemovalCause::Silent);
-                proposal.because(format!("{} was silent for {} ms", crew.host.name, silence.as_millis()));
+            if judges_hosts && let Some(verdict) = Verdict::of(RemovalCause::Silent, silence, patience) {
+                verdict.carry_out(proposal, crew.workers(), format_args!("{} was silent", crew.host.name));
                 blamed.push(whole(crew.host.id));
                 continue;
             }
-            is_any_suspected |= judges_hosts && silence > usual * 2 / 3 && silence <= usual;
+            is_any_suspected |= judges_hosts && silence > usual * 2 / 3 && silence < usual;
             for &(serial, silence) in peer.beat.silent.iter().filter(|_| judges_workers) {
                 let worker = WorkerId { host: crew.host.id, serial };
-                is_any_suspected |= silence <= for_workers;
-                if silence > for_workers
+                is_any_suspected |= silence < for_workers;
+                if let Some(verdict) = Verdict::of(RemovalCause::Silent, silence, for_workers)
                     && crew.workers().any(|member| member == worker)
-                    && proposal.remove(worker, RemovalCause::Silent)
+                    && !proposal.leave.contains(&worker)
                 {
                     let whereabouts = cx.job.membership.whereabouts(worker);
-                    proposal.because(format!("{whereabouts} was silent for {} ms", silence.as_millis()));
+                    verdict.carry_out(proposal, [worker], format_args!("{whereabouts} was silent"));
                     blamed.push(worker);
                 }
             }
